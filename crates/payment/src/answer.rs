@@ -1,0 +1,146 @@
+//! What a client may ask, and every answer that it can get.
+
+use std::{fmt, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{CoinId, Output, PaymentId};
+
+/// `P` is the payment in the form that it has reached: bytes at the door, a checked `Payment` behind it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Question<P> {
+    Submit(P),
+    Status(PaymentId),
+    Coin(CoinId),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Submit(Verdict),
+    Status(Status),
+    Coin(CoinStatus),
+}
+
+impl<P> Question<P> {
+    /// The answer that says "not now" to this question.
+    pub fn deferred(&self, retry: Retry) -> Answer {
+        match self {
+            Self::Submit(_) => Answer::Submit(Verdict::Retry(retry)),
+            Self::Status(_) => Answer::Status(Status::Unavailable(retry)),
+            Self::Coin(_) => Answer::Coin(CoinStatus::Unavailable(retry)),
+        }
+    }
+}
+
+/// The answer to a submission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// Final, and also the answer to every resubmission.
+    Accepted,
+    /// Final: these bytes will never be accepted.
+    Rejected(Rejection),
+    /// The outcome is open. Send the same bytes again.
+    Retry(Retry),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    Accepted,
+    /// Not accepted so far. An attempt may still be under way.
+    NotFound,
+    Unavailable(Retry),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CoinStatus {
+    Unspent(Output),
+    Spent,
+    /// Its parent is not accepted so far, or has no such output.
+    NotFound,
+    Unavailable(Retry),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Rejection {
+    pub reason: RejectReason,
+    /// The position of the input at fault, if one is.
+    pub input: Option<u16>,
+}
+
+impl fmt::Display for Rejection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.input {
+            Some(input) => write!(f, "input {input}: {}", self.reason),
+            None => self.reason.fmt(f),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Retry {
+    pub reason: RetryReason,
+    pub after_ms: u32,
+}
+
+impl Retry {
+    pub fn after(&self) -> Duration {
+        Duration::from_millis(self.after_ms.into())
+    }
+}
+
+/// Declares reasons, each with a stable code for programs and a message for people.
+macro_rules! reasons {
+    ($name:ident { $($variant:ident = $code:literal, $message:literal;)* }) => {
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+        pub enum $name {
+            $(#[doc = $message] #[serde(rename = $code)] $variant,)*
+        }
+
+        impl $name {
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            pub fn code(self) -> &'static str {
+                match self { $(Self::$variant => $code,)* }
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(match self { $(Self::$variant => $message,)* })
+            }
+        }
+    };
+}
+
+reasons!(RejectReason {
+    Malformed = "malformed", "the bytes are not a payment";
+    UnsupportedVersion = "unsupported_version", "the encoding version is not supported";
+    ReferenceTooLong = "reference_too_long", "the reference is too long";
+    TooManyInputs = "too_many_inputs", "there are too many inputs";
+    TooManyOutputs = "too_many_outputs", "there are too many outputs";
+    NoInputs = "no_inputs", "there are no inputs";
+    NoOutputs = "no_outputs", "there are no outputs";
+    BadMint = "bad_mint", "a mint has no inputs, and scatters";
+    ZeroAmount = "zero_amount", "an amount is zero";
+    RepeatedInput = "repeated_input", "the coin is named twice";
+    Overflow = "overflow", "the amounts overflow when added";
+    Unbalanced = "unbalanced", "the inputs and outputs do not balance";
+    SignatureCount = "signature_count", "there is not exactly one signature for each signer";
+    BadSignature = "bad_signature", "a signature does not verify";
+    NoSuchOutput = "no_such_output", "the coin's parent has no such output";
+    WrongOwner = "wrong_owner", "the coin has another owner";
+    WrongAmount = "wrong_amount", "the coin has another amount";
+    InputSpent = "input_spent", "another accepted payment spent the coin";
+});
+
+reasons!(RetryReason {
+    InputHeld = "input_held", "an input is claimed by another payment that is still undecided";
+    ParentUnseen = "parent_unseen", "the payment that creates an input has not been accepted";
+    Overloaded = "overloaded", "the cluster has more work than it can take";
+    RateLimited = "rate_limited", "this client is over its rate limit";
+    NoMajority = "no_majority", "a shard that is needed cannot be reached or has no majority";
+    LedgerFull = "ledger_full", "a node is near its memory limit and refuses to hold more coins";
+    ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
+});

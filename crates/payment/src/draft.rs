@@ -1,0 +1,68 @@
+//! Putting a payment together.
+
+use bytes::BufMut;
+
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
+use crate::{Input, InvalidPayment, Kind, Output, Payment, Placement};
+
+/// A payout with more outputs than this scatters, so that one slot does not gather all the coins.
+const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
+
+/// A payment's fields, not yet checked.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Draft {
+    pub kind: Kind,
+    pub placement: Placement,
+    /// Tells apart payments that are otherwise alike, above all mints.
+    pub nonce: u64,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    /// For the payer's own use.
+    pub reference: Vec<u8>,
+}
+
+impl Draft {
+    /// Follows its first input, unless it is a wide payout.
+    pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
+        let wide = outputs.len() > MOST_OUTPUTS_THAT_FOLLOW;
+        let placement = if wide { Placement::Scatter } else { Placement::Follow };
+        Self { kind: Kind::Transfer, placement, nonce: 0, inputs, outputs, reference: Vec::new() }
+    }
+
+    pub fn mint(nonce: u64, outputs: Vec<Output>) -> Self {
+        Self { kind: Kind::Mint, placement: Placement::Scatter, nonce, ..Self::transfer(Vec::new(), outputs) }
+    }
+
+    /// Removes from the ledger what `inputs` hold beyond `change`.
+    pub fn redeem(inputs: Vec<Input>, change: Vec<Output>) -> Self {
+        Self { kind: Kind::Redeem, ..Self::transfer(inputs, change) }
+    }
+
+    /// Encodes the payment and checks the rules.
+    pub fn seal(&self) -> Result<Payment, InvalidPayment> {
+        Payment::read(&self.encode()?.into()).map(|(payment, _)| payment)
+    }
+
+    /// The canonical bytes, whether or not they obey the rules.
+    pub fn encode(&self) -> Result<Vec<u8>, InvalidPayment> {
+        let reference = u8::try_from(self.reference.len()).map_err(|_| InvalidPayment::ReferenceTooLong)?;
+        let records = self.inputs.len() * INPUT_BYTES + self.outputs.len() * OUTPUT_BYTES;
+        let mut body = Vec::with_capacity(HEADER_BYTES + records + self.reference.len());
+        body.put_slice(&[VERSION, self.kind as u8, self.placement as u8, reference]);
+        body.put_u16(self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?);
+        body.put_u16(self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?);
+        body.put_u64(self.nonce);
+        for input in &self.inputs {
+            body.put_slice(&input.coin.payment.0);
+            body.put_u16(input.coin.index);
+            body.put_slice(&input.owner.0);
+            body.put_u64(input.amount.get());
+        }
+        for output in &self.outputs {
+            body.put_slice(&output.owner.0);
+            body.put_u64(output.amount.get());
+        }
+        body.put_slice(&self.reference);
+        Ok(body)
+    }
+}

@@ -1,0 +1,75 @@
+//! Why some text or bytes are not what they claim to be.
+
+use thiserror::Error;
+
+use crate::{MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, RejectReason, Rejection};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+pub enum ParseError {
+    #[error("{what} is {digits} hexadecimal digits")]
+    Hex { what: &'static str, digits: usize },
+    #[error("a coin ID is a payment ID, a colon and an output index")]
+    CoinId,
+    #[error("an amount is a whole number from 1 to {}", u64::MAX)]
+    Amount,
+}
+
+/// A broken rule that shows in the payment alone. Sending the same bytes again cannot help.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+pub enum InvalidPayment {
+    #[error("the payment is cut short")]
+    Truncated,
+    #[error("encoding version {0} is not supported")]
+    Version(u8),
+    #[error("{0} is not a kind of payment")]
+    Kind(u8),
+    #[error("{0} is not a placement")]
+    Placement(u8),
+    #[error("the reference is longer than {MAX_REFERENCE_BYTES} bytes")]
+    ReferenceTooLong,
+    #[error("there are more than {MAX_INPUTS} inputs")]
+    TooManyInputs,
+    #[error("there are more than {MAX_OUTPUTS} outputs")]
+    TooManyOutputs,
+    #[error("there are no inputs")]
+    NoInputs,
+    #[error("there are no outputs")]
+    NoOutputs,
+    #[error("a mint has no inputs, and scatters")]
+    BadMint,
+    #[error("input {0} has an amount of zero")]
+    ZeroInput(u16),
+    #[error("output {0} has an amount of zero")]
+    ZeroOutput(u16),
+    #[error("input {0} repeats an earlier one")]
+    RepeatedInput(u16),
+    #[error("the amounts add up to more than {}", u64::MAX)]
+    Overflow,
+    #[error("the inputs add up to {inputs} and the outputs to {outputs}")]
+    Unbalanced { inputs: u64, outputs: u64 },
+    #[error("exactly {expected} signatures must follow the payment")]
+    SignatureCount { expected: usize },
+}
+
+impl From<InvalidPayment> for Rejection {
+    fn from(invalid: InvalidPayment) -> Self {
+        use {InvalidPayment as Invalid, RejectReason as Reason};
+        let (reason, input) = match invalid {
+            Invalid::Truncated | Invalid::Kind(_) | Invalid::Placement(_) => (Reason::Malformed, None),
+            Invalid::Version(_) => (Reason::UnsupportedVersion, None),
+            Invalid::ReferenceTooLong => (Reason::ReferenceTooLong, None),
+            Invalid::TooManyInputs => (Reason::TooManyInputs, None),
+            Invalid::TooManyOutputs => (Reason::TooManyOutputs, None),
+            Invalid::NoInputs => (Reason::NoInputs, None),
+            Invalid::NoOutputs => (Reason::NoOutputs, None),
+            Invalid::BadMint => (Reason::BadMint, None),
+            Invalid::ZeroInput(input) => (Reason::ZeroAmount, Some(input)),
+            Invalid::ZeroOutput(_) => (Reason::ZeroAmount, None),
+            Invalid::RepeatedInput(input) => (Reason::RepeatedInput, Some(input)),
+            Invalid::Overflow => (Reason::Overflow, None),
+            Invalid::Unbalanced { .. } => (Reason::Unbalanced, None),
+            Invalid::SignatureCount { .. } => (Reason::SignatureCount, None),
+        };
+        Self { reason, input }
+    }
+}

@@ -1,0 +1,149 @@
+//! Identifiers and amounts, each a type of its own with one text form.
+
+use std::{fmt, num::NonZeroU64, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::ParseError;
+
+/// Makes serde and `Debug` use the type's text form.
+macro_rules! as_text {
+    ($name:ident) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <String as Deserialize>::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+macro_rules! hex_bytes {
+    ($(#[$doc:meta])* $name:ident, $length:literal, $what:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseError;
+
+            fn from_str(text: &str) -> Result<Self, ParseError> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| ParseError::Hex { what: $what, digits: 2 * $length })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        as_text!($name);
+    };
+}
+
+hex_bytes!(
+    /// A payment's digest, with its first two bytes chosen by its placement.
+    PaymentId, 32, "a payment ID"
+);
+hex_bytes!(
+    /// An Ed25519 public key: the owner of a coin, or the issuer.
+    PublicKey, 32, "a public key"
+);
+hex_bytes!(
+    /// Names one ledger, so that a signature made for it is worthless on any other.
+    LedgerId, 16, "a ledger ID"
+);
+
+impl PaymentId {
+    /// The first two bytes. A chain of `follow` payments stays in one slot.
+    pub fn slot(&self) -> u16 {
+        u16::from_be_bytes([self.0[0], self.0[1]])
+    }
+
+    /// The first four bytes, by which shards divide the IDs among them.
+    pub fn prefix(&self) -> u32 {
+        u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+
+    /// The coin that this payment's output number `index` creates.
+    pub fn coin(&self, index: u16) -> CoinId {
+        CoinId { payment: *self, index }
+    }
+}
+
+/// One output of one payment. Written `<payment ID>:<index>`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CoinId {
+    /// The coin's parent: the payment that created it.
+    pub payment: PaymentId,
+    pub index: u16,
+}
+
+impl fmt::Display for CoinId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.payment, self.index)
+    }
+}
+
+impl FromStr for CoinId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let (payment, index) = text.split_once(':').ok_or(ParseError::CoinId)?;
+        Ok(Self { payment: payment.parse()?, index: digits(index).ok_or(ParseError::CoinId)? })
+    }
+}
+
+as_text!(CoinId);
+
+/// A positive number of minor units. In JSON it is a string, which JavaScript cannot round.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Amount(NonZeroU64);
+
+impl Amount {
+    /// `None` for zero.
+    pub fn new(minor_units: u64) -> Option<Self> {
+        NonZeroU64::new(minor_units).map(Self)
+    }
+
+    pub fn get(self) -> u64 {
+        self.0.get()
+    }
+}
+
+impl fmt::Display for Amount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for Amount {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        digits(text).map(Self).ok_or(ParseError::Amount)
+    }
+}
+
+as_text!(Amount);
+
+/// Parses plain decimal digits. The standard parser would also take a sign.
+fn digits<T: FromStr>(text: &str) -> Option<T> {
+    text.bytes().all(|byte| byte.is_ascii_digit()).then(|| text.parse().ok())?
+}

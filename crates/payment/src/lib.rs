@@ -1,0 +1,25 @@
+//! Payments and coins: what they are, how they are written, and who must sign them.
+//!
+//! A [`Draft`] is a payment being put together. Sealing it checks the rules and gives a [`Payment`]:
+//! the canonical bytes and their ID. A [`SignedPayment`] adds the signatures, and is what a client sends.
+//! Everything here needs only the payment itself. Whether its coins exist is the ledger's question.
+
+mod answer;
+mod draft;
+mod error;
+mod id;
+mod keys;
+mod payment;
+mod signed;
+mod verify;
+
+pub use answer::{
+    Answer, CoinStatus, Question, RejectReason, Rejection, Retry, RetryReason, Status, Verdict,
+};
+pub use draft::Draft;
+pub use error::{InvalidPayment, ParseError};
+pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
+pub use keys::{Ledger, SecretKey, Signature};
+pub use payment::{Input, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, Placement};
+pub use signed::{MAX_SIGNED_BYTES, MissingKey, SignedPayment};
+pub use verify::{Backend, Verifier};

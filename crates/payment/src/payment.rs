@@ -1,0 +1,259 @@
+//! The canonical form of a payment, and the rules that it must obey.
+//!
+//! Every field has a fixed width, so a payment is kept as its bytes and read in place. There is one
+//! encoding of each payment, and `docs/protocol.md` describes it.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
+
+use crate::{Amount, CoinId, InvalidPayment, PaymentId, PublicKey};
+
+pub const MAX_INPUTS: usize = 2048;
+pub const MAX_OUTPUTS: usize = 2048;
+pub const MAX_REFERENCE_BYTES: usize = 64;
+
+pub(crate) const VERSION: u8 = 1;
+pub(crate) const HEADER_BYTES: usize = 16;
+pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
+pub(crate) const OUTPUT_BYTES: usize = 40;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// The outputs add up to the inputs.
+    Transfer = 0,
+    /// No inputs. The issuer signs.
+    Mint = 1,
+    /// The outputs add up to less than the inputs, and the rest leaves the ledger. The issuer signs too.
+    Redeem = 2,
+}
+
+/// Where the payment's record and outputs go. Only a hint for speed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// To the slot that the digest happens to name.
+    Scatter = 0,
+    /// To the slot of the first input, which then needs no claim.
+    Follow = 1,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Output {
+    pub owner: PublicKey,
+    pub amount: Amount,
+}
+
+/// A coin, with the payer's statement of its owner and amount. The coin's shard checks the statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Input {
+    pub coin: CoinId,
+    pub owner: PublicKey,
+    pub amount: Amount,
+}
+
+/// A payment that obeys the rules, without its signatures. Cloning it is cheap.
+///
+/// The borsh form is for nodes and their disks, which trust each other: decoding it checks only the layout.
+#[derive(Clone, PartialEq, Eq, BorshSerialize)]
+pub struct Payment {
+    id: PaymentId,
+    body: Bytes,
+}
+
+impl Payment {
+    /// Reads the payment at the front of `bytes` and checks every rule. Also returns its digest.
+    pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {
+        let body = bytes.slice(..body_length(bytes)?);
+        let digest: [u8; 32] = Sha256::digest(&body).into();
+        let mut payment = Self { id: PaymentId(digest), body };
+        payment.check_rules()?;
+        if payment.placement() == Placement::Follow {
+            let slot = payment.input(0).coin.payment.slot();
+            payment.id.0[..2].copy_from_slice(&slot.to_be_bytes());
+        }
+        Ok((payment, digest))
+    }
+
+    pub fn id(&self) -> PaymentId {
+        self.id
+    }
+
+    /// The canonical encoding.
+    pub fn body(&self) -> &Bytes {
+        &self.body
+    }
+
+    /// What the signers sign.
+    pub fn digest(&self) -> [u8; 32] {
+        Sha256::digest(&self.body).into()
+    }
+
+    pub fn kind(&self) -> Kind {
+        [Kind::Transfer, Kind::Mint, Kind::Redeem][usize::from(self.body[1])]
+    }
+
+    pub fn placement(&self) -> Placement {
+        [Placement::Scatter, Placement::Follow][usize::from(self.body[2])]
+    }
+
+    pub fn nonce(&self) -> u64 {
+        u64::from_be_bytes(field(&self.body, 8))
+    }
+
+    pub fn reference(&self) -> &[u8] {
+        &self.body[self.body.len() - usize::from(self.body[3])..]
+    }
+
+    pub fn input_count(&self) -> u16 {
+        u16::from_be_bytes(field(&self.body, 4))
+    }
+
+    pub fn output_count(&self) -> u16 {
+        u16::from_be_bytes(field(&self.body, 6))
+    }
+
+    /// # Panics
+    /// If there is no input at `position`.
+    pub fn input(&self, position: u16) -> Input {
+        let bytes = &self.input_records()[usize::from(position)];
+        let Output { owner, amount } = read_output(&bytes[34..]).expect("the rules forbid zero");
+        let coin = PaymentId(field(bytes, 0)).coin(u16::from_be_bytes(field(bytes, 32)));
+        Input { coin, owner, amount }
+    }
+
+    /// # Panics
+    /// If there is no output at `index`.
+    pub fn output(&self, index: u16) -> Output {
+        read_output(&self.output_records()[usize::from(index)]).expect("the rules forbid zero")
+    }
+
+    pub fn inputs(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
+        (0..self.input_count()).map(|position| self.input(position))
+    }
+
+    pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output> + Clone {
+        (0..self.output_count()).map(|index| self.output(index))
+    }
+
+    /// The input by which a later payment would spend this one's output `index`.
+    pub fn spend(&self, index: u16) -> Input {
+        let Output { owner, amount } = self.output(index);
+        Input { coin: self.id.coin(index), owner, amount }
+    }
+
+    pub fn input_sum(&self) -> u64 {
+        self.inputs().map(|input| input.amount.get()).sum()
+    }
+
+    pub fn output_sum(&self) -> u64 {
+        self.outputs().map(|output| output.amount.get()).sum()
+    }
+
+    /// The position of each distinct owner's first input, in order. Signatures come in this order.
+    pub(crate) fn first_inputs_of_owners(&self) -> SmallVec<[u16; 8]> {
+        let owner = |position: &u16| &self.input_records()[usize::from(*position)][34..66];
+        let mut positions: SmallVec<[u16; 8]> = (0..self.input_count()).collect();
+        positions.sort_by_key(owner);
+        positions.dedup_by_key(|position| owner(position));
+        positions.sort_unstable();
+        positions
+    }
+
+    fn input_records(&self) -> &[[u8; INPUT_BYTES]] {
+        &self.body[HEADER_BYTES..].as_chunks().0[..usize::from(self.input_count())]
+    }
+
+    fn output_records(&self) -> &[[u8; OUTPUT_BYTES]] {
+        let start = HEADER_BYTES + INPUT_BYTES * usize::from(self.input_count());
+        &self.body[start..].as_chunks().0[..usize::from(self.output_count())]
+    }
+
+    fn check_rules(&self) -> Result<(), InvalidPayment> {
+        let (inputs, outputs) = (self.input_records(), self.output_records());
+        match self.kind() {
+            Kind::Mint if !inputs.is_empty() || self.placement() == Placement::Follow => {
+                return Err(InvalidPayment::BadMint);
+            }
+            Kind::Transfer | Kind::Redeem if inputs.is_empty() => return Err(InvalidPayment::NoInputs),
+            Kind::Transfer | Kind::Mint if outputs.is_empty() => return Err(InvalidPayment::NoOutputs),
+            _ => {}
+        }
+
+        let mut by_coin: SmallVec<[(&[u8], u16); 8]> = inputs.iter().map(|i| &i[..34]).zip(0..).collect();
+        by_coin.sort_unstable();
+        if let Some(repeat) = by_coin.windows(2).filter(|w| w[0].0 == w[1].0).map(|w| w[1].1).min() {
+            return Err(InvalidPayment::RepeatedInput(repeat));
+        }
+
+        let inputs = checked_sum(inputs.iter().map(|input| &input[34..]), InvalidPayment::ZeroInput)?;
+        let outputs = checked_sum(outputs.iter().map(|output| &output[..]), InvalidPayment::ZeroOutput)?;
+        let balanced = match self.kind() {
+            Kind::Transfer => inputs == outputs,
+            Kind::Mint => true,
+            Kind::Redeem => inputs > outputs,
+        };
+        if balanced { Ok(()) } else { Err(InvalidPayment::Unbalanced { inputs, outputs }) }
+    }
+}
+
+impl BorshDeserialize for Payment {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (id, body) = <(PaymentId, Vec<u8>)>::deserialize_reader(reader)?;
+        if body_length(&body) != Ok(body.len()) {
+            return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "a misshapen payment"));
+        }
+        Ok(Self { id, body: body.into() })
+    }
+}
+
+impl fmt::Debug for Payment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {} ({} in, {} out)", self.kind(), self.id, self.input_count(), self.output_count())
+    }
+}
+
+/// Checks the header at the front of `bytes`, and that the body which it announces is all there.
+fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
+    let header: &[u8; HEADER_BYTES] = bytes.first_chunk().ok_or(InvalidPayment::Truncated)?;
+    let [version, kind, placement, reference, ..] = *header;
+    let inputs = usize::from(u16::from_be_bytes(field(header, 4)));
+    let outputs = usize::from(u16::from_be_bytes(field(header, 6)));
+    let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference);
+    match () {
+        () if version != VERSION => Err(InvalidPayment::Version(version)),
+        () if kind > Kind::Redeem as u8 => Err(InvalidPayment::Kind(kind)),
+        () if placement > Placement::Follow as u8 => Err(InvalidPayment::Placement(placement)),
+        () if usize::from(reference) > MAX_REFERENCE_BYTES => Err(InvalidPayment::ReferenceTooLong),
+        () if inputs > MAX_INPUTS => Err(InvalidPayment::TooManyInputs),
+        () if outputs > MAX_OUTPUTS => Err(InvalidPayment::TooManyOutputs),
+        () if bytes.len() < length => Err(InvalidPayment::Truncated),
+        () => Ok(length),
+    }
+}
+
+fn checked_sum<'a>(
+    records: impl Iterator<Item = &'a [u8]>,
+    zero: fn(u16) -> InvalidPayment,
+) -> Result<u64, InvalidPayment> {
+    records.zip(0..).try_fold(0u64, |sum, (record, position)| {
+        let output = read_output(record).ok_or(zero(position))?;
+        sum.checked_add(output.amount.get()).ok_or(InvalidPayment::Overflow)
+    })
+}
+
+#[inline]
+fn read_output(bytes: &[u8]) -> Option<Output> {
+    let amount = Amount::new(u64::from_be_bytes(field(bytes, 32)))?;
+    Some(Output { owner: PublicKey(field(bytes, 0)), amount })
+}
+
+#[inline]
+fn field<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
+    *bytes[offset..].first_chunk().expect("the layout was checked")
+}

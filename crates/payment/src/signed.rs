@@ -1,0 +1,102 @@
+//! A payment with its signatures: the bytes that a client submits.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use thiserror::Error;
+
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
+use crate::{
+    InvalidPayment, Kind, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId,
+    PublicKey, SecretKey, Signature,
+};
+
+const SIGNATURE_BYTES: usize = size_of::<Signature>();
+
+/// The size of the largest valid submission.
+pub const MAX_SIGNED_BYTES: usize = HEADER_BYTES
+    + MAX_INPUTS * (INPUT_BYTES + SIGNATURE_BYTES)
+    + MAX_OUTPUTS * OUTPUT_BYTES
+    + MAX_REFERENCE_BYTES
+    + SIGNATURE_BYTES;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+#[error("no secret key was given for {0}")]
+pub struct MissingKey(pub PublicKey);
+
+/// A payment that obeys the rules and has the right number of signatures, which may yet be forged.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SignedPayment {
+    payment: Payment,
+    digest: [u8; 32],
+    first_inputs_of_owners: SmallVec<[u16; 8]>,
+    bytes: Bytes,
+}
+
+impl SignedPayment {
+    pub fn decode(bytes: Bytes) -> Result<Self, InvalidPayment> {
+        let (payment, digest) = Payment::read(&bytes)?;
+        let first_inputs_of_owners = payment.first_inputs_of_owners();
+        let expected = first_inputs_of_owners.len() + usize::from(payment.kind() != Kind::Transfer);
+        if bytes.len() != payment.body().len() + expected * SIGNATURE_BYTES {
+            return Err(InvalidPayment::SignatureCount { expected });
+        }
+        Ok(Self { payment, digest, first_inputs_of_owners, bytes })
+    }
+
+    pub fn id(&self) -> PaymentId {
+        self.payment.id()
+    }
+
+    pub fn payment(&self) -> &Payment {
+        &self.payment
+    }
+
+    pub fn into_payment(self) -> Payment {
+        self.payment
+    }
+
+    /// The submission: the payment's body, then its signatures.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn signatures(&self) -> &[Signature] {
+        self.bytes[self.payment.body().len()..].as_chunks().0
+    }
+
+    pub(crate) fn digest(&self) -> &[u8; 32] {
+        &self.digest
+    }
+
+    /// Who made signature number `n`, with that owner's first input; the issuer has none.
+    pub(crate) fn signer(&self, n: usize, ledger: &Ledger) -> (PublicKey, Option<u16>) {
+        match self.first_inputs_of_owners.get(n) {
+            Some(&position) => (self.payment.input(position).owner, Some(position)),
+            None => (ledger.issuer, None),
+        }
+    }
+}
+
+impl Payment {
+    /// Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed.
+    pub fn signers(&self, ledger: &Ledger) -> impl Iterator<Item = PublicKey> {
+        let owners = self.first_inputs_of_owners().into_iter().map(|position| self.input(position).owner);
+        owners.chain((self.kind() != Kind::Transfer).then_some(ledger.issuer))
+    }
+
+    /// Signs with those of `keys` that are needed.
+    pub fn sign(&self, ledger: &Ledger, keys: &[&SecretKey]) -> Result<SignedPayment, MissingKey> {
+        let digest = self.digest();
+        let sign = |signer| match keys.iter().find(|key| key.public() == signer) {
+            Some(key) => Ok(key.sign(&ledger.id, &digest)),
+            None => Err(MissingKey(signer)),
+        };
+        let signatures = self.signers(ledger).map(sign).collect::<Result<Vec<_>, _>>()?;
+        Ok(self.with_signatures(&signatures).expect("there is one signature for each signer"))
+    }
+
+    /// Attaches signatures that were made elsewhere, in the order of [`Payment::signers`].
+    pub fn with_signatures(&self, signatures: &[Signature]) -> Result<SignedPayment, InvalidPayment> {
+        SignedPayment::decode([&self.body()[..], signatures.as_flattened()].concat().into())
+    }
+}
