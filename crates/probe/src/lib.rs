@@ -1,0 +1,75 @@
+//! Two small instruments by which tests look into the code that ships.
+//!
+//! [`reached`] marks a rare branch, so that the simulator can prove that it got there. [`planted`]
+//! guards a deliberate bug, so that we can prove that the checks catch it. Without the `planted` feature
+//! it is the constant `false`, and the compiler drops the bug.
+
+use std::{cell::RefCell, collections::BTreeMap};
+
+thread_local! {
+    static REACHED: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+}
+
+/// Counts a visit to a rare branch. Too slow for one that every payment takes.
+#[cold]
+pub fn reached(branch: &'static str) {
+    REACHED.with_borrow_mut(|counts| *counts.entry(branch).or_default() += 1);
+}
+
+/// The branches that this thread has reached since it last asked.
+pub fn take_reached() -> BTreeMap<&'static str, u64> {
+    REACHED.take()
+}
+
+/// A tempting shortcut that breaks a promise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    /// A shard releases an old claim without asking the home.
+    Timer,
+    /// A release drops the whole claim, not one ticket.
+    NoTickets,
+    /// A validator releases after a refused Commit that left no abort record.
+    TrustBusy,
+    /// The home forgets abort records without raising its floor.
+    NoFloor,
+    /// A repeated Commit creates the outputs again.
+    Recreate,
+    /// A log write counts as done before it is synced.
+    AckBeforeSync,
+    /// A leader answers a read without hearing from a quorum.
+    ReadWithoutQuorum,
+    /// A shard believes history that is ahead of its checkpoint.
+    HistoryAhead,
+    /// A starting replica trusts its disk.
+    SkipRejoin,
+}
+
+impl Bug {
+    pub const ALL: [(&str, Bug); 9] = [
+        ("timer", Bug::Timer),
+        ("no-tickets", Bug::NoTickets),
+        ("trust-busy", Bug::TrustBusy),
+        ("no-floor", Bug::NoFloor),
+        ("recreate", Bug::Recreate),
+        ("ack-before-sync", Bug::AckBeforeSync),
+        ("read-without-quorum", Bug::ReadWithoutQuorum),
+        ("history-ahead", Bug::HistoryAhead),
+        ("skip-rejoin", Bug::SkipRejoin),
+    ];
+}
+
+/// Whether the environment variable `TOLLGATE_PLANT` names `bug`.
+#[cfg(feature = "planted")]
+pub fn planted(bug: Bug) -> bool {
+    static PLANTED: std::sync::LazyLock<Option<Bug>> = std::sync::LazyLock::new(|| {
+        let wanted = std::env::var("TOLLGATE_PLANT").ok()?;
+        Some(Bug::ALL.iter().find(|(name, _)| *name == wanted).expect("TOLLGATE_PLANT names no bug").1)
+    });
+    *PLANTED == Some(bug)
+}
+
+#[cfg(not(feature = "planted"))]
+#[inline(always)]
+pub const fn planted(_: Bug) -> bool {
+    false
+}

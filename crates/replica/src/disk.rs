@@ -1,0 +1,149 @@
+//! What replicas need from a disk, and no more. `tollgate-storage` is the real one; the simulator has another.
+//!
+//! A disk keeps three things: for each group a Raft log and at most one checkpoint, and for the whole node
+//! the history of accepted payments. Nothing here returns an I/O error once the node runs: a disk that is
+//! full, fails to sync or reads back damaged takes the node out of service and does not return.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+pub use raft::eraftpb::Entry;
+use thiserror::Error;
+use tollgate_payment::PaymentId;
+use tollgate_topology::{GroupId, IdRange, Membership};
+
+/// A place in a Raft log. The derived order, term first, is Raft's "more up to date".
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
+pub trait Disk: Clone {
+    /// The groups of this lane that have a saved state. Called once, at the start.
+    fn stored(&self) -> Result<Vec<Stored>, Corrupt>;
+
+    /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only at the start.
+    fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt>;
+
+    /// Entries from `first` on and before `end`, whose writes are done: at least one, then up to `max_bytes`.
+    fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry>;
+
+    /// Starts a job without blocking. Log jobs finish in order, and so do all the others, but the two
+    /// queues do not wait for each other.
+    fn submit(&self, job: Job);
+}
+
+/// The accepted payments of every shard that this lane hosts.
+///
+/// A row is a fact: every replica derives the same one from the same log, and it never changes. So rows
+/// may be written twice, come from a snapshot, or outlive a crash that their checkpoint did not. A row is
+/// readable at once, and durable at the latest when a later [`Job::FinishCheckpoint`] is done.
+pub trait History: Clone {
+    fn get(&self, payment: &PaymentId) -> Option<Record>;
+    fn insert(&self, payment: PaymentId, record: Record);
+}
+
+/// What is kept for good of an accepted payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// How many payments its shard and that shard's ancestors had then accepted, itself included; below
+    /// 2^48. A shard that has not counted this far ignores the row, so history is never ahead of the coins.
+    pub serial: u64,
+    pub outputs: u16,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+#[error("stored data is damaged: {0}")]
+pub struct Corrupt(pub String);
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Stored {
+    pub group: GroupId,
+    /// The last [`LogWrite::State`].
+    pub state: Vec<u8>,
+    /// The index of the log's last entry, if it has any.
+    pub last_index: Option<u64>,
+    pub checkpoint: Option<Header>,
+}
+
+/// What a checkpoint is of.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub position: Position,
+    pub range: IdRange,
+    pub membership: Membership,
+}
+
+/// A part of a checkpoint, of about a mebibyte at most.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Piece {
+    /// Bytes that only the group's state machine understands. They are read back as they were written.
+    State(Bytes),
+    /// Rows of history, ascending, and beyond those of the checkpoint's earlier pieces.
+    History(Vec<(PaymentId, Record)>),
+}
+
+/// Where to go on reading a checkpoint: its state, then (for a shard) the history of its range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cursor {
+    /// At the state piece with this number, from zero.
+    State(u64),
+    /// At the first row with this ID or a higher one.
+    History(PaymentId),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum LogWrite {
+    /// Consecutive entries. They replace whatever the log holds from the first one's index on.
+    Append(GroupId, Vec<Entry>),
+    /// Replaces the group's few bytes of state: its term, its vote and the like.
+    State(GroupId, Vec<u8>),
+    /// Drops the entries up to and including this index.
+    Truncate(GroupId, u64),
+    /// Drops all the group's entries and its state. The next entry may have any index.
+    Clear(GroupId),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Job {
+    /// Makes the writes in order, all or none, and syncs them. Ends in [`Done::Logged`].
+    Log { sequence: u64, writes: Vec<LogWrite> },
+    /// Starts the group's next checkpoint, discarding an unfinished one.
+    BeginCheckpoint(GroupId, Header),
+    /// Ends in [`Done::PieceWritten`], whether or not the piece is durable yet.
+    WritePiece { group: GroupId, piece: Piece, token: u64 },
+    /// Syncs the new checkpoint and all history so far, and only then puts it in place of the old one,
+    /// atomically. Ends in [`Done::CheckpointFinished`].
+    FinishCheckpoint { group: GroupId, token: u64 },
+    /// Discards an unfinished checkpoint, if there is one.
+    AbandonCheckpoint(GroupId),
+    /// Durably deletes the group's checkpoint, if there is one.
+    DeleteCheckpoint(GroupId),
+    /// Frees the history of a range that the node no longer holds. Rows written by later jobs stay.
+    ForgetHistory(IdRange),
+    /// Reads and verifies a piece of the checkpoint at log index `index`. Ends in [`Done::PieceRead`].
+    ReadPiece { group: GroupId, index: u64, cursor: Cursor, token: u64 },
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Done {
+    /// Every log job up to this one is synced.
+    Logged {
+        sequence: u64,
+    },
+    PieceWritten {
+        group: GroupId,
+        token: u64,
+    },
+    CheckpointFinished {
+        group: GroupId,
+        token: u64,
+    },
+    /// The piece, and the cursor of the next unless it is the last. `None` if that checkpoint is gone.
+    PieceRead {
+        group: GroupId,
+        token: u64,
+        read: Option<(Piece, Option<Cursor>)>,
+    },
+}

@@ -1,0 +1,6 @@
+//! Raft groups.
+
+pub mod disk;
+mod machine;
+
+pub use machine::Machine;

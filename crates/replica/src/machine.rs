@@ -1,0 +1,44 @@
+//! What a Raft group replicates: a shard, or the directory.
+
+use tollgate_topology::Now;
+
+/// A deterministic state machine, together with what its leader keeps in memory to serve it.
+pub trait Machine: Sized {
+    /// Applies a committed entry. It is `ours` if it is the oldest unapplied one that
+    /// [`Machine::take_proposal`] gave since [`Machine::lead`] was last called.
+    fn apply(&mut self, now: Now, entry: &[u8], ours: bool);
+
+    /// Gives up the IDs from prefix `at` on, as a new machine. Never called during a capture.
+    fn split(&mut self, at: u32) -> Self;
+
+    /// Starts to serve, with everything that earlier leaders committed applied; or stops, leaving the fate
+    /// of its proposals unknown.
+    fn lead(&mut self, now: Now, leading: bool);
+
+    /// Whether [`Machine::take_proposal`] has anything to give.
+    fn has_proposal(&self) -> bool;
+
+    /// The next log entry, which is not empty. It goes into the leader's log without fail.
+    fn take_proposal(&mut self) -> Vec<u8>;
+
+    /// Closes the batch of reads that wait for a quorum, if there are any. Later reads join the next batch.
+    fn close_reads(&mut self) -> bool;
+
+    /// A quorum has confirmed this leader since the batch was closed, and all that was then committed is
+    /// applied. Only one batch is closed at a time.
+    fn answer_reads(&mut self, now: Now);
+
+    /// Starts to copy out the replicated state as it is now, while entries go on being applied.
+    fn begin_capture(&mut self);
+
+    /// The next piece of the capture, of about `max_bytes`; there is at least one. `None` ends the capture.
+    fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>>;
+
+    fn abandon_capture(&mut self);
+
+    /// Loads the next piece of a capture into a machine that began blank.
+    fn restore_piece(&mut self, piece: &[u8]);
+
+    /// Roughly what a capture would add up to.
+    fn size_bytes(&self) -> u64;
+}

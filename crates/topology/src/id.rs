@@ -1,0 +1,168 @@
+//! Names.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_payment::PaymentId;
+
+macro_rules! name {
+    ($(#[$doc:meta])* pub struct $name:ident $($fields:tt)*) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+        pub struct $name $($fields)*
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+name! {
+    /// One data directory in the cluster, counted from 1. A machine that returns empty gets a new ID.
+    pub struct NodeId(pub u32);
+}
+
+name! {
+    /// One start of a node. It is random, because neither the disk nor the clock can be trusted to count.
+    pub struct Incarnation(pub u64);
+}
+
+name! {
+    /// Whose work a request is, for sharing queues fairly.
+    pub struct ClientId(pub u32);
+}
+
+name! {
+    /// One node's place in one Raft group. A node that leaves and returns has a new one.
+    pub struct ReplicaId {
+        /// The version of the membership that added it.
+        pub serial: u32,
+        pub node: NodeId,
+    }
+}
+
+name! {
+    /// A Raft group: a shard, or the directory.
+    ///
+    /// A shard is named by the first prefix of its range. A split leaves the lower half with the parent and
+    /// shards never merge, so the name is unique for good and nobody has to hand it out.
+    pub struct GroupId(u64);
+}
+
+name! {
+    /// The payment IDs whose [`PaymentId::prefix`] lies in `first..=last`.
+    pub struct IdRange {
+        pub first: u32,
+        pub last: u32,
+    }
+}
+
+impl ReplicaId {
+    pub fn to_raft(self) -> u64 {
+        u64::from(self.serial) << 32 | u64::from(self.node.0)
+    }
+
+    pub fn from_raft(id: u64) -> Self {
+        Self { serial: (id >> 32) as u32, node: NodeId(id as u32) }
+    }
+}
+
+impl GroupId {
+    pub const DIRECTORY: Self = Self(1 << 48);
+
+    pub fn shard(first: u32, lane_key: u8) -> Self {
+        Self(1 << 40 | u64::from(first) << 8 | u64::from(lane_key))
+    }
+
+    /// The first prefix of the shard's range.
+    pub fn first(self) -> u32 {
+        (self.0 >> 8) as u32
+    }
+
+    /// A node with `n` lanes runs this group on lane `lane_key % n`.
+    pub fn lane_key(self) -> u8 {
+        self.0 as u8
+    }
+
+    /// The shard that a split at `first` creates. It shares its parent's lane, so a split crosses no thread.
+    pub fn child(self, first: u32) -> Self {
+        Self::shard(first, self.lane_key())
+    }
+
+    /// Never zero.
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits)
+    }
+}
+
+impl IdRange {
+    pub const ALL: Self = Self { first: 0, last: u32::MAX };
+
+    #[inline]
+    pub fn contains(&self, id: &PaymentId) -> bool {
+        self.contains_prefix(id.prefix())
+    }
+
+    #[inline]
+    pub fn contains_prefix(&self, prefix: u32) -> bool {
+        (self.first..=self.last).contains(&prefix)
+    }
+
+    /// The parts below `at` and from `at` on, if neither is empty.
+    pub fn split(&self, at: u32) -> Option<(Self, Self)> {
+        (self.first < at && at <= self.last)
+            .then(|| (Self { last: at - 1, ..*self }, Self { first: at, ..*self }))
+    }
+
+    /// What is left of this range without `other`.
+    pub fn without(&self, other: &Self) -> impl Iterator<Item = Self> + use<> {
+        let below =
+            (self.first < other.first).then(|| Self { last: self.last.min(other.first - 1), ..*self });
+        let above = (other.last < self.last).then(|| Self { first: self.first.max(other.last + 1), ..*self });
+        below.into_iter().chain(above)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "n{}", self.0)
+    }
+}
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for ClientId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "client {}", self.0)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.node, self.serial)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if *self == Self::DIRECTORY { f.write_str("directory") } else { write!(f, "{:08x}", self.first()) }
+    }
+}
+
+impl fmt::Display for IdRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}-{:08x}", self.first, self.last)
+    }
+}

@@ -1,0 +1,17 @@
+//! Who holds what: names for nodes, Raft groups and ranges of IDs, and the map between them.
+//!
+//! These are the words that the ledger, the validator, the replicas and the directory share. Nothing
+//! here decides anything.
+
+mod id;
+mod map;
+mod membership;
+mod order;
+
+pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
+pub use map::{RangeMap, Route};
+pub use membership::{Member, Membership};
+pub use order::{Order, Step};
+
+/// A reading of the node's monotonic clock: the time since some moment in this start of the node.
+pub type Now = std::time::Duration;

@@ -1,0 +1,104 @@
+//! The range map: where to send a request for an ID.
+//!
+//! It is only a hint, pieced together from the directory and from redirects in any order. That is safe
+//! to merge because every part moves one way: shards only appear, and versions and terms only grow.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, IdRange, Membership, NodeId};
+
+/// What somebody knows of one group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    pub group: GroupId,
+    pub range: IdRange,
+    pub membership: Membership,
+    pub term: u64,
+    /// The leader in `term`, if it is known.
+    pub leader: Option<NodeId>,
+}
+
+impl Route {
+    /// Takes from `other`, a route of the same group, whatever is newer. Returns whether anything was.
+    pub fn merge(&mut self, other: &Route) -> bool {
+        let narrower = other.range.last < self.range.last;
+        if narrower {
+            self.range = other.range;
+        }
+        let changed = other.membership.version > self.membership.version;
+        if changed {
+            self.membership = other.membership.clone();
+        }
+        let elected = (other.term, other.leader.is_some()) > (self.term, self.leader.is_some());
+        if elected {
+            (self.term, self.leader) = (other.term, other.leader);
+        }
+        narrower || changed || elected
+    }
+
+    /// The leader, unless it is known to have left.
+    pub fn serving_node(&self) -> Option<NodeId> {
+        self.leader.filter(|&leader| self.membership.on(leader).is_some())
+    }
+}
+
+/// A route for every ID.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RangeMap {
+    /// Each route's first prefix, ascending from zero; apart, so that a search stays in cache.
+    firsts: Vec<u32>,
+    routes: Vec<Route>,
+}
+
+impl RangeMap {
+    /// # Panics
+    /// If no route starts at the first ID.
+    pub fn new(routes: impl IntoIterator<Item = Route>) -> Self {
+        let mut routes: Vec<Route> = routes.into_iter().collect();
+        routes.sort_by_key(|route| route.range.first);
+        let firsts: Vec<u32> = routes.iter().map(|route| route.range.first).collect();
+        assert_eq!(firsts.first(), Some(&0), "a range map covers every ID");
+        Self { firsts, routes }
+    }
+
+    #[inline]
+    pub fn route(&self, prefix: u32) -> &Route {
+        &self.routes[self.position(prefix)]
+    }
+
+    /// The place in [`RangeMap::routes`] of the route for `prefix`. It changes when a shard appears.
+    #[inline]
+    pub fn position(&self, prefix: u32) -> usize {
+        self.firsts.partition_point(|&first| first <= prefix) - 1
+    }
+
+    /// In ID order.
+    pub fn routes(&self) -> &[Route] {
+        &self.routes
+    }
+
+    /// Merges news of a shard. Returns whether it was news.
+    pub fn learn(&mut self, news: &Route) -> bool {
+        let added = self.divide_at(news.range.first, news);
+        // A range that ends early betrays a child, which began with the members of its parent.
+        let child = news.range.last.checked_add(1).is_some_and(|next| {
+            let parent = self.route(next).clone();
+            self.divide_at(next, &Route { group: parent.group.child(next), term: 0, ..parent })
+        });
+        let position = self.position(news.range.first);
+        self.routes[position].merge(news) || added || child
+    }
+
+    /// Makes a route like `template` start at `first`, unless one does.
+    fn divide_at(&mut self, first: u32, template: &Route) -> bool {
+        let position = self.position(first);
+        let Some((lower, upper)) = self.routes[position].range.split(first) else { return false };
+        self.routes[position].range = lower;
+        // Version zero makes the members a guess, which any word from the shard itself replaces.
+        let membership = Membership { version: 0, ..template.membership.clone() };
+        self.firsts.insert(position + 1, first);
+        self.routes.insert(position + 1, Route { range: upper, membership, ..template.clone() });
+        true
+    }
+}

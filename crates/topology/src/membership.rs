@@ -1,0 +1,60 @@
+//! The members of a Raft group.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, NodeId, ReplicaId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub id: ReplicaId,
+    /// Otherwise a learner.
+    pub voter: bool,
+    /// The start of its node during which it was added. Within that start it has nothing to forget.
+    pub added_during: Option<Incarnation>,
+}
+
+/// A membership that the group's log has committed. A node appears in it at most once.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Membership {
+    /// Counts the changes. A child carries on from its parent's count.
+    pub version: u32,
+    pub members: Vec<Member>,
+    /// The voter that the move under way replaces. It is in the log so that any leader can finish the move.
+    pub leaving: Option<ReplicaId>,
+}
+
+impl Membership {
+    /// The voters with which a cluster is formed.
+    pub fn founding(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        let founder = |node| Member { id: ReplicaId { serial: 0, node }, voter: true, added_during: None };
+        Self { version: 0, members: nodes.into_iter().map(founder).collect(), leaving: None }
+    }
+
+    pub fn on(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id.node == node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.id.node)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.members.iter().filter(|member| member.voter).map(|member| member.id)
+    }
+
+    pub fn learner(&self) -> Option<&Member> {
+        self.members.iter().find(|member| !member.voter)
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.leaving.is_some() || self.learner().is_some()
+    }
+
+    /// Whether this proves that `replica` was removed, which is for good.
+    pub fn has_removed(&self, replica: ReplicaId) -> bool {
+        !self.members.is_empty()
+            && replica.serial <= self.version
+            && self.members.iter().all(|member| member.id != replica)
+    }
+}
