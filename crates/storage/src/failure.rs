@@ -1,0 +1,70 @@
+//! What takes a node out of service, and how it is told.
+
+use std::{
+    fmt,
+    io::{self, ErrorKind},
+};
+
+use thiserror::Error;
+use tollgate_replica::disk::Corrupt;
+
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+#[error("{kind}: {message}")]
+pub struct Failure {
+    pub kind: FailureKind,
+    pub message: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FailureKind {
+    /// The data is intact. Free some space and start again.
+    Full,
+    /// A read, write or sync failed.
+    Io,
+    /// The data is damaged, and only [`crate::set_aside`] helps.
+    Corrupt,
+    /// The data is intact, but another version of Tollgate wrote it.
+    Version,
+    /// Another process has the directory open.
+    InUse,
+}
+
+impl Failure {
+    pub(crate) fn new(kind: FailureKind, message: impl fmt::Display) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+
+    pub(crate) fn corrupt(message: impl fmt::Display) -> Self {
+        Self::new(FailureKind::Corrupt, message)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        let kind = match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => FailureKind::Full,
+            // A file that is cut short, or does not parse.
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => FailureKind::Corrupt,
+            _ => FailureKind::Io,
+        };
+        Self::new(kind, error)
+    }
+}
+
+impl From<Corrupt> for Failure {
+    fn from(corrupt: Corrupt) -> Self {
+        Self::corrupt(corrupt.0)
+    }
+}
+
+impl fmt::Display for FailureKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Full => "the disk is full",
+            Self::Io => "the disk failed",
+            Self::Corrupt => "stored data is damaged",
+            Self::Version => "stored data has another format",
+            Self::InUse => "another process is using the data directory",
+        })
+    }
+}
