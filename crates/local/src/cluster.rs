@@ -1,0 +1,238 @@
+//! The cluster's folder and its nodes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tempfile::TempDir;
+use tollgate_payment::{Ledger, SecretKey};
+
+use crate::{LocalNode, Spec};
+
+const SAVED: &str = "local.json";
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+
+/// Dropping it kills every node.
+pub struct LocalCluster {
+    nodes: Vec<LocalNode>,
+    spec: Spec,
+    dir: PathBuf,
+    temporary: Option<TempDir>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    spec: Spec,
+    nodes: usize,
+}
+
+impl LocalCluster {
+    /// Forms a new cluster in `dir`, and starts nothing.
+    pub fn create(dir: &Path, spec: Spec) -> Result<Self> {
+        ensure!(spec.nodes > 0 && spec.zones > 0, "a cluster needs at least one node and one zone");
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let cluster = Self::describe(dir, Saved { nodes: spec.nodes + spec.validators, spec })?;
+        let plan = cluster.dir.join("cluster.toml");
+        fs::write(&plan, cluster.plan()?)?;
+        run(cluster.command().arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir))?;
+        cluster.save()?;
+        Ok(cluster)
+    }
+
+    /// Like [`LocalCluster::create`], in a folder under `TMPDIR` that is deleted with the cluster.
+    pub fn temporary(spec: Spec) -> Result<Self> {
+        let dir = tempfile::Builder::new().prefix("tollgate-").tempdir()?;
+        let mut cluster = Self::create(dir.path(), spec)?;
+        cluster.temporary = Some(dir);
+        Ok(cluster)
+    }
+
+    /// The cluster that was created in `dir`, if one was. Starts nothing.
+    pub fn open(dir: &Path) -> Result<Option<Self>> {
+        let Ok(saved) = fs::read(dir.join(SAVED)) else { return Ok(None) };
+        let saved = serde_json::from_slice(&saved).with_context(|| format!("cannot read {SAVED}"))?;
+        Self::describe(dir, saved).map(Some)
+    }
+
+    /// Leaves a temporary cluster's folder in place, for a look at the logs.
+    pub fn keep_files(&mut self) {
+        self.temporary.take().map(TempDir::keep);
+    }
+
+    /// Starts the nodes that are not running, and waits until all are ready.
+    pub async fn start(&mut self) -> Result<()> {
+        for node in &mut self.nodes {
+            if !node.is_running() {
+                node.start()?;
+            }
+        }
+        self.wait_until_ready().await
+    }
+
+    /// Waits for every node that was started and not killed.
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        for node in self.nodes.iter_mut().filter(|node| node.pid().is_some()) {
+            node.wait_until_ready().await?;
+        }
+        Ok(())
+    }
+
+    /// Asks every node to stop, and kills those that do not.
+    pub async fn stop(&mut self) {
+        self.nodes.iter_mut().for_each(LocalNode::terminate);
+        let deadline = tokio::time::Instant::now() + STOP_WITHIN;
+        for node in &mut self.nodes {
+            node.wait_for_exit(deadline - tokio::time::Instant::now()).await;
+            node.kill();
+        }
+    }
+
+    /// `kill -9` of every node at the same moment.
+    pub fn kill_all(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.signal(Signal::KILL));
+        self.nodes.iter_mut().for_each(LocalNode::kill);
+    }
+
+    /// Prepares one more node, in the next zone, and returns its number. It joins when it is started.
+    pub fn add_node(&mut self) -> Result<usize> {
+        let node = LocalNode::new(&self.dir, &self.spec, self.nodes.len());
+        let mut command = self.command();
+        command.args(["node", "new", &node.name, "--zone", &node.zone]);
+        command.args(["--api-listen", &node.api_address.to_string()]);
+        command.args(["--peer-listen", &node.peer_listen.to_string()]);
+        command.args(["--peer-address", &node.peer_address.to_string()]);
+        for seed in self.nodes.iter().rev().take(16) {
+            command.args(["--seed", &seed.peer_address.to_string()]);
+        }
+        run(command.arg("--out").arg(node.dir()))?;
+        self.nodes.push(node);
+        self.save()?;
+        Ok(self.nodes.len() - 1)
+    }
+
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    pub fn nodes_mut(&mut self) -> &mut [LocalNode] {
+        &mut self.nodes
+    }
+
+    pub fn node(&self, number: usize) -> &LocalNode {
+        &self.nodes[number]
+    }
+
+    pub fn node_mut(&mut self, number: usize) -> &mut LocalNode {
+        &mut self.nodes[number]
+    }
+
+    pub fn endpoints(&self) -> Vec<String> {
+        self.nodes.iter().map(LocalNode::endpoint).collect()
+    }
+
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The cluster's secrets: its certificate authority, the issuer's key and the first tokens.
+    pub fn admin_dir(&self) -> PathBuf {
+        self.dir.join("admin")
+    }
+
+    /// The certificate that clients of a secure cluster trust.
+    pub fn ca_path(&self) -> PathBuf {
+        self.admin_dir().join("ca.pem")
+    }
+
+    pub fn issuer_path(&self) -> PathBuf {
+        self.admin_dir().join("issuer.key")
+    }
+
+    pub fn issuer_seed(&self) -> Result<[u8; 32]> {
+        let mut seed = [0; 32];
+        hex::decode_to_slice(self.secret("issuer.key")?, &mut seed).context("issuer.key is not a key")?;
+        Ok(seed)
+    }
+
+    pub fn issuer(&self) -> Result<SecretKey> {
+        Ok(SecretKey::from_seed(&self.issuer_seed()?))
+    }
+
+    pub fn ledger(&self) -> Result<Ledger> {
+        Ok(serde_json::from_str(&self.secret("ledger.json")?)?)
+    }
+
+    /// Only a secure cluster asks for it.
+    pub fn client_token(&self) -> Result<String> {
+        self.secret("client.token")
+    }
+
+    /// Only a secure cluster asks for it.
+    pub fn admin_token(&self) -> Result<String> {
+        self.secret("admin.token")
+    }
+
+    /// The `tollgate` binary, with an environment that points its commands at this cluster as its admin.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.spec.binary);
+        command.env("TOLLGATE_ENDPOINTS", self.endpoints().join(","));
+        command.env("TOLLGATE_ADMIN_DIR", self.admin_dir());
+        if let (true, Ok(token)) = (self.spec.secure, self.admin_token()) {
+            command.env("TOLLGATE_TOKEN", token).env("TOLLGATE_CA", self.ca_path());
+        }
+        command
+    }
+
+    fn describe(dir: &Path, Saved { spec, nodes }: Saved) -> Result<Self> {
+        let dir = dir.canonicalize()?;
+        let nodes = (0..nodes).map(|number| LocalNode::new(&dir, &spec, number)).collect();
+        Ok(Self { nodes, spec, dir, temporary: None })
+    }
+
+    fn save(&self) -> Result<()> {
+        let saved = Saved { spec: self.spec.clone(), nodes: self.nodes.len() };
+        Ok(fs::write(self.dir.join(SAVED), serde_json::to_vec_pretty(&saved)?)?)
+    }
+
+    /// The file that `tollgate init` reads.
+    fn plan(&self) -> Result<String> {
+        let nodes = self.nodes.iter().enumerate().map(|(number, node)| {
+            json!({
+                "name": node.name,
+                "zone": node.zone,
+                "role": if number < self.spec.nodes { "both" } else { "validator" },
+                "api_listen": node.api_address,
+                "peer_listen": node.peer_listen,
+                "peer_address": node.peer_address,
+            })
+        });
+        let Spec { replicas, secure, shards, .. } = self.spec;
+        let mut plan = json!({ "replicas": replicas, "secure": secure, "nodes": Vec::from_iter(nodes) });
+        if let Some(shards) = shards {
+            plan["shards"] = shards.into();
+        }
+        Ok(toml::to_string(&plan)?)
+    }
+
+    fn secret(&self, name: &str) -> Result<String> {
+        let path = self.admin_dir().join(name);
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(text.trim().to_owned())
+    }
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let output = command.output().with_context(|| format!("cannot run {program}"))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}

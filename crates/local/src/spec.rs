@@ -1,0 +1,95 @@
+//! What kind of local cluster to make.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Spec {
+    /// Nodes that hold shards. Node `n` lies in zone `n % zones`.
+    pub nodes: usize,
+    /// Further nodes, numbered after those, that only validate.
+    pub validators: usize,
+    pub zones: usize,
+    pub replicas: usize,
+    /// How many shards to start with, if not as many as `tollgate init` would choose.
+    pub shards: Option<usize>,
+    /// What each node sizes its threads for, if not an equal share of the machine.
+    pub cores_per_node: Option<usize>,
+    /// TLS and credentials on the public API. Links between nodes always have them.
+    pub secure: bool,
+    /// Nodes tell each other another address than they listen on, and the caller puts a proxy there.
+    pub proxied: bool,
+    pub addresses: Addresses,
+    /// Keys of `node.toml` and their values, for every node.
+    pub settings: Vec<(String, String)>,
+    /// Environment variables, for every node.
+    pub env: Vec<(String, String)>,
+    /// The `tollgate` binary.
+    #[serde(skip, default = "this_program")]
+    pub binary: PathBuf,
+}
+
+impl Spec {
+    /// Three replicas in three zones, as far as the nodes go, run by the program that is running now.
+    pub fn new(nodes: usize) -> Self {
+        Self {
+            nodes,
+            validators: 0,
+            zones: nodes.min(3),
+            replicas: if nodes < 3 { 1 } else { 3 },
+            shards: None,
+            cores_per_node: None,
+            secure: false,
+            proxied: false,
+            addresses: Addresses::private(),
+            settings: Vec::new(),
+            env: Vec::new(),
+            binary: this_program(),
+        }
+    }
+}
+
+fn this_program() -> PathBuf {
+    std::env::current_exe().unwrap_or_else(|_| "tollgate".into())
+}
+
+/// Where the nodes listen.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum Addresses {
+    /// Node `n` has the `n`th loopback address from this one to itself.
+    OwnHosts { first: Ipv4Addr },
+    /// Node `n` serves clients on 127.0.0.1 at the `n`th port from this one.
+    OwnPorts { first: u16 },
+}
+
+/// The ports of one node.
+#[derive(Clone, Copy)]
+pub(crate) enum Door {
+    Api = 0,
+    Peer = 1,
+    Proxy = 2,
+}
+
+impl Addresses {
+    /// Drawn at random, so that many clusters can run at once.
+    pub fn private() -> Self {
+        if cfg!(target_os = "linux") {
+            Self::OwnHosts { first: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1) }
+        } else {
+            Self::OwnPorts { first: rand::random_range(100..290) * 100 }
+        }
+    }
+
+    pub(crate) fn of(self, node: usize, door: Door) -> SocketAddr {
+        match self {
+            Self::OwnHosts { first } => {
+                (Ipv4Addr::from_bits(first.to_bits() + node as u32), 7300 + door as u16).into()
+            }
+            Self::OwnPorts { first } => {
+                (Ipv4Addr::LOCALHOST, first.saturating_add(1000 * door as u16 + node as u16)).into()
+            }
+        }
+    }
+}
