@@ -1,0 +1,84 @@
+//! The cluster's certificate authority.
+
+use std::{
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, SerialNumber,
+};
+
+use crate::{ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, files};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_DAYS: u32 = 20 * 365;
+
+/// Whoever holds this can add a node to the cluster. No node needs it.
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, Error> {
+        // Each cluster's authority has its own name, so that a stranger's is reported as unknown.
+        let name = format!("Tollgate cluster {:08x}", rand::random::<u32>());
+        let mut params = params(&name, Vec::new(), SystemTime::now() + DAY * AUTHORITY_DAYS)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        Ok(Self { certificate_pem: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
+    }
+
+    pub fn load(folder: &Path) -> Result<Self, Error> {
+        let certificate_pem = files::read(&folder.join(AUTHORITY_FILE))?;
+        let key = KeyPair::from_pem(&files::read(&folder.join(AUTHORITY_KEY_FILE))?)
+            .map_err(|_| Error::Malformed("authority's key"))?;
+        let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key)
+            .map_err(|_| Error::Malformed("authority's certificate"))?;
+        Ok(Self { certificate_pem, issuer })
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<(), Error> {
+        files::write_private(&folder.join(AUTHORITY_KEY_FILE), &self.issuer.key().serialize_pem())?;
+        files::write_public(&folder.join(AUTHORITY_FILE), &self.certificate_pem)
+    }
+
+    /// What a client of the public API must trust.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Makes a key and a certificate for the node called `name`, by which it can later be revoked.
+    /// `hosts` are the host names and IP addresses at which clients reach its public API.
+    pub fn issue(&self, name: &str, hosts: &[String], expires: SystemTime) -> Result<Credentials, Error> {
+        let names = hosts.iter().cloned().chain([ANY_NODE.to_owned()]).collect();
+        let mut params = params(name, names, expires)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority_pem: self.certificate_pem.clone(),
+            certificate_pem: params.signed_by(&key, &self.issuer)?.pem(),
+            key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+fn params(name: &str, hosts: Vec<String>, expires: SystemTime) -> Result<CertificateParams, Error> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    // These two top bits keep the number positive and its printed length fixed.
+    let serial = rand::random::<u128>() >> 2 | 1 << 126;
+    params.serial_number = Some(SerialNumber::from_slice(&serial.to_be_bytes()));
+    // A machine whose clock is behind must not refuse a new certificate.
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = expires.into();
+    Ok(params)
+}

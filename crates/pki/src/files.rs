@@ -1,0 +1,41 @@
+//! PEM files in a folder.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use crate::Error;
+
+/// The authority's certificate, which nodes and clients trust.
+pub const AUTHORITY_FILE: &str = "ca.pem";
+pub const AUTHORITY_KEY_FILE: &str = "ca.key";
+pub const NODE_FILE: &str = "node.pem";
+pub const NODE_KEY_FILE: &str = "node.key";
+
+/// Replaces a file, all at once, with one that only its owner could ever read.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    write(path, text, 0o600)
+}
+
+pub(crate) fn write_public(path: &Path, text: &str) -> Result<(), Error> {
+    write(path, text, 0o644)
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|cause| Error::File { path: path.into(), cause })
+}
+
+fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    let replace = || -> io::Result<()> {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let draft = path.with_extension(format!("{:08x}.tmp", rand::random::<u32>()));
+        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    replace().map_err(|cause| Error::File { path: path.into(), cause })
+}

@@ -1,0 +1,24 @@
+//! Certificates: who may reach the peer port, and how a client knows that it has reached a node.
+//!
+//! A cluster has one [`Authority`], which stays with the operator and signs nothing but nodes'
+//! [`Credentials`]. Clients and admins use tokens instead, so nothing of theirs can open the peer port.
+//! A running node holds an [`Identity`]: TLS configurations whose certificate can be replaced, and a
+//! list of revoked certificates that can change, without closing a listener.
+
+mod authority;
+mod certificate;
+mod credentials;
+mod error;
+mod files;
+mod identity;
+
+pub use authority::Authority;
+pub use certificate::Certificate;
+pub use credentials::Credentials;
+pub use error::{Error, Refusal};
+pub use files::{AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private};
+pub use identity::Identity;
+
+/// A name in every node's certificate. Nodes ask it of each other instead of a host name, since the
+/// way to a peer may lead through proxies and translated addresses.
+pub const ANY_NODE: &str = "node.tollgate.invalid";
