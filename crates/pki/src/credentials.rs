@@ -4,12 +4,11 @@ use std::{fmt, path::Path};
 
 use rustls::{
     RootCertStore,
-    crypto::ring,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::CertifiedKey,
 };
 
-use crate::{AUTHORITY_FILE, Certificate, Error, NODE_FILE, NODE_KEY_FILE, files};
+use crate::{AUTHORITY_FILE, Certificate, Error, NODE_FILE, NODE_KEY_FILE, files, provider};
 
 /// A node's key and certificate, and the authorities that it trusts: one, or two while the first is
 /// being replaced.
@@ -52,7 +51,7 @@ impl Credentials {
     pub(crate) fn certified_key(&self) -> Result<CertifiedKey, Error> {
         let key = PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
             .map_err(|_| Error::Malformed("node's key"))?;
-        Ok(CertifiedKey::from_der(vec![self.der()?], key, &ring::default_provider())?)
+        Ok(CertifiedKey::from_der(vec![self.der()?], key, &provider())?)
     }
 
     pub(crate) fn roots(&self) -> Result<RootCertStore, Error> {

@@ -10,7 +10,6 @@ use std::{
 use rustls::{
     ClientConfig, CommonState, ServerConfig,
     client::Resumption,
-    crypto::{CryptoProvider, ring},
     pki_types::UnixTime,
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
@@ -18,7 +17,7 @@ use rustls::{
 };
 use tokio::sync::watch;
 
-use crate::{Certificate, Credentials, Error, Refusal};
+use crate::{Certificate, Credentials, Error, Refusal, provider};
 
 /// Timers do not follow the wall clock, so a wait for an expiry looks at the clock this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
@@ -152,8 +151,4 @@ impl Configs {
         let certificate = credentials.certificate()?;
         Ok(Self { certificate, key, peer_server: Arc::new(server), peer_client: Arc::new(client) })
     }
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
 }

@@ -12,13 +12,21 @@ mod error;
 mod files;
 mod identity;
 
+use std::sync::Arc;
+
 pub use authority::Authority;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use error::{Error, Refusal};
 pub use files::{AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private};
 pub use identity::Identity;
+use rustls::crypto::{CryptoProvider, ring};
 
 /// A name in every node's certificate. Nodes ask it of each other instead of a host name, since the
 /// way to a peer may lead through proxies and translated addresses.
 pub const ANY_NODE: &str = "node.tollgate.invalid";
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
