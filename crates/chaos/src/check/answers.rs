@@ -1,0 +1,148 @@
+//! The rules that each single answer must obey.
+
+use tollgate_payment::{RejectReason, Rejection, RetryReason};
+
+use super::{Facts, Judgement, Promise};
+use crate::record::{Asked, Coin, Exchange, Micros, Reply, Tag};
+
+type Ruling = Result<(), (Promise, &'static str)>;
+
+pub fn judge(facts: &Facts, part: usize, exchange: &Exchange, judgement: &mut Judgement) {
+    let case = Case { facts, part, exchange };
+    let ruling = match &exchange.question {
+        Asked::Submit { payment, inputs, forged: false } => case.submission(payment, inputs),
+        Asked::Submit { payment, inputs, forged: true } => case.forgery(payment, inputs),
+        Asked::Status(payment) => {
+            let probed = !exchange.reply.is_open() && case.knew(facts.acked(part, payment));
+            judgement.acks_probed += u64::from(probed);
+            case.status(payment)
+        }
+        Asked::Coin(coin) => case.coin(coin),
+    };
+    judgement.exchanges += 1;
+    if let Err((promise, why)) = ruling {
+        judgement.violation(promise, format_args!("{why}: record {part}, {exchange:?}"));
+    }
+}
+
+struct Case<'a> {
+    facts: &'a Facts,
+    part: usize,
+    exchange: &'a Exchange,
+}
+
+impl Case<'_> {
+    fn submission(&self, payment: &Tag, inputs: &[Coin]) -> Ruling {
+        match self.exchange.reply {
+            Reply::Accepted => {
+                let since = self.facts.earliest(self.part, payment);
+                let mut needed = inputs.iter().map(|coin| &coin.parent).chain([payment]);
+                needed.try_for_each(|id| self.had_majority(id, since))?;
+                let orphan = inputs.iter().any(|coin| !self.was_sent(&coin.parent));
+                forbid(orphan, Promise::AllOrNothing, "accepted before its parent was sent")
+            }
+            Reply::Rejected(rejection) => {
+                forbid(self.facts.is_accepted(payment), Promise::FinalAnswersStay, "accepted and rejected")?;
+                self.rejection(payment, inputs, rejection)
+            }
+            Reply::NotNow(RetryReason::ParentUnseen) => {
+                let all_made = inputs.iter().all(|coin| self.knew(self.facts.known_made(self.part, coin)));
+                forbid(all_made, self.forgetting(), "every parent had been acked")
+            }
+            Reply::NotNow(_) | Reply::Lost => Ok(()),
+            Reply::NotFound | Reply::Unspent | Reply::Spent => Err(MISFIT),
+        }
+    }
+
+    fn forgery(&self, payment: &Tag, inputs: &[Coin]) -> Ruling {
+        match self.exchange.reply {
+            Reply::Accepted => {
+                let genuine = self.was_sent(payment) && self.facts.is_accepted(payment);
+                forbid(!genuine, Promise::OnlySignedPayments, "a forgery was accepted")
+            }
+            Reply::Rejected(rejection) if rejection.reason != RejectReason::BadSignature => {
+                self.rejection(payment, inputs, rejection)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Clients here send nothing invalid but forgeries, so the one good reason is another's spend.
+    fn rejection(&self, payment: &Tag, inputs: &[Coin], rejection: Rejection) -> Ruling {
+        let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
+        let spender = blamed.and_then(|coin| self.facts.spender(coin));
+        let caused = rejection.reason == RejectReason::InputSpent
+            && spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender));
+        forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
+    }
+
+    fn status(&self, payment: &Tag) -> Ruling {
+        match self.exchange.reply {
+            Reply::Accepted => {
+                forbid(!self.was_sent(payment), Promise::OnlySignedPayments, "it was not sent")
+            }
+            Reply::NotFound => {
+                let acked = self.knew(self.facts.acked(self.part, payment));
+                forbid(acked, self.forgetting(), "it had been acked")?;
+                self.had_majority(payment, self.exchange.asked)
+            }
+            Reply::NotNow(_) | Reply::Lost => Ok(()),
+            Reply::Rejected(_) | Reply::Unspent | Reply::Spent => Err(MISFIT),
+        }
+    }
+
+    fn coin(&self, coin: &Coin) -> Ruling {
+        match self.exchange.reply {
+            Reply::Spent => {
+                let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
+                forbid(!spent, Promise::AllOrNothing, "no accepted payment had spent it")
+            }
+            Reply::Unspent => {
+                let made = self.facts.is_accepted(&coin.parent) && self.was_sent(&coin.parent);
+                forbid(!made, Promise::AllOrNothing, "its parent was not accepted")?;
+                let spent = self.knew(self.facts.known_spent(self.part, coin));
+                forbid(spent, self.forgetting(), "it was known to be spent")?;
+                self.had_majority(&coin.parent, self.exchange.asked)
+            }
+            Reply::NotFound => {
+                let made = self.knew(self.facts.known_made(self.part, coin));
+                forbid(made, self.forgetting(), "its parent had been acked")?;
+                self.had_majority(&coin.parent, self.exchange.asked)
+            }
+            Reply::NotNow(_) | Reply::Lost => Ok(()),
+            Reply::Accepted | Reply::Rejected(_) => Err(MISFIT),
+        }
+    }
+
+    /// The shard of `id` must have had a majority at some moment between `since` and the answer.
+    fn had_majority(&self, id: &Tag, since: Micros) -> Ruling {
+        let guessed = self.facts.parts[self.part].outages.iter().any(|outage| {
+            outage.from < since
+                && self.exchange.answered < outage.until
+                && outage.ranges.iter().any(|range| range.contains_prefix(id.prefix()))
+        });
+        forbid(guessed, Promise::NeverGuesses, "a shard that this needs had no majority")
+    }
+
+    /// Whether something learnt at `time` was known before the question left.
+    fn knew(&self, time: Micros) -> bool {
+        time < self.exchange.asked
+    }
+
+    /// Whether the cluster can have seen the payment before it answered.
+    fn was_sent(&self, payment: &Tag) -> bool {
+        self.facts.earliest(self.part, payment) <= self.exchange.answered
+    }
+
+    /// The promise that is broken by denying an ack now.
+    fn forgetting(&self) -> Promise {
+        let closing = self.facts.parts[self.part].closing <= self.exchange.asked;
+        if closing { Promise::AckIsSaved } else { Promise::AckIsVisible }
+    }
+}
+
+const MISFIT: (Promise, &str) = (Promise::NeverGuesses, "the answer belongs to another kind of question");
+
+fn forbid(broken: bool, promise: Promise, why: &'static str) -> Ruling {
+    if broken { Err((promise, why)) } else { Ok(()) }
+}

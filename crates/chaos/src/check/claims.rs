@@ -1,0 +1,93 @@
+//! How long claims last.
+//!
+//! A client sees a claim only by being refused for it. The holder is one of the other payments that name
+//! the coin, and the claim has outlived the last time that any of those was in a client's hands.
+
+use std::fmt::Display;
+
+use hashbrown::HashMap;
+use tollgate_payment::RetryReason;
+
+use super::{Judgement, Promise, facts::Part};
+use crate::record::{Asked, Coin, Exchange, Micros, Reply, Tag};
+
+const LONGEST_CLAIM_S: f64 = 10.0;
+
+pub struct Claims<'a> {
+    part: &'a Part,
+    /// Every submission that names a contested coin.
+    attempts: HashMap<Coin, Vec<Attempt>>,
+    refusals: Vec<(Attempt, Vec<Coin>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    payment: Tag,
+    asked: Micros,
+    answered: Micros,
+}
+
+impl<'a> Claims<'a> {
+    pub fn new(part: &'a Part) -> Self {
+        Self { part, attempts: HashMap::new(), refusals: Vec::new() }
+    }
+
+    pub fn watch(&mut self, exchange: &Exchange) {
+        let Asked::Submit { payment, inputs, forged: false } = &exchange.question else { return };
+        let attempt = Attempt { payment: *payment, asked: exchange.asked, answered: exchange.answered };
+        for coin in inputs.iter().filter(|coin| self.part.contested.contains(*coin)) {
+            self.attempts.entry(*coin).or_default().push(attempt);
+        }
+        if exchange.reply == Reply::NotNow(RetryReason::InputHeld) {
+            self.refusals.push((attempt, inputs.clone()));
+        }
+    }
+
+    pub fn judge_refusals(&mut self, judgement: &mut Judgement) {
+        self.attempts.values_mut().for_each(|attempts| attempts.sort_by_key(|attempt| attempt.asked));
+        for (refused, inputs) in &self.refusals {
+            let from = inputs.iter().map(|coin| self.last_rival(coin, refused)).max().unwrap_or_default();
+            let claim = format_args!("the claim that held up {:?}", refused.payment);
+            self.judge(from, refused.asked, claim, judgement);
+        }
+    }
+
+    /// When a client was last waiting on a rival of `refused` for the coin; with none, when the coin was
+    /// first named.
+    fn last_rival(&self, coin: &Coin, refused: &Attempt) -> Micros {
+        let attempts = &self.attempts[coin];
+        let before = &attempts[..attempts.partition_point(|attempt| attempt.asked <= refused.answered)];
+        let mut last = before[0].asked;
+        for rival in before.iter().rev().filter(|attempt| attempt.payment != refused.payment) {
+            last = last.max(rival.answered);
+            if last >= refused.asked {
+                break;
+            }
+        }
+        last
+    }
+
+    /// The time allowed starts afresh whenever a majority returns.
+    pub fn judge(&self, from: Micros, until: Micros, claim: impl Display, judgement: &mut Judgement) {
+        let seconds = self.longest_stretch_with_majority(from, until) as f64 / 1e6;
+        judgement.longest_claim_s = judgement.longest_claim_s.max(seconds);
+        if seconds > LONGEST_CLAIM_S {
+            let description = format_args!("{claim} lasted {seconds:.1} s between {from} and {until} µs");
+            judgement.violation(Promise::ClaimsEnd, description);
+        }
+    }
+
+    fn longest_stretch_with_majority(&self, mut from: Micros, until: Micros) -> Micros {
+        let mut gaps: Vec<_> = self.part.outages.iter().map(|outage| (outage.from, outage.until)).collect();
+        if !self.part.faults_known && from < until {
+            gaps.extend(self.part.no_majority.range(from..until).map(|&at| (at, at)));
+        }
+        gaps.sort_unstable();
+        let mut longest = 0;
+        for (lost, back) in gaps.into_iter().chain([(until, until)]) {
+            longest = longest.max(lost.min(until).saturating_sub(from));
+            from = from.max(back);
+        }
+        longest
+    }
+}

@@ -1,0 +1,209 @@
+//! What the records establish, before any answer is judged.
+
+use hashbrown::{HashMap, HashSet};
+use tollgate_payment::{RejectReason, RetryReason};
+
+use super::{Judgement, Promise};
+use crate::record::{Asked, Coin, Entry, Exchange, Micros, Outage, Reply, Tag};
+
+pub const NEVER: Micros = Micros::MAX;
+
+pub struct Facts {
+    pub parts: Vec<Part>,
+    /// The accepted payment that spent each coin.
+    spenders: HashMap<Coin, Tag>,
+}
+
+/// What one record establishes, on its own clock.
+pub struct Part {
+    payments: HashMap<Tag, Story>,
+    /// When an answer first called the coin spent.
+    called_spent: HashMap<Coin, Micros>,
+    /// The inputs of payments that were refused because an input was held.
+    pub contested: HashSet<Coin>,
+    pub outages: Vec<Outage>,
+    pub faults_known: bool,
+    /// When each answer came that blamed a missing majority, to a tenth of a second.
+    pub no_majority: std::collections::BTreeSet<Micros>,
+    pub closing: Micros,
+    pub ended: bool,
+}
+
+/// What became of one payment. A time is [`NEVER`] if the thing did not happen.
+#[derive(Clone, Copy)]
+struct Story {
+    /// When its true bytes first left.
+    sent: Micros,
+    /// When an answer first called it accepted.
+    acked: Micros,
+    rejected: Micros,
+    /// When a status query last left that did not find it, or zero.
+    last_not_found: Micros,
+    /// A client made it, so it is no mint from before the record.
+    built: bool,
+}
+
+impl Facts {
+    pub fn new(parts: usize) -> Self {
+        let part = |_| Part {
+            payments: HashMap::new(),
+            called_spent: HashMap::new(),
+            contested: HashSet::new(),
+            outages: Vec::new(),
+            faults_known: true,
+            no_majority: Default::default(),
+            closing: NEVER,
+            ended: false,
+        };
+        Self { parts: (0..parts).map(part).collect(), spenders: HashMap::new() }
+    }
+
+    pub fn learn(&mut self, part: usize, entry: &Entry) {
+        let part = &mut self.parts[part];
+        match entry {
+            Entry::Exchange(exchange) => part.learn(exchange),
+            Entry::Withheld(payment) => part.story(*payment).built = true,
+            Entry::FaultsUnknown => part.faults_known = false,
+            Entry::Outage(outage) => part.outages.push(outage.clone()),
+            Entry::Closing(at) => part.closing = *at,
+            Entry::End => part.ended = true,
+            Entry::Claim { .. } | Entry::Failure(..) => {}
+        }
+    }
+
+    /// Needs every record to have been through [`Facts::learn`].
+    pub fn learn_spends(&mut self, part: usize, entry: &Entry, judgement: &mut Judgement) {
+        let Entry::Exchange(Exchange { question: Asked::Submit { payment, inputs, .. }, .. }) = entry else {
+            return;
+        };
+        if self.acked(part, payment) == NEVER && !self.is_accepted(payment) {
+            return;
+        }
+        for coin in inputs {
+            if let Some(other) = self.spenders.insert(*coin, *payment).filter(|other| other != payment) {
+                let description = format_args!("{other:?} and {payment:?} both spent {coin:?}");
+                judgement.violation(Promise::NoDoubleSpend, description);
+            }
+            if !self.is_accepted(&coin.parent) {
+                let description = format_args!("{payment:?} spent {coin:?}, whose parent was not accepted");
+                judgement.violation(Promise::AllOrNothing, description);
+            }
+        }
+    }
+
+    /// Every payment must end up accepted, rejected, or looked for in vain once the faults were over.
+    pub fn judge_doubts(&self, judgement: &mut Judgement) {
+        for (index, part) in self.parts.iter().enumerate() {
+            for (payment, story) in part.payments.iter().filter(|(_, story)| story.sent != NEVER) {
+                let counted = self.parts[..index].iter().any(|earlier| earlier.sent(payment) != NEVER);
+                let accepted = self.is_accepted(payment);
+                judgement.accepted += u64::from(accepted && !counted);
+                let decided = story.acked.min(story.rejected);
+                judgement.in_doubt += u64::from(story.sent < part.closing && part.closing <= decided);
+                if !accepted && decided == NEVER && story.last_not_found < part.closing.max(story.sent) {
+                    judgement.violation(Promise::Recovers, format_args!("{payment:?} is still in doubt"));
+                }
+            }
+        }
+    }
+
+    /// Whether any answer ever said so, or it is a mint from before the records.
+    pub fn is_accepted(&self, payment: &Tag) -> bool {
+        self.stories(payment).any(|story| story.acked != NEVER) || self.is_older(payment)
+    }
+
+    /// Whether it is none of the records' payments. As a coin's parent, it is then a mint from before them.
+    pub fn is_older(&self, payment: &Tag) -> bool {
+        self.stories(payment).all(|story| !story.built)
+    }
+
+    /// When `part` first heard that it was accepted.
+    pub fn acked(&self, part: usize, payment: &Tag) -> Micros {
+        self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
+    }
+
+    /// When `part` first knew that the coin had been made.
+    pub fn known_made(&self, part: usize, coin: &Coin) -> Micros {
+        if self.is_older(&coin.parent) { 0 } else { self.acked(part, &coin.parent) }
+    }
+
+    /// When `part` first knew that the coin was spent.
+    pub fn known_spent(&self, part: usize, coin: &Coin) -> Micros {
+        let acked = self.spender(coin).map_or(NEVER, |spender| self.acked(part, &spender));
+        acked.min(self.parts[part].called_spent.get(coin).copied().unwrap_or(NEVER))
+    }
+
+    pub fn spender(&self, coin: &Coin) -> Option<Tag> {
+        self.spenders.get(coin).copied()
+    }
+
+    /// The earliest time on the clock of `part` at which the cluster can have seen the payment.
+    pub fn earliest(&self, part: usize, payment: &Tag) -> Micros {
+        let elsewhere = |(index, other): (usize, &Part)| index != part && other.sent(payment) != NEVER;
+        if self.parts.iter().enumerate().any(elsewhere) || self.is_older(payment) {
+            return 0;
+        }
+        self.parts[part].sent(payment)
+    }
+
+    fn stories(&self, payment: &Tag) -> impl Iterator<Item = &Story> {
+        self.parts.iter().filter_map(move |part| part.payments.get(payment))
+    }
+}
+
+impl Part {
+    fn learn(&mut self, exchange: &Exchange) {
+        let Exchange { asked, answered, reply, .. } = *exchange;
+        if reply == Reply::NotNow(RetryReason::NoMajority) {
+            self.no_majority.insert(answered.next_multiple_of(100_000));
+        }
+        match &exchange.question {
+            Asked::Submit { payment, inputs, forged } => {
+                let story = self.story(*payment);
+                story.built = true;
+                if *forged {
+                    return;
+                }
+                lower(&mut story.sent, asked);
+                match reply {
+                    Reply::Accepted => lower(&mut story.acked, answered),
+                    Reply::Rejected(rejection) => {
+                        lower(&mut story.rejected, answered);
+                        let input = rejection.input.and_then(|position| inputs.get(usize::from(position)));
+                        if let (RejectReason::InputSpent, Some(coin)) = (rejection.reason, input) {
+                            self.call_spent(*coin, answered);
+                        }
+                    }
+                    Reply::NotNow(RetryReason::InputHeld) => self.contested.extend(inputs),
+                    _ => {}
+                }
+            }
+            Asked::Status(payment) if reply == Reply::Accepted => {
+                lower(&mut self.story(*payment).acked, answered);
+            }
+            Asked::Status(payment) if reply == Reply::NotFound => {
+                let story = self.story(*payment);
+                story.last_not_found = story.last_not_found.max(asked);
+            }
+            Asked::Coin(coin) if reply == Reply::Spent => self.call_spent(*coin, answered),
+            Asked::Status(_) | Asked::Coin(_) => {}
+        }
+    }
+
+    fn story(&mut self, payment: Tag) -> &mut Story {
+        let blank = Story { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0, built: false };
+        self.payments.entry(payment).or_insert(blank)
+    }
+
+    fn sent(&self, payment: &Tag) -> Micros {
+        self.payments.get(payment).map_or(NEVER, |story| story.sent)
+    }
+
+    fn call_spent(&mut self, coin: Coin, at: Micros) {
+        lower(self.called_spent.entry(coin).or_insert(NEVER), at);
+    }
+}
+
+fn lower(time: &mut Micros, to: Micros) {
+    *time = to.min(*time);
+}

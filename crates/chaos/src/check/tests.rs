@@ -1,0 +1,196 @@
+//! Each test tells a short story, and names the promises that it breaks.
+
+use tollgate_payment::{RejectReason, Rejection, RetryReason};
+use tollgate_topology::IdRange;
+
+use super::Promise::{self, *};
+use super::{Judgement, judge};
+use crate::record::Reply::{self, *};
+use crate::record::{Asked, Coin, Entry, Exchange, Micros, Outage, Recorder, Tag};
+
+const SECOND: Micros = 1_000_000;
+const MINT: u8 = 0;
+const SPENT: Reply = Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
+const FORGED: Reply = Rejected(Rejection { reason: RejectReason::BadSignature, input: Some(0) });
+const HELD: Reply = NotNow(RetryReason::InputHeld);
+
+fn tag(name: u8) -> Tag {
+    Tag([name; 10])
+}
+
+fn coin(parent: u8, index: u16) -> Coin {
+    Coin { parent: tag(parent), index }
+}
+
+/// Asked at second `at`, and answered half a second later.
+fn exchange(at: u64, question: Asked, reply: Reply) -> Entry {
+    let asked = at * SECOND;
+    Entry::Exchange(Exchange { asked, answered: asked + SECOND / 2, endpoint: 0, question, reply })
+}
+
+fn pay(at: u64, name: u8, inputs: &[Coin], reply: Reply) -> Entry {
+    exchange(at, Asked::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: false }, reply)
+}
+
+fn forge(at: u64, name: u8, inputs: &[Coin], reply: Reply) -> Entry {
+    exchange(at, Asked::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: true }, reply)
+}
+
+fn status(at: u64, name: u8, reply: Reply) -> Entry {
+    exchange(at, Asked::Status(tag(name)), reply)
+}
+
+fn look(at: u64, coin: Coin, reply: Reply) -> Entry {
+    exchange(at, Asked::Coin(coin), reply)
+}
+
+fn outage(from: u64, until: u64, ranges: &[IdRange]) -> Entry {
+    Entry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges: ranges.to_vec() })
+}
+
+/// The closing questions begin at second 100.
+fn judge_parts(parts: &[&[Entry]]) -> Judgement {
+    let folder = tempfile::tempdir().unwrap();
+    let paths: Vec<_> = (0..parts.len()).map(|part| folder.path().join(part.to_string())).collect();
+    for (entries, path) in parts.iter().zip(&paths) {
+        let recorder = Recorder::create(path).unwrap();
+        entries.iter().for_each(|entry| recorder.write(entry));
+        recorder.write(&Entry::Closing(100 * SECOND));
+        recorder.finish().unwrap();
+    }
+    judge(&paths).unwrap()
+}
+
+#[track_caller]
+fn assert_breaks(entries: &[Entry], promises: &[Promise]) {
+    let judgement = judge_parts(&[entries]);
+    assert_eq!(judgement.broken.keys().copied().collect::<Vec<_>>(), promises, "{judgement}");
+}
+
+const A: Coin = Coin { parent: Tag([MINT; 10]), index: 0 };
+const B: Coin = Coin { parent: Tag([MINT; 10]), index: 1 };
+
+#[test]
+fn an_honest_history_passes() {
+    let history = [
+        pay(1, 1, &[A], Accepted),
+        status(1, 1, NotFound),
+        pay(1, 2, &[A, B], HELD),
+        pay(2, 2, &[A, B], SPENT),
+        forge(2, 3, &[B], FORGED),
+        status(2, 1, Accepted),
+        pay(3, 3, &[B], Lost),
+        pay(3, 4, &[coin(1, 0)], Lost),
+        status(100, 3, Accepted),
+        status(100, 4, NotFound),
+        look(101, B, Spent),
+        look(101, coin(1, 0), Unspent),
+        look(101, coin(4, 0), NotFound),
+    ];
+    let judgement = judge_parts(&[&history]);
+    assert_eq!((judgement.violations, judgement.accepted, judgement.in_doubt), (0, 2, 2), "{judgement}");
+}
+
+#[test]
+fn a_lost_ack() {
+    let ack = || pay(1, 1, &[A], Accepted);
+    assert_breaks(&[ack(), status(100, 1, NotFound)], &[AckIsSaved]);
+    assert_breaks(&[ack(), look(100, A, Unspent)], &[AckIsSaved]);
+    assert_breaks(&[ack(), look(100, coin(1, 0), NotFound)], &[AckIsSaved]);
+    assert_breaks(&[look(100, A, NotFound)], &[AckIsSaved]);
+}
+
+#[test]
+fn a_stale_read() {
+    assert_breaks(&[pay(1, 1, &[A], Accepted), status(2, 1, NotFound)], &[AckIsVisible]);
+    assert_breaks(&[pay(1, 1, &[A], Lost), status(2, 1, Accepted), status(3, 1, NotFound)], &[AckIsVisible]);
+    let revived = [pay(1, 1, &[A], Lost), look(2, A, Spent), look(3, A, Unspent), status(100, 1, Accepted)];
+    assert_breaks(&revived, &[AckIsVisible]);
+    let child = pay(2, 2, &[coin(1, 0)], NotNow(RetryReason::ParentUnseen));
+    assert_breaks(&[pay(1, 1, &[A], Accepted), child, status(100, 2, NotFound)], &[AckIsVisible]);
+}
+
+#[test]
+fn a_double_spend_even_if_one_side_was_never_acked() {
+    assert_breaks(&[pay(1, 1, &[A], Accepted), pay(1, 2, &[B, A], Accepted)], &[NoDoubleSpend]);
+    let unacked = [pay(1, 1, &[A], Lost), pay(1, 2, &[A], Accepted), status(100, 1, Accepted)];
+    assert_breaks(&unacked, &[NoDoubleSpend]);
+}
+
+#[test]
+fn half_a_payment() {
+    let failed = [pay(1, 1, &[A, B], Lost), status(100, 1, NotFound)];
+    for half in [look(101, B, Spent), look(101, coin(1, 0), Unspent), pay(101, 2, &[coin(1, 0)], Accepted)] {
+        assert_breaks(&[&failed[..], &[half]].concat(), &[AllOrNothing]);
+    }
+}
+
+#[test]
+fn a_final_answer_that_changes() {
+    assert_breaks(&[pay(1, 1, &[A], Accepted), pay(2, 1, &[A], SPENT)], &[FinalAnswersStay]);
+    assert_breaks(&[pay(1, 1, &[A], SPENT), pay(2, 1, &[A], Accepted)], &[FinalAnswersStay]);
+}
+
+#[test]
+fn a_rejection_without_a_cause() {
+    assert_breaks(&[pay(1, 1, &[A], SPENT)], &[RejectionsHaveCauses]);
+    assert_breaks(&[pay(1, 1, &[A], FORGED)], &[RejectionsHaveCauses]);
+    assert_breaks(&[pay(1, 1, &[A], SPENT), pay(2, 2, &[A], Accepted)], &[RejectionsHaveCauses]);
+    assert_breaks(&[pay(1, 1, &[B], Accepted), pay(2, 2, &[A, B], SPENT)], &[RejectionsHaveCauses]);
+}
+
+#[test]
+fn a_payment_that_nobody_signed() {
+    assert_breaks(&[forge(1, 1, &[A], Accepted)], &[OnlySignedPayments]);
+    assert_breaks(&[forge(1, 1, &[A], FORGED), status(2, 1, Accepted)], &[OnlySignedPayments]);
+    assert_breaks(&[Entry::Withheld(tag(1)), status(2, 1, Accepted)], &[OnlySignedPayments]);
+}
+
+#[test]
+fn an_answer_without_a_majority() {
+    let down = || outage(1, 5, &[IdRange { first: 0, last: 1 }]);
+    assert_breaks(&[down(), pay(2, 1, &[A], Accepted)], &[NeverGuesses]);
+    assert_breaks(&[down(), look(2, A, Unspent)], &[NeverGuesses]);
+    assert_breaks(&[down(), pay(0, 1, &[A], Lost), pay(2, 1, &[A], Accepted), status(2, 9, NotFound)], &[]);
+}
+
+#[test]
+fn a_claim_that_outlives_its_time() {
+    let refused_at = |at| {
+        let end = [pay(90, 2, &[A], Accepted), status(100, 1, NotFound)];
+        [&[pay(1, 1, &[A], Lost), pay(at, 2, &[A], HELD)][..], &end].concat()
+    };
+    assert_breaks(&refused_at(11), &[]);
+    assert_breaks(&refused_at(12), &[ClaimsEnd]);
+    assert_breaks(&[refused_at(29), vec![outage(2, 20, &[])]].concat(), &[]);
+    assert_breaks(&[refused_at(31), vec![outage(2, 20, &[])]].concat(), &[ClaimsEnd]);
+    assert_breaks(&[Entry::Claim { from: 0, until: 11 * SECOND }], &[ClaimsEnd]);
+
+    let excuse = status(5, 1, NotNow(RetryReason::NoMajority));
+    assert_breaks(&[refused_at(12), vec![excuse.clone()]].concat(), &[ClaimsEnd]);
+    assert_breaks(&[refused_at(12), vec![excuse, Entry::FaultsUnknown]].concat(), &[]);
+}
+
+#[test]
+fn a_doubt_that_is_never_settled() {
+    assert_breaks(&[pay(1, 1, &[A], Lost), status(2, 1, NotFound), status(100, 1, Lost)], &[Recovers]);
+}
+
+#[test]
+fn records_merge_without_trusting_each_others_clocks() {
+    let payer = [pay(50, 1, &[A], Accepted)];
+    let skewed = [pay(1, 2, &[A], SPENT), status(60, 1, NotFound)];
+    assert_eq!(judge_parts(&[&payer, &skewed]).violations, 0);
+    let rival = [pay(1, 2, &[A], Accepted)];
+    assert_eq!(judge_parts(&[&payer, &rival]).broken[&NoDoubleSpend], 1);
+}
+
+#[test]
+fn a_record_that_is_cut_short_fails() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let recorder = Recorder::create(file.path()).unwrap();
+    recorder.write(&pay(1, 1, &[A], Accepted));
+    recorder.finish().unwrap();
+    file.as_file().set_len(file.as_file().metadata().unwrap().len() - 3).unwrap();
+    assert_eq!(judge(&[file.path().into()]).unwrap().broken[&Recovers], 1);
+}

@@ -1,0 +1,5 @@
+//! Faults on real processes, and a checker for what clients saw meanwhile.
+
+pub mod check;
+pub mod faults;
+pub mod record;

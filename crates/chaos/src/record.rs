@@ -1,0 +1,219 @@
+//! The record: everything that one load machine sent and got back, as a plain file.
+//!
+//! A file is a magic line and then borsh [`Entry`]s in no particular order. Times are microseconds on that
+//! machine's monotonic clock, and mean nothing in any other file. IDs are cut to a [`Tag`], and keys and
+//! amounts are left out: the cluster checks those against each other when the run ends by spending.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tollgate_payment::{
+    Answer, CoinId, CoinStatus, Payment, PaymentId, Rejection, RetryReason, Status, Verdict,
+};
+use tollgate_topology::IdRange;
+
+use crate::check::Promise;
+
+const MAGIC: &[u8] = b"tollgate record 1\n";
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// Microseconds since the record began.
+pub type Micros = u64;
+
+/// The front of a payment ID: its slot, and 64 bits of its digest.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tag(pub [u8; 10]);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Coin {
+    pub parent: Tag,
+    pub index: u16,
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    Exchange(Exchange),
+    /// A payment that was built and may never be sent. Any other parent that nobody submits is taken for
+    /// a mint from before the record began.
+    Withheld(Tag),
+    /// Somebody else injected the faults, so only the cluster's answers tell when it had no majority.
+    FaultsUnknown,
+    Outage(Outage),
+    /// A claim that was watched, from outside or through a node's statistics, lasted this long.
+    Claim {
+        from: Micros,
+        until: Micros,
+    },
+    /// A failure that shows in no exchange, such as a bad audit.
+    Failure(Promise, String),
+    /// The faults and the load were over by now, and the closing questions began.
+    Closing(Micros),
+    /// The run got to its end.
+    End,
+}
+
+/// One question to one endpoint, and its reply. A retry is an exchange of its own.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Exchange {
+    /// No later than the question left.
+    pub asked: Micros,
+    /// No earlier than the reply came, or the client stopped waiting.
+    pub answered: Micros,
+    pub endpoint: u16,
+    pub question: Asked,
+    pub reply: Reply,
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Asked {
+    Submit { payment: Tag, inputs: Vec<Coin>, forged: bool },
+    Status(Tag),
+    Coin(Coin),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Accepted,
+    Rejected(Rejection),
+    NotFound,
+    Unspent,
+    Spent,
+    /// `retry` or `unavailable`.
+    NotNow(RetryReason),
+    /// The connection broke, or the client stopped waiting.
+    Lost,
+}
+
+/// A time in which some shard may have had no majority. A restarted replica that must wait for an absent
+/// one is no part of a majority.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Outage {
+    pub from: Micros,
+    pub until: Micros,
+    /// The ranges that certainly had none throughout.
+    pub ranges: Vec<IdRange>,
+}
+
+impl Tag {
+    pub fn prefix(&self) -> u32 {
+        u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+}
+
+impl From<PaymentId> for Tag {
+    fn from(id: PaymentId) -> Self {
+        Self(*id.0.first_chunk().expect("an ID is longer than its tag"))
+    }
+}
+
+impl From<CoinId> for Coin {
+    fn from(coin: CoinId) -> Self {
+        Self { parent: coin.payment.into(), index: coin.index }
+    }
+}
+
+impl Asked {
+    pub fn submit(payment: &Payment, forged: bool) -> Self {
+        let inputs = payment.inputs().map(|input| input.coin.into()).collect();
+        Self::Submit { payment: payment.id().into(), inputs, forged }
+    }
+}
+
+impl Reply {
+    /// Whether asking again is the only way to learn anything.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::NotNow(_) | Self::Lost)
+    }
+}
+
+impl From<Option<Answer>> for Reply {
+    fn from(answer: Option<Answer>) -> Self {
+        match answer {
+            None => Self::Lost,
+            Some(Answer::Submit(Verdict::Accepted) | Answer::Status(Status::Accepted)) => Self::Accepted,
+            Some(Answer::Submit(Verdict::Rejected(rejection))) => Self::Rejected(rejection),
+            Some(Answer::Status(Status::NotFound) | Answer::Coin(CoinStatus::NotFound)) => Self::NotFound,
+            Some(Answer::Coin(CoinStatus::Unspent(_))) => Self::Unspent,
+            Some(Answer::Coin(CoinStatus::Spent)) => Self::Spent,
+            Some(
+                Answer::Submit(Verdict::Retry(retry))
+                | Answer::Status(Status::Unavailable(retry))
+                | Answer::Coin(CoinStatus::Unavailable(retry)),
+            ) => Self::NotNow(retry.reason),
+        }
+    }
+}
+
+impl fmt::Debug for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Coin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}:{}", self.parent, self.index)
+    }
+}
+
+/// Writes one record, for any number of threads.
+pub struct Recorder {
+    began: Instant,
+    /// The first error takes the file's place, and [`Recorder::finish`] reports it.
+    file: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+        let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
+        file.write_all(MAGIC)?;
+        Ok(Self { began: Instant::now(), file: Mutex::new(Ok(file)) })
+    }
+
+    pub fn time(&self, at: Instant) -> Micros {
+        at.saturating_duration_since(self.began).as_micros() as Micros
+    }
+
+    pub fn now(&self) -> Micros {
+        self.time(Instant::now())
+    }
+
+    pub fn write(&self, entry: &Entry) {
+        let mut file = self.file.lock();
+        if let Ok(Err(error)) = file.as_mut().map(|file| entry.serialize(file)) {
+            *file = Err(error);
+        }
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        self.write(&Entry::End);
+        match &mut *self.file.lock() {
+            Ok(file) => file.flush().context("writing the record"),
+            Err(error) => anyhow::bail!("writing the record: {error}"),
+        }
+    }
+}
+
+/// Calls `each` with every entry of the record at `path`. A torn last entry is left out.
+pub fn read(path: &Path, mut each: impl FnMut(&Entry)) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, file);
+    let mut magic = [0; MAGIC.len()];
+    let is_record = file.read_exact(&mut magic).is_ok() && magic == MAGIC;
+    ensure!(is_record, "{} is not a record that this version can read", path.display());
+    while !file.fill_buf()?.is_empty() {
+        match Entry::deserialize_reader(&mut file) {
+            Ok(entry) => each(&entry),
+            Err(_) if file.fill_buf()?.is_empty() => break,
+            Err(error) => return Err(error).with_context(|| format!("{} is damaged", path.display())),
+        }
+    }
+    Ok(())
+}
