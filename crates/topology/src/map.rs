@@ -44,7 +44,7 @@ impl Route {
 }
 
 /// A route for every ID.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct RangeMap {
     /// Each route's first prefix, ascending from zero; apart, so that a search stays in cache.
     firsts: Vec<u32>,

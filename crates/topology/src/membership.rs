@@ -51,9 +51,10 @@ impl Membership {
         self.leaving.is_some() || self.learner().is_some()
     }
 
-    /// Whether this proves that `replica` was removed, which is for good.
+    /// Whether this proves that `replica` was removed, which is for good. Version zero proves nothing: it may
+    /// be a range map's guess.
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
-        !self.members.is_empty()
+        self.version > 0
             && replica.serial <= self.version
             && self.members.iter().all(|member| member.id != replica)
     }

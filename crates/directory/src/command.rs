@@ -1,0 +1,79 @@
+//! What operators and joining nodes ask of the directory.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thiserror::Error;
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::{ClusterStatus, Credential, Genesis, Profile, Settings, View};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Admits a node under a new ID, in place of any that had its peer address. Answered by [`Reply::Joined`].
+    Join {
+        profile: Profile,
+        /// Random, and the same for every try, so that they all get the same ID.
+        token: u64,
+    },
+    Drain(NodeId),
+    Undrain(NodeId),
+    /// Forgets a node that is drained or down, and revokes its certificate.
+    Remove(NodeId),
+    /// Lets the replicas of one node, or of all, trust their disks if they start within this time. A disk that
+    /// was in fact rolled back can then lose payments. It ends early if the directory changes its leader.
+    Vouch {
+        node: Option<NodeId>,
+        seconds: u32,
+    },
+    Issue(Credential),
+    /// Revokes the credential with this name.
+    Revoke(String),
+    Configure(Settings),
+    /// Answered by [`Reply::Status`].
+    Status,
+}
+
+pub type Outcome = Result<Reply, Refusal>;
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Done,
+    Joined(Box<Welcome>),
+    Status(Box<ClusterStatus>),
+}
+
+/// All that a new node needs to start.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    pub node: NodeId,
+    pub genesis: Genesis,
+    pub view: View,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// The only one worth a retry.
+    #[error("the directory did not answer in time; the command may or may not have taken effect")]
+    Unavailable,
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("there is no credential named {0}")]
+    UnknownCredential(String),
+    #[error("the name {0} is taken")]
+    NameTaken(String),
+    #[error("the name {0} belonged to a node that was removed; choose another")]
+    NameRevoked(String),
+    #[error("{0} must be more than zero")]
+    Zero(String),
+    #[error("that is the last admin credential; issue another first")]
+    LastAdmin,
+    #[error("too few nodes would remain to hold {0} replicas of each shard; add one first")]
+    TooFewNodes(u8),
+    #[error("too few zones would remain to keep a shard's replicas apart; add a node to zone {0} first")]
+    TooFewZones(String),
+    #[error("the nodes that could take its replicas lack {missing_bytes} bytes of memory")]
+    TooLittleMemory { missing_bytes: u64 },
+    #[error("it shares {group} with {node}, which is down; wait until that is back or repaired")]
+    PartnerDown { group: GroupId, node: NodeId },
+    #[error("it is up and still holds {0} replicas; drain it first")]
+    NotDrained(u32),
+}

@@ -1,0 +1,117 @@
+//! How a cluster begins.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+use tollgate_payment::Ledger;
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route};
+
+use crate::{Credential, Node, Profile, Settings, Standing, View, planner};
+
+const SLOTS: usize = 1 << 16;
+/// Keys run in a cycle this long, which most lane counts divide, so any run of them spreads evenly over lanes.
+const LANE_KEYS: usize = 240;
+
+/// What every founding node is given before its first start. It never changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Genesis {
+    pub ledger: Ledger,
+    /// Voters in each group.
+    pub replication: u8,
+    pub nodes: Vec<Node>,
+    /// Each one's `leader` campaigns first.
+    pub shards: Vec<Route>,
+    pub directory: Route,
+    pub credentials: Vec<Credential>,
+    pub settings: Settings,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum LayoutError {
+    #[error("the replication factor must be 1, 3 or 5, not {0}")]
+    Replication(u8),
+    #[error("{replication} replicas of each shard need as many nodes that host shards, not {hosts}")]
+    TooFewHosts { replication: u8, hosts: usize },
+    #[error("no node validates, so nobody could take a payment")]
+    NoValidator,
+    #[error("two nodes have the name or address {0}")]
+    Repeated(String),
+    #[error("{0} must be more than zero")]
+    Zero(&'static str),
+    #[error("that makes {0} shards, and a cluster can begin with {SLOTS} at most")]
+    TooManyShards(usize),
+}
+
+impl Genesis {
+    /// Numbers the nodes from 1 in the order given, and divides the IDs evenly among them.
+    pub fn lay_out(
+        ledger: Ledger,
+        profiles: Vec<Profile>,
+        replication: u8,
+        credentials: Vec<Credential>,
+        settings: Settings,
+    ) -> Result<Self, LayoutError> {
+        check(&profiles, replication, &settings)?;
+        let found = |(profile, id)| Node { id: NodeId(id), profile, standing: Standing::Active };
+        let nodes: Vec<Node> = profiles.into_iter().zip(1..).map(found).collect();
+        let seats = planner::found(&nodes, replication.into(), &settings);
+        if seats.len() > SLOTS {
+            return Err(LayoutError::TooManyShards(seats.len()));
+        }
+
+        let route = |group, range, members: &[NodeId]| {
+            let membership = Membership::founding(members.iter().copied());
+            Route { group, range, membership, term: 0, leader: members.first().copied() }
+        };
+        let boundary = |shard: usize| ((shard * SLOTS / seats.len()) as u64) << 16;
+        let shard = |(shard, members): (usize, &Vec<NodeId>)| {
+            let range = IdRange { first: boundary(shard) as u32, last: (boundary(shard + 1) - 1) as u32 };
+            route(GroupId::shard(range.first, (shard % LANE_KEYS) as u8), range, members)
+        };
+        let shards = seats.iter().enumerate().map(shard).collect();
+        let directory = route(GroupId::DIRECTORY, IdRange::ALL, &seats[0]);
+        Ok(Self { ledger, replication, nodes, shards, directory, credentials, settings })
+    }
+
+    /// The view at version zero.
+    pub fn view(&self) -> View {
+        View {
+            version: 0,
+            nodes: self.nodes.clone(),
+            shards: RangeMap::new(self.shards.iter().cloned()),
+            directory: self.directory.clone(),
+            credentials: self.credentials.clone(),
+            settings: self.settings,
+        }
+    }
+
+    /// The founding groups that have a replica on `node`, the directory included.
+    pub fn routes_on(&self, node: NodeId) -> impl Iterator<Item = &Route> {
+        self.shards.iter().chain([&self.directory]).filter(move |route| route.membership.on(node).is_some())
+    }
+}
+
+fn check(profiles: &[Profile], replication: u8, settings: &Settings) -> Result<(), LayoutError> {
+    if ![1, 3, 5].contains(&replication) {
+        return Err(LayoutError::Replication(replication));
+    }
+    let hosts = profiles.iter().filter(|profile| profile.role.hosts_shards()).count();
+    if hosts < replication.into() {
+        return Err(LayoutError::TooFewHosts { replication, hosts });
+    }
+    if !profiles.iter().any(|profile| profile.role.validates()) {
+        return Err(LayoutError::NoValidator);
+    }
+    let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for Profile { name, peer_address, .. } in profiles {
+        if !names.insert(name) {
+            return Err(LayoutError::Repeated(name.clone()));
+        }
+        if !addresses.insert(peer_address) {
+            return Err(LayoutError::Repeated(peer_address.clone()));
+        }
+    }
+    settings.zero().map_or(Ok(()), |name| Err(LayoutError::Zero(name)))
+}

@@ -1,0 +1,35 @@
+//! The directory: who is in the cluster, who holds which IDs, and what should move next.
+//!
+//! A cluster begins as a [`Genesis`]. From then on one Raft group replicates the [`Directory`]. Every lane
+//! of every node runs an [`Agent`], which reports to that group's leader about once a second and is told in
+//! return what has changed in the [`View`]. From the reports the leader plans splits, moves and repairs.
+//!
+//! None of this is on a payment's path, and no promise rests on it. Routes are hints, which shards check.
+//! Orders are requests, which a group's own leader carries out if they still make sense.
+
+#![allow(dead_code)]
+
+mod agent;
+mod command;
+mod directory;
+mod genesis;
+mod message;
+mod node;
+mod planner;
+mod report;
+mod settings;
+mod status;
+mod view;
+
+pub use agent::{Agent, Event};
+pub use command::{Command, Outcome, Refusal, Reply, Welcome};
+pub use directory::Directory;
+pub use genesis::{Genesis, LayoutError};
+pub use message::{Envelope, Message};
+pub use node::{Node, Profile, Role, Standing};
+pub use report::{Memory, Origin, ReplicaReport, ReplicaState, Vitals};
+pub use settings::{Access, Credential, Settings};
+pub use status::{
+    Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,
+};
+pub use view::View;

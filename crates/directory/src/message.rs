@@ -1,0 +1,68 @@
+//! What agents and the directory's leader say to each other. Any of it may be lost, copied or late.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::{Incarnation, NodeId, Order, Route};
+
+use crate::{Command, Origin, Outcome, Vitals, view::Fact};
+
+/// A message, the node that it is for (which may be this one), and the lane key that it travels under.
+pub type Envelope = (NodeId, u8, Message);
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks for the facts after version `since`.
+    Report {
+        origin: Origin,
+        stamp: Option<Stamp>,
+        since: u64,
+        vitals: Vitals,
+    },
+    Request {
+        id: RequestId,
+        stamp: Stamp,
+        command: Command,
+    },
+    Update(Update),
+    Outcome(RequestId, Outcome),
+    Order(Order),
+    /// From a node that does not lead the directory: what it knows of the group.
+    Redirect(Route),
+}
+
+impl Message {
+    /// Whether it goes to [`crate::Directory::receive`] if this lane leads the directory. Otherwise, and like
+    /// every other message, it goes to [`crate::Agent::receive`].
+    pub fn is_for_leader(&self) -> bool {
+        matches!(self, Self::Report { .. } | Self::Request { .. })
+    }
+}
+
+/// The answer to a report.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    /// The start that sent the report. No other heeds this, so a late copy vouches for no later one.
+    pub to: Incarnation,
+    pub stamp: Stamp,
+    /// They bring a view from version `since` to `version`.
+    pub facts: Vec<Fact>,
+    pub since: u64,
+    pub version: u64,
+    /// More facts are waiting, or the report's stamp was stale.
+    pub report_again: bool,
+    /// For how much longer an operator vouches for the node's disk.
+    pub vouched_ms: u64,
+}
+
+/// A reading of the leader's clock. Agents echo the latest, so that the leader can tell a late message from a
+/// fresh one without trusting any clock but its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub leader: Incarnation,
+    pub at_ms: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestId {
+    pub origin: Origin,
+    pub number: u64,
+}

@@ -1,0 +1,69 @@
+//! A member of the cluster.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::NodeId;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub profile: Profile,
+    pub standing: Standing,
+}
+
+/// What an operator says about a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Profile {
+    /// The name in its certificate.
+    pub name: String,
+    /// Nodes in one zone may fail together.
+    pub zone: String,
+    /// `host:port`, as other nodes reach it.
+    pub peer_address: String,
+    /// As clients reach it.
+    pub api_address: String,
+    pub role: Role,
+}
+
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Both,
+    Validator,
+    Shards,
+}
+
+impl Role {
+    pub fn validates(self) -> bool {
+        self != Self::Shards
+    }
+
+    pub fn hosts_shards(self) -> bool {
+        self != Self::Validator
+    }
+}
+
+/// What the directory has decided about a node. Whether it is up just now is not replicated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    /// Its replicas move away, and it gets no new ones.
+    Draining,
+    /// Silent for longer than the grace period. It is active again as soon as it reports.
+    GivenUp,
+    /// A newer node has taken its place. It is active again only if it reports and that one does not.
+    Replaced,
+    /// Gone for good, and its certificate is revoked.
+    Removed,
+}
+
+impl Standing {
+    /// Whether nobody expects the node back.
+    pub fn is_retired(self) -> bool {
+        matches!(self, Self::Replaced | Self::Removed)
+    }
+}

@@ -1,0 +1,78 @@
+//! What a lane tells the directory about itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::{Incarnation, NodeId, Route};
+
+/// One lane, during one start of its node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Below `lanes`.
+    pub lane: u8,
+    pub lanes: u8,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vitals {
+    /// The whole node's.
+    pub memory: Memory,
+    /// The node is handing over its leaderships, and wants no more.
+    pub stopping: bool,
+    /// This lane's, the directory's own included.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Memory {
+    pub used_bytes: u64,
+    /// Zero for no limit.
+    pub limit_bytes: u64,
+}
+
+impl Memory {
+    /// Whether `bytes` are within `percent` of the limit.
+    pub(crate) fn allows(&self, bytes: u64, percent: u64) -> bool {
+        self.limit_bytes == 0 || bytes <= self.limit_bytes / 100 * percent
+    }
+
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        !self.allows(self.used_bytes, 85)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaReport {
+    /// The range and membership that it has applied. A replica that knows neither yet names no members.
+    pub route: Route,
+    pub state: ReplicaState,
+    pub coins: u64,
+    /// Roughly the memory that it takes.
+    pub bytes: u64,
+    /// Requests a second, lately. Only a leader's load and split points are read.
+    pub load: u32,
+    /// The prefix that halves its coins. Without one, the range is halved.
+    pub split_by_coins: Option<u32>,
+    /// The slot boundary that best halves its load; none unless each side gets at least a quarter.
+    pub split_by_load: Option<u32>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReplicaState {
+    Leading,
+    /// Also while it stands for election.
+    Following {
+        /// Entries that it knows of and has not applied.
+        lag: u64,
+    },
+    Rejoining {
+        waiting_for: Vec<NodeId>,
+    },
+    /// A learner or a straggler, with this much of a snapshot so far.
+    Receiving {
+        bytes: u64,
+    },
+}

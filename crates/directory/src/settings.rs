@@ -1,0 +1,95 @@
+//! What an operator can change while the cluster runs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Whether to even out the work. Drains, repairs and splits for size go on regardless.
+    pub balancing: bool,
+    /// A shard with more coins than this is split.
+    pub split_coins: u64,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere.
+    pub grace_s: u32,
+    /// How many snapshots a node may send at once, and how many it may receive.
+    pub moves_per_node: u32,
+    /// How finely to divide the work, if not by the size of the cluster.
+    pub replicas_per_node: Option<u32>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            balancing: true,
+            split_coins: 4_000_000,
+            grace_s: 60,
+            moves_per_node: 2,
+            replicas_per_node: None,
+        }
+    }
+}
+
+impl Settings {
+    /// Names a setting that is zero and must not be.
+    pub(crate) fn zero(&self) -> Option<&'static str> {
+        let checks = [
+            ("split_coins", self.split_coins == 0),
+            ("grace_s", self.grace_s == 0),
+            ("moves_per_node", self.moves_per_node == 0),
+            ("replicas_per_node", self.replicas_per_node == Some(0)),
+        ];
+        checks.into_iter().find_map(|(name, zero)| zero.then_some(name))
+    }
+
+    /// A small cluster has many replicas on a node, to fill its lanes and to have something to give away as it
+    /// grows. A large one has few, so that a validator's requests for one shard still make a batch.
+    pub(crate) fn replicas_for(&self, hosts: usize, replication: usize) -> usize {
+        let by_size: usize = match hosts {
+            ..=9 => 12,
+            10..=99 => 6,
+            _ => 3,
+        };
+        self.replicas_per_node.map_or(by_size.next_multiple_of(replication), |chosen| chosen as usize)
+    }
+}
+
+/// The right to use the public API. The token itself is stored nowhere.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    pub name: String,
+    pub access: Access,
+    pub token_sha256: [u8; 32],
+    pub expires_unix_s: Option<u64>,
+    /// Requests a second, at each node.
+    pub rate_limit: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    Client,
+    Admin,
+}
+
+impl Credential {
+    /// One that never expires and has no rate limit.
+    pub fn new(name: impl Into<String>, access: Access, token: &str) -> Self {
+        Self {
+            name: name.into(),
+            access,
+            token_sha256: Self::hash(token),
+            expires_unix_s: None,
+            rate_limit: None,
+        }
+    }
+
+    pub fn hash(token: &str) -> [u8; 32] {
+        Sha256::digest(token).into()
+    }
+
+    pub fn has_expired(&self, unix_s: u64) -> bool {
+        self.expires_unix_s.is_some_and(|expiry| expiry <= unix_s)
+    }
+}

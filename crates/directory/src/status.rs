@@ -1,0 +1,128 @@
+//! The cluster as an operator sees it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::{GroupId, IdRange, NodeId};
+
+use crate::{Memory, Role, Settings};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct ClusterStatus {
+    pub replication: u8,
+    pub settings: Settings,
+    /// Without those that were removed or replaced and hold nothing any more.
+    pub nodes: Vec<NodeStatus>,
+    pub zones: Vec<ZoneStatus>,
+    pub directory: ShardStatus,
+    /// In ID order.
+    pub shards: Vec<ShardStatus>,
+    /// The busiest active node's load over the mean; on an idle cluster, the load that it would get.
+    pub balance: f64,
+    /// Those under way.
+    pub moves: Vec<MoveStatus>,
+    /// Replicas yet to be copied, those under way included.
+    pub moves_left: u32,
+    /// Whether the planner has looked at the present nodes and has nothing left to do.
+    pub settled: bool,
+    pub alarms: Vec<Alarm>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: String,
+    pub peer_address: String,
+    pub api_address: String,
+    pub role: Role,
+    pub state: NodeState,
+    /// Whether it has reported in the last few seconds.
+    pub up: bool,
+    pub silent_s: u64,
+    pub replicas: u32,
+    pub leaders: u32,
+    /// The nodes with which it shares a group.
+    pub partners: u32,
+    pub coins: u64,
+    /// Its shards' requests a second, counted twice where it leads.
+    pub load: u64,
+    pub memory: Memory,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    Draining,
+    /// It holds nothing, and can be switched off.
+    Drained,
+    GivenUp,
+    Replaced,
+    Removed,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct ZoneStatus {
+    pub name: String,
+    pub nodes: u32,
+    pub up: u32,
+    pub load: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct ShardStatus {
+    pub group: GroupId,
+    pub range: IdRange,
+    /// None unless it has lately reported that it leads.
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub coins: u64,
+    pub bytes: u64,
+    /// Requests a second.
+    pub load: u32,
+    /// Entries that its slowest follower has yet to apply.
+    pub lag: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct MoveStatus {
+    pub group: GroupId,
+    /// None for a repair.
+    pub from: Option<NodeId>,
+    pub to: NodeId,
+    pub copied_bytes: u64,
+    /// An estimate.
+    pub total_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Alarm {
+    pub kind: AlarmKind,
+    pub node: Option<NodeId>,
+    pub group: Option<GroupId>,
+    /// What is wrong, and what to do about it.
+    pub message: String,
+}
+
+/// The gravest first.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum AlarmKind {
+    RejoinStalled,
+    NoLeader,
+    NodeDown,
+    MemoryNearLimit,
+    UnderReplicated,
+}

@@ -1,0 +1,114 @@
+//! What every lane knows of the cluster.
+//!
+//! A view is a set of [`Fact`]s, each about one [`Subject`]. The directory numbers them as they change, so a
+//! lane that says how far it has got is sent only the subjects that have changed since, each once.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::{GroupId, NodeId, RangeMap, ReplicaId, Route};
+
+use crate::{Credential, Node, Settings, Standing};
+
+/// A node saves its view, so that it can start while the directory is down.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct View {
+    /// The number of the last fact that it holds.
+    pub version: u64,
+    /// Every node there has ever been, in ID order.
+    pub nodes: Vec<Node>,
+    pub shards: RangeMap,
+    pub directory: Route,
+    pub credentials: Vec<Credential>,
+    pub settings: Settings,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    Node(Node),
+    Route(Route),
+    /// None once it is revoked.
+    Credential(String, Option<Credential>),
+    Settings(Settings),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Subject {
+    Node(NodeId),
+    Route(GroupId),
+    Credential(String),
+    Settings,
+}
+
+impl Fact {
+    pub(crate) fn subject(&self) -> Subject {
+        match self {
+            Self::Node(node) => Subject::Node(node.id),
+            Self::Route(route) => Subject::Route(route.group),
+            Self::Credential(name, _) => Subject::Credential(name.clone()),
+            Self::Settings(_) => Subject::Settings,
+        }
+    }
+}
+
+impl View {
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|position| &self.nodes[position])
+    }
+
+    /// The newest node with this name, or else the one with this ID (`n7` or `7`).
+    pub fn find_node(&self, name: &str) -> Option<&Node> {
+        let named = self.nodes.iter().rfind(|node| node.profile.name == name);
+        named.or_else(|| self.node(NodeId(name.trim_start_matches('n').parse().ok()?)))
+    }
+
+    /// The certificate names that no node may use any more.
+    pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
+        let removed = self.nodes.iter().filter(|node| node.standing == Standing::Removed);
+        removed.map(|node| node.profile.name.as_str())
+    }
+
+    pub fn credential(&self, name: &str) -> Option<&Credential> {
+        self.credentials.iter().find(|credential| credential.name == name)
+    }
+
+    pub fn route(&self, group: GroupId) -> Option<&Route> {
+        let route =
+            if group == GroupId::DIRECTORY { &self.directory } else { self.shards.route(group.first()) };
+        (route.group == group).then_some(route)
+    }
+
+    /// The shards' in ID order, then the directory's.
+    pub fn routes(&self) -> impl Iterator<Item = &Route> {
+        self.shards.routes().iter().chain([&self.directory])
+    }
+
+    /// Whether this proves that the replica was removed, so that its data can be deleted.
+    pub fn has_removed(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.route(group).is_some_and(|route| route.membership.has_removed(replica))
+    }
+
+    pub(crate) fn learn(&mut self, fact: Fact) {
+        match fact {
+            Fact::Node(node) => match self.nodes.binary_search_by_key(&node.id, |known| known.id) {
+                Ok(position) => self.nodes[position] = node,
+                Err(position) => self.nodes.insert(position, node),
+            },
+            Fact::Route(route) if route.group == GroupId::DIRECTORY => _ = self.directory.merge(&route),
+            Fact::Route(route) => _ = self.shards.learn(&route),
+            Fact::Credential(name, credential) => {
+                self.credentials.retain(|known| known.name != name);
+                self.credentials.extend(credential);
+            }
+            Fact::Settings(settings) => self.settings = settings,
+        }
+    }
+
+    pub(crate) fn fact(&self, subject: &Subject) -> Option<Fact> {
+        match subject {
+            Subject::Node(id) => self.node(*id).cloned().map(Fact::Node),
+            Subject::Route(group) => self.route(*group).cloned().map(Fact::Route),
+            Subject::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
+            Subject::Settings => Some(Fact::Settings(self.settings)),
+        }
+    }
+}
