@@ -1,0 +1,147 @@
+//! Answers on the wire. A batch names each distinct answer once, with the tags of all who get it.
+
+use tollgate_payment::{
+    Amount, Answer, CoinStatus, Output, RejectReason, Rejection, Retry, RetryReason, Status, Verdict,
+};
+
+use crate::v1::{self, Empty, answer_group, coin_status, payment_status, verdict};
+use crate::{BadMessage, Tag, public_key};
+
+/// How many of the latest groups an answer may join. Looking further would make odd batches quadratic.
+const OPEN_GROUPS: usize = 16;
+
+const UNKNOWN: BadMessage = BadMessage("an answer is of a kind that this client does not know");
+
+impl v1::Answers {
+    pub fn pack(answers: impl IntoIterator<Item = (Tag, Answer)>) -> Self {
+        let mut groups: Vec<(Answer, Vec<Tag>)> = Vec::new();
+        for (tag, answer) in answers {
+            match groups.iter_mut().rev().take(OPEN_GROUPS).find(|(shared, _)| *shared == answer) {
+                Some((_, tags)) => tags.push(tag),
+                None => groups.push((answer, vec![tag])),
+            }
+        }
+        let group = |(answer, tags): (Answer, _)| v1::AnswerGroup { tags, answer: Some(answer.into()) };
+        Self { groups: groups.into_iter().map(group).collect() }
+    }
+
+    pub fn unpack(self) -> Result<Vec<(Tag, Answer)>, BadMessage> {
+        let mut answers = Vec::with_capacity(self.groups.iter().map(|group| group.tags.len()).sum());
+        for group in self.groups {
+            let answer = match group.answer.ok_or(UNKNOWN)? {
+                answer_group::Answer::Verdict(verdict) => Answer::Submit(verdict.try_into()?),
+                answer_group::Answer::Status(status) => Answer::Status(status.try_into()?),
+                answer_group::Answer::Coin(coin) => Answer::Coin(coin.try_into()?),
+            };
+            answers.extend(group.tags.into_iter().map(|tag| (tag, answer)));
+        }
+        Ok(answers)
+    }
+}
+
+impl From<Answer> for answer_group::Answer {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Submit(verdict) => Self::Verdict(verdict.into()),
+            Answer::Status(status) => Self::Status(status.into()),
+            Answer::Coin(coin) => Self::Coin(coin.into()),
+        }
+    }
+}
+
+impl From<Verdict> for v1::Verdict {
+    fn from(verdict: Verdict) -> Self {
+        let is = match verdict {
+            Verdict::Accepted => verdict::Is::Accepted(Empty {}),
+            Verdict::Rejected(Rejection { reason, input }) => verdict::Is::Rejected(v1::Rejection {
+                code: reason.code().into(),
+                input: input.map(u32::from),
+            }),
+            Verdict::Retry(retry) => verdict::Is::Retry(retry.into()),
+        };
+        Self { is: Some(is) }
+    }
+}
+
+impl TryFrom<v1::Verdict> for Verdict {
+    type Error = BadMessage;
+
+    fn try_from(verdict: v1::Verdict) -> Result<Self, BadMessage> {
+        Ok(match verdict.is.ok_or(UNKNOWN)? {
+            verdict::Is::Accepted(_) => Self::Accepted,
+            verdict::Is::Rejected(v1::Rejection { code, input }) => Self::Rejected(Rejection {
+                reason: *RejectReason::ALL.iter().find(|reason| reason.code() == code).ok_or(UNKNOWN)?,
+                input: input.map(u16::try_from).transpose().map_err(|_| UNKNOWN)?,
+            }),
+            verdict::Is::Retry(retry) => Self::Retry(retry.try_into()?),
+        })
+    }
+}
+
+impl From<Status> for v1::PaymentStatus {
+    fn from(status: Status) -> Self {
+        let is = match status {
+            Status::Accepted => payment_status::Is::Accepted(Empty {}),
+            Status::NotFound => payment_status::Is::NotFound(Empty {}),
+            Status::Unavailable(retry) => payment_status::Is::Unavailable(retry.into()),
+        };
+        Self { is: Some(is) }
+    }
+}
+
+impl TryFrom<v1::PaymentStatus> for Status {
+    type Error = BadMessage;
+
+    fn try_from(status: v1::PaymentStatus) -> Result<Self, BadMessage> {
+        Ok(match status.is.ok_or(UNKNOWN)? {
+            payment_status::Is::Accepted(_) => Self::Accepted,
+            payment_status::Is::NotFound(_) => Self::NotFound,
+            payment_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
+        })
+    }
+}
+
+impl From<CoinStatus> for v1::CoinStatus {
+    fn from(coin: CoinStatus) -> Self {
+        let is = match coin {
+            CoinStatus::Unspent(Output { owner, amount }) => {
+                coin_status::Is::Unspent(v1::Output { owner: owner.0.to_vec().into(), amount: amount.get() })
+            }
+            CoinStatus::Spent => coin_status::Is::Spent(Empty {}),
+            CoinStatus::NotFound => coin_status::Is::NotFound(Empty {}),
+            CoinStatus::Unavailable(retry) => coin_status::Is::Unavailable(retry.into()),
+        };
+        Self { is: Some(is) }
+    }
+}
+
+impl TryFrom<v1::CoinStatus> for CoinStatus {
+    type Error = BadMessage;
+
+    fn try_from(coin: v1::CoinStatus) -> Result<Self, BadMessage> {
+        Ok(match coin.is.ok_or(UNKNOWN)? {
+            coin_status::Is::Unspent(output) => Self::Unspent(Output {
+                owner: public_key(&output.owner)?,
+                amount: Amount::new(output.amount).ok_or(BadMessage("an amount is never zero"))?,
+            }),
+            coin_status::Is::Spent(_) => Self::Spent,
+            coin_status::Is::NotFound(_) => Self::NotFound,
+            coin_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
+        })
+    }
+}
+
+impl From<Retry> for v1::Retry {
+    fn from(Retry { reason, after_ms }: Retry) -> Self {
+        Self { code: reason.code().into(), after_ms }
+    }
+}
+
+impl TryFrom<v1::Retry> for Retry {
+    type Error = BadMessage;
+
+    fn try_from(v1::Retry { code, after_ms }: v1::Retry) -> Result<Self, BadMessage> {
+        let reason = *RetryReason::ALL.iter().find(|reason| reason.code() == code).ok_or(UNKNOWN)?;
+        Ok(Self { reason, after_ms })
+    }
+}

@@ -1,0 +1,65 @@
+//! The gRPC protocol that clients and nodes share, and its translation to and from `tollgate_payment`.
+//!
+//! A stream carries batches laid out as parallel arrays, so that the common questions and answers cost
+//! no allocation each. `tollgate/v1/tollgate.proto` is the definition.
+
+mod answers;
+mod questions;
+
+use thiserror::Error;
+use tollgate_payment::{Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
+
+pub use questions::{coin_id, payment_id};
+
+/// The generated messages, client and server.
+pub mod v1 {
+    tonic::include_proto!("tollgate.v1");
+
+    /// For gRPC reflection.
+    pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}
+
+/// Chosen by the asker of a question, and returned with its answer.
+pub type Tag = u64;
+
+pub const MAX_BATCH_QUESTIONS: usize = 16_384;
+/// The largest gRPC message or HTTP body.
+pub const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// A message that is valid protobuf, but breaks the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+#[error("{0}")]
+pub struct BadMessage(&'static str);
+
+impl From<BadMessage> for tonic::Status {
+    fn from(bad: BadMessage) -> Self {
+        Self::invalid_argument(bad.0)
+    }
+}
+
+impl From<Ledger> for v1::LedgerInfo {
+    fn from(ledger: Ledger) -> Self {
+        Self {
+            id: ledger.id.0.to_vec().into(),
+            issuer: ledger.issuer.0.to_vec().into(),
+            max_inputs: MAX_INPUTS as u32,
+            max_outputs: MAX_OUTPUTS as u32,
+            max_reference_bytes: MAX_REFERENCE_BYTES as u32,
+            max_batch_questions: MAX_BATCH_QUESTIONS as u32,
+            max_batch_bytes: MAX_BATCH_BYTES as u32,
+        }
+    }
+}
+
+impl TryFrom<v1::LedgerInfo> for Ledger {
+    type Error = BadMessage;
+
+    fn try_from(info: v1::LedgerInfo) -> Result<Self, BadMessage> {
+        let id = info.id[..].try_into().map_err(|_| BadMessage("a ledger ID is 16 bytes"))?;
+        Ok(Self { id: LedgerId(id), issuer: public_key(&info.issuer)? })
+    }
+}
+
+fn public_key(bytes: &[u8]) -> Result<PublicKey, BadMessage> {
+    bytes.try_into().map(PublicKey).map_err(|_| BadMessage("a public key is 32 bytes"))
+}

@@ -1,0 +1,99 @@
+//! Packing questions into batches, and taking them out again.
+
+use std::iter;
+
+use bytes::Bytes;
+use tollgate_payment::{CoinId, PaymentId, Question};
+
+use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, v1};
+
+const PAYMENT_ID_BYTES: usize = size_of::<PaymentId>();
+const COIN_ID_BYTES: usize = PAYMENT_ID_BYTES + size_of::<u16>();
+
+/// A batch is closed once its payments pass this size, which leaves room for the largest payment.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+impl v1::Questions {
+    /// As many batches as the limits call for.
+    pub fn pack(questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>) -> impl Iterator<Item = Self> {
+        let mut questions = questions.into_iter().peekable();
+        iter::from_fn(move || questions.peek().is_some().then(|| Self::pack_one(&mut questions)))
+    }
+
+    fn pack_one(questions: impl Iterator<Item = (Tag, Question<Bytes>)>) -> Self {
+        let mut batch = Self::default();
+        let (mut payments, mut payment_ids, mut coin_ids) = (Vec::new(), Vec::new(), Vec::new());
+        for (tag, question) in questions.take(MAX_BATCH_QUESTIONS) {
+            match question {
+                Question::Submit(payment) => {
+                    batch.submit_tags.push(tag);
+                    batch.payment_lengths.push(payment.len() as u32);
+                    payments.extend_from_slice(&payment);
+                }
+                Question::Status(id) => {
+                    batch.status_tags.push(tag);
+                    payment_ids.extend_from_slice(&id.0);
+                }
+                Question::Coin(coin) => {
+                    batch.coin_tags.push(tag);
+                    coin_ids.extend_from_slice(&coin.payment.0);
+                    coin_ids.extend_from_slice(&coin.index.to_be_bytes());
+                }
+            }
+            if payments.len() >= FULL_BATCH_BYTES {
+                break;
+            }
+        }
+        Self {
+            payments: payments.into(),
+            payment_ids: payment_ids.into(),
+            coin_ids: coin_ids.into(),
+            ..batch
+        }
+    }
+
+    /// The payments are slices of the batch, not copies.
+    pub fn unpack(mut self) -> Result<Vec<(Tag, Question<Bytes>)>, BadMessage> {
+        let mut questions = Vec::with_capacity(self.checked_count()?);
+        for (tag, length) in self.submit_tags.into_iter().zip(self.payment_lengths) {
+            questions.push((tag, Question::Submit(self.payments.split_to(length as usize))));
+        }
+        for (tag, id) in self.status_tags.into_iter().zip(self.payment_ids.chunks(PAYMENT_ID_BYTES)) {
+            questions.push((tag, Question::Status(payment_id(id)?)));
+        }
+        for (tag, id) in self.coin_tags.into_iter().zip(self.coin_ids.chunks(COIN_ID_BYTES)) {
+            questions.push((tag, Question::Coin(coin_id(id)?)));
+        }
+        Ok(questions)
+    }
+
+    fn checked_count(&self) -> Result<usize, BadMessage> {
+        let count = self.submit_tags.len() + self.status_tags.len() + self.coin_tags.len();
+        let payment_bytes: u64 = self.payment_lengths.iter().copied().map(u64::from).sum();
+        let fault = if count > MAX_BATCH_QUESTIONS {
+            "the batch holds more than max_batch_questions"
+        } else if self.payment_lengths.len() != self.submit_tags.len() {
+            "payment_lengths must hold one length for each of submit_tags"
+        } else if payment_bytes != self.payments.len() as u64 {
+            "payment_lengths must add up to the length of payments"
+        } else if self.payment_ids.len() != self.status_tags.len() * PAYMENT_ID_BYTES {
+            "payment_ids must hold 32 bytes for each of status_tags"
+        } else if self.coin_ids.len() != self.coin_tags.len() * COIN_ID_BYTES {
+            "coin_ids must hold 34 bytes for each of coin_tags"
+        } else {
+            return Ok(count);
+        };
+        Err(BadMessage(fault))
+    }
+}
+
+pub fn payment_id(bytes: &[u8]) -> Result<PaymentId, BadMessage> {
+    bytes.try_into().map(PaymentId).map_err(|_| BadMessage("a payment ID is 32 bytes"))
+}
+
+pub fn coin_id(bytes: &[u8]) -> Result<CoinId, BadMessage> {
+    match bytes.split_first_chunk() {
+        Some((parent, &[high, low])) => Ok(PaymentId(*parent).coin(u16::from_be_bytes([high, low]))),
+        _ => Err(BadMessage("a coin ID is 34 bytes")),
+    }
+}
