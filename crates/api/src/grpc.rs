@@ -1,0 +1,119 @@
+//! The gRPC services: ours, health and reflection.
+
+use std::sync::Arc;
+
+use axum::Router;
+use futures::stream::BoxStream;
+use tokio_util::sync::CancellationToken;
+use tollgate_payment::{Answer, Question};
+use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
+use tollgate_proto::{MAX_BATCH_BYTES, coin_id, payment_id, v1};
+use tollgate_topology::ClientId;
+use tonic::service::interceptor::InterceptedService;
+use tonic::{Request, Response, Status, Streaming, server::NamedService};
+use tonic_health::ServingStatus;
+
+use crate::{Caller, Limits, Service, auth::bearer_token, quota::Quota, stream::Opening};
+
+/// Health and reflection need no credential, so they get little room.
+const MAX_OPEN_MESSAGE_BYTES: usize = 4096;
+
+struct Grpc {
+    service: Arc<dyn Service>,
+    limits: Limits,
+    streams: Quota<ClientId>,
+    stopping: CancellationToken,
+}
+
+pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: CancellationToken) -> Router {
+    let (reporter, health) = tonic_health::server::health_reporter();
+    let stopped = stopping.clone().cancelled_owned();
+    tokio::spawn(async move {
+        reporter.set_serving::<TollgateServer<Grpc>>().await;
+        stopped.await;
+        reporter.set_not_serving::<TollgateServer<Grpc>>().await;
+        reporter.set_service_status("", ServingStatus::NotServing).await;
+    });
+
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(v1::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let current = reflection().build_v1().expect("the descriptors were compiled in");
+    let alpha = reflection().build_v1alpha().expect("the descriptors were compiled in");
+
+    let streams = Quota::new(limits.streams_per_client);
+    let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
+    // An interceptor, so that a stranger is turned away before any message is read.
+    let authenticate = move |mut request: Request<()>| {
+        let caller = service.authenticate(bearer_token(request.metadata().as_ref()))?;
+        request.extensions_mut().insert(caller);
+        Ok(request)
+    };
+    let ours = InterceptedService::new(ours.max_decoding_message_size(MAX_BATCH_BYTES), authenticate);
+
+    Router::new()
+        .route_service(&path(&ours), ours)
+        .route_service(&path(&health), health.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .route_service(&path(&current), current.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+}
+
+fn path<S: NamedService>(_: &S) -> String {
+    format!("/{}/{{method}}", S::NAME)
+}
+
+fn caller<T>(request: &Request<T>) -> Caller {
+    *request.extensions().get().expect("the interceptor added it")
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Tollgate for Grpc {
+    async fn get_ledger(&self, _: Request<v1::Empty>) -> Reply<v1::LedgerInfo> {
+        Ok(Response::new(self.service.ledger().into()))
+    }
+
+    async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::Verdict> {
+        let question = Question::Submit(request.get_ref().payment.clone());
+        match self.service.ask_one(caller(&request), question).await {
+            Answer::Submit(verdict) => Ok(Response::new(verdict.into())),
+            other => unreachable!("{other:?} answers another question"),
+        }
+    }
+
+    async fn get_status(&self, request: Request<v1::StatusRequest>) -> Reply<v1::PaymentStatus> {
+        let question = Question::Status(payment_id(&request.get_ref().payment_id)?);
+        match self.service.ask_one(caller(&request), question).await {
+            Answer::Status(status) => Ok(Response::new(status.into())),
+            other => unreachable!("{other:?} answers another question"),
+        }
+    }
+
+    async fn get_coin(&self, request: Request<v1::CoinRequest>) -> Reply<v1::CoinStatus> {
+        let question = Question::Coin(coin_id(&request.get_ref().coin_id)?);
+        match self.service.ask_one(caller(&request), question).await {
+            Answer::Coin(coin) => Ok(Response::new(coin.into())),
+            other => unreachable!("{other:?} answers another question"),
+        }
+    }
+
+    type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;
+
+    async fn ask(&self, request: Request<Streaming<v1::Questions>>) -> Reply<Self::AskStream> {
+        let caller = caller(&request);
+        let too_many = || Status::resource_exhausted("this client has too many streams open");
+        let opening = Opening {
+            _share: self.streams.take(caller.client, 1).ok_or_else(too_many)?,
+            service: self.service.clone(),
+            limits: self.limits,
+            stopping: self.stopping.clone(),
+            caller,
+            token: bearer_token(request.metadata().as_ref()).map(String::from),
+            questions: request.into_inner(),
+        };
+        Ok(Response::new(opening.into_answers()))
+    }
+}

@@ -1,0 +1,19 @@
+//! The public API: gRPC and HTTP/JSON on one port, in front of a [`Service`].
+//!
+//! This is the door, and decides nothing about payments. It checks credentials, bounds what a connection
+//! may hold, and turns requests into tagged questions. The node behind it decodes, admits and answers.
+//! A node adds routes of its own to the [`Server`], and guards them with [`Caller`] or [`Admin`].
+
+mod auth;
+mod error;
+mod grpc;
+mod quota;
+mod server;
+mod service;
+mod stream;
+
+pub use auth::{Admin, Caller, Denied, Role};
+pub use error::ApiError;
+pub use server::{Limits, Server};
+pub use service::{Replier, Service};
+pub use tollgate_proto::Tag;

@@ -1,0 +1,217 @@
+//! Connections: accepting them, bounding what they may hold, and closing them gently.
+
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+
+use axum::http::{Request, StatusCode};
+use axum::{Extension, Router, response::IntoResponse};
+use http_body_util::BodyExt;
+use hyper::{body::Incoming, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio::{sync::watch, task::JoinSet};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use crate::{ApiError, Service, grpc, quota::Quota};
+
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
+const FRAME_BYTES: u32 = 256 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Several streams' worth, so that one that is stalled leaves room for its neighbours.
+const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+const PING_PERIOD: Duration = Duration::from_secs(20);
+/// Accepting fails when file descriptors run out, and trying again at once would spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Limits {
+    pub connections: usize,
+    pub connections_per_address: usize,
+    pub streams_per_client: usize,
+    /// A stream is not read while this many of its questions are unanswered.
+    pub stream_questions: usize,
+    /// Nor while the node holds this many bytes of its payments.
+    pub stream_bytes: usize,
+    /// For the HTTP bodies of one client that are being read.
+    pub body_bytes_per_client: usize,
+    /// A connection is closed after this long with no request under way. Headers that trickle in are none.
+    pub idle_timeout: Duration,
+    /// From a request's headers to its response's, so it covers reading the body.
+    pub request_timeout: Duration,
+    /// How long work in flight may take to finish when the server stops.
+    pub stop_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 4096,
+            connections_per_address: 1024,
+            streams_per_client: 256,
+            stream_questions: 1 << 17,
+            stream_bytes: 64 << 20,
+            body_bytes_per_client: 64 << 20,
+            idle_timeout: Duration::from_secs(10),
+            request_timeout: Duration::from_secs(20),
+            stop_timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+pub struct Server {
+    service: Arc<dyn Service>,
+    routes: Router,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+}
+
+impl Server {
+    pub fn new(service: Arc<dyn Service>) -> Self {
+        Self { service, routes: Router::new(), tls: None, limits: Limits::default() }
+    }
+
+    /// Serves these too. They are open to all, unless they take a `Caller` or an `Admin`.
+    pub fn routes(self, routes: Router) -> Self {
+        Self { routes: self.routes.merge(routes), ..self }
+    }
+
+    /// To replace the certificate while serving, give the configuration a resolver that does so.
+    pub fn tls(self, config: impl Into<Arc<rustls::ServerConfig>>) -> Self {
+        let mut config = Arc::unwrap_or_clone(config.into());
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Self { tls: Some(Arc::new(config).into()), ..self }
+    }
+
+    pub fn limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    /// Serves until `stop`. Then it takes no new work, and returns once the work in flight is answered.
+    pub async fn serve(self, listener: TcpListener, stop: impl Future<Output = ()>) {
+        let Self { service, routes, tls, limits } = self;
+        let stopping = CancellationToken::new();
+        let _stop_if_dropped = stopping.drop_guard_ref();
+        let routes =
+            routes.merge(grpc::routes(service.clone(), limits, stopping.clone())).layer(Extension(service));
+        let door = Door { routes, tls, limits, stopping: stopping.clone() };
+
+        let addresses = Quota::new(limits.connections_per_address);
+        let mut connections = JoinSet::new();
+        let mut stop = pin!(stop);
+        loop {
+            tokio::select! {
+                () = &mut stop => break,
+                Some(_) = connections.join_next() => {}
+                accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
+                    Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1) {
+                        let door = door.clone();
+                        connections.spawn(async move { (door.serve(socket).await, drop(share)) });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a client's connection");
+                        sleep(ACCEPT_PAUSE).await;
+                    }
+                },
+            }
+        }
+        drop(listener);
+        stopping.cancel();
+        while connections.join_next().await.is_some() {}
+    }
+}
+
+/// What every connection needs.
+#[derive(Clone)]
+struct Door {
+    routes: Router,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    stopping: CancellationToken,
+}
+
+impl Door {
+    async fn serve(self, socket: TcpStream) {
+        let _ = socket.set_nodelay(true);
+        let Some(tls) = &self.tls else { return self.serve_http(socket).await };
+        let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
+        if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
+            self.serve_http(socket).await;
+        }
+    }
+
+    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+        let activity = Activity::default();
+        let respond = service_fn(|request: Request<Incoming>| {
+            let under_way = activity.begin();
+            let response = timeout(self.limits.request_timeout, self.routes.clone().oneshot(request));
+            async move {
+                let response = response.await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok);
+                // The body carries the marker, since a stream is under way until its last answer.
+                Ok::<_, Infallible>(response.map(|body| body.map_err(move |error| (error, &under_way).0)))
+            }
+        });
+        let http = http_settings();
+        let mut connection = pin!(http.serve_connection(TokioIo::new(socket), respond));
+        let grace = tokio::select! {
+            _ = &mut connection => return,
+            () = activity.idle_for(self.limits.idle_timeout) => self.limits.idle_timeout.min(self.limits.stop_timeout),
+            () = self.stopping.cancelled() => self.limits.stop_timeout,
+        };
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(grace, connection).await;
+    }
+}
+
+fn http_settings() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(4 * MAX_HEADER_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_PERIOD)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
+        .max_frame_size(FRAME_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    builder
+}
+
+fn too_slow() -> ApiError {
+    ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the request was not sent and answered in time")
+        .retry_after(Duration::ZERO)
+}
+
+/// Counts a connection's requests that are under way.
+#[derive(Default)]
+struct Activity(watch::Sender<usize>);
+
+struct UnderWay(watch::Sender<usize>);
+
+impl Activity {
+    fn begin(&self) -> UnderWay {
+        self.0.send_modify(|count| *count += 1);
+        UnderWay(self.0.clone())
+    }
+
+    async fn idle_for(&self, duration: Duration) {
+        let mut count = self.0.subscribe();
+        loop {
+            let _ = count.wait_for(|count| *count == 0).await;
+            if timeout(duration, count.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}

@@ -1,0 +1,86 @@
+//! What the API needs from a node.
+
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tollgate_payment::{Answer, Ledger, Question, Retry, RetryReason};
+use tollgate_proto::Tag;
+
+use crate::{Caller, Denied};
+
+/// Its methods run on the server's async threads, and must not block.
+pub trait Service: Send + Sync + 'static {
+    fn ledger(&self) -> Ledger;
+
+    /// Called for each request, and twice a second for each open stream.
+    fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
+
+    /// Each question must get exactly one answer, within seconds, even if that is "retry". Tags are the
+    /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
+    fn ask(&self, caller: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier);
+}
+
+/// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
+#[derive(Debug, Clone)]
+pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, Answer)>>>);
+
+impl Replier {
+    /// The channel needs no bound of its own: it holds no more answers than questions were let in.
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, Answer)>>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(Arc::new(sender)), receiver)
+    }
+
+    /// Never blocks. Answers to a client that has left are dropped.
+    pub fn send(&self, answers: Vec<(Tag, Answer)>) {
+        if !answers.is_empty() {
+            let _ = self.0.send(answers);
+        }
+    }
+
+    pub fn client_has_left(&self) -> bool {
+        self.0.is_closed()
+    }
+}
+
+impl PartialEq for Replier {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Replier {}
+
+impl Hash for Replier {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        Arc::as_ptr(&self.0).hash(state);
+    }
+}
+
+impl dyn Service {
+    /// One answer for each question, in order.
+    pub(crate) async fn ask_all(&self, caller: Caller, questions: Vec<Question<Bytes>>) -> Vec<Answer> {
+        // What stands if the node stops, and drops a question unanswered.
+        let stopped = Retry { reason: RetryReason::ShuttingDown, after_ms: 100 };
+        let mut answers: Vec<Answer> = questions.iter().map(|question| question.deferred(stopped)).collect();
+
+        let (replier, mut replies) = Replier::channel();
+        self.ask(caller, (0..).zip(questions).collect(), replier);
+        let mut unanswered = answers.len();
+        while unanswered > 0
+            && let Some(reply) = replies.recv().await
+        {
+            unanswered -= reply.len();
+            reply.into_iter().for_each(|(tag, answer)| answers[tag as usize] = answer);
+        }
+        answers
+    }
+
+    pub(crate) async fn ask_one(&self, caller: Caller, question: Question<Bytes>) -> Answer {
+        self.ask_all(caller, vec![question]).await[0]
+    }
+}

@@ -1,0 +1,147 @@
+//! The throughput path: batches of questions in, batches of answers out.
+//!
+//! One state machine reads and writes, and runs only while the client takes its output. It also stops
+//! reading when too much is unanswered. HTTP/2 flow control then holds back that client and no other.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio_util::sync::CancellationToken;
+use tollgate_payment::Answer;
+use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag, v1};
+use tollgate_topology::ClientId;
+use tonic::{Status, Streaming};
+
+use crate::quota::Share;
+use crate::{Caller, Limits, Replier, Service};
+
+const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
+/// What a stream is given when it opens.
+pub(crate) struct Opening {
+    pub service: Arc<dyn Service>,
+    pub limits: Limits,
+    pub stopping: CancellationToken,
+    pub caller: Caller,
+    pub token: Option<String>,
+    pub questions: Streaming<v1::Questions>,
+    pub _share: Share<ClientId>,
+}
+
+struct Stream {
+    opening: Opening,
+    replier: Replier,
+    replies: UnboundedReceiver<Vec<(Tag, Answer)>>,
+    credential_check: Interval,
+    unanswered: usize,
+    held_bytes: Arc<AtomicUsize>,
+    /// Once set, nothing more is read, and the stream ends in this way when all is answered.
+    ending: Option<Result<(), Status>>,
+}
+
+impl Opening {
+    pub fn into_answers(self) -> BoxStream<'static, Result<v1::Answers, Status>> {
+        let (replier, replies) = Replier::channel();
+        let mut credential_check = interval(CREDENTIAL_CHECK_PERIOD);
+        credential_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let held_bytes = Arc::default();
+        let stream = Stream {
+            opening: self,
+            replier,
+            replies,
+            credential_check,
+            unanswered: 0,
+            held_bytes,
+            ending: None,
+        };
+        futures::stream::try_unfold(stream, |mut stream| async {
+            Ok(stream.next_answers().await?.map(|answers| (answers, stream)))
+        })
+        .boxed()
+    }
+}
+
+impl Stream {
+    async fn next_answers(&mut self) -> Result<Option<v1::Answers>, Status> {
+        loop {
+            if let Some(ending) = self.ending.take_if(|_| self.unanswered == 0) {
+                return ending.map(|()| None);
+            }
+            let (open, has_room) = (self.ending.is_none(), self.has_room());
+            tokio::select! {
+                biased;
+                _ = self.credential_check.tick(), if open => {
+                    let caller = self.opening.service.authenticate(self.opening.token.as_deref());
+                    self.ending = caller.err().map(|denied| Err(denied.into()));
+                }
+                () = self.opening.stopping.cancelled(), if open => {
+                    self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
+                }
+                Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
+                batch = self.opening.questions.message(), if open && has_room => {
+                    self.ending = match batch {
+                        Ok(Some(batch)) => self.ask(batch).err().map(Err),
+                        Ok(None) => Some(Ok(())),
+                        Err(status) => Some(Err(status)),
+                    };
+                }
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        let limits = &self.opening.limits;
+        self.unanswered < limits.stream_questions && self.held_bytes.load(Relaxed) < limits.stream_bytes
+    }
+
+    fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
+        batch.payments = Held::count(mem::take(&mut batch.payments), &self.held_bytes);
+        let questions = batch.unpack()?;
+        if !questions.is_empty() {
+            self.unanswered += questions.len();
+            self.opening.service.ask(self.opening.caller, questions, self.replier.clone());
+        }
+        Ok(())
+    }
+
+    /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
+    fn gather(&mut self, mut answers: Vec<(Tag, Answer)>) -> v1::Answers {
+        while answers.len() < MAX_BATCH_QUESTIONS
+            && let Ok(more) = self.replies.try_recv()
+        {
+            answers.extend(more);
+        }
+        self.unanswered -= answers.len();
+        v1::Answers::pack(answers)
+    }
+}
+
+/// A batch's payments. One parked payment keeps them all in memory, so they count until the last is dropped.
+struct Held {
+    payments: Bytes,
+    total: Arc<AtomicUsize>,
+}
+
+impl Held {
+    fn count(payments: Bytes, total: &Arc<AtomicUsize>) -> Bytes {
+        total.fetch_add(payments.len(), Relaxed);
+        Bytes::from_owner(Self { payments, total: total.clone() })
+    }
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.payments
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.payments.len(), Relaxed);
+    }
+}
