@@ -1,0 +1,213 @@
+//! Plain calls that survive the faults of nodes and networks.
+//!
+//! Every question is safe to repeat, since the same bytes are the same payment. So whatever goes wrong,
+//! the client asks again, at the next endpoint if this one is to blame, until the deadline.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+use tollgate_payment::{
+    Answer, CoinId, CoinStatus, Ledger, Output, PaymentId, Question, Retry, RetryReason, SignedPayment,
+    Status, Verdict,
+};
+
+use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::Link};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timeouts {
+    /// For a whole call, with all its retries.
+    pub deadline: Duration,
+    /// For one answer from one endpoint. Keep it above the two seconds that a node parks an early child.
+    pub patience: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { deadline: Duration::from_secs(30), patience: Duration::from_secs(4) }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Coin {
+    Unspent(Output),
+    Spent,
+    /// Its parent is not accepted so far, or has no such output.
+    NotFound,
+}
+
+/// Clones share their connections, and calls made at the same time travel in one batch.
+#[derive(Debug, Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    pub(crate) timeouts: Timeouts,
+}
+
+#[derive(Debug)]
+struct Shared {
+    links: Vec<Link>,
+    /// Counts failovers, and so picks the link in use.
+    turn: AtomicUsize,
+    ledger: OnceLock<Ledger>,
+}
+
+/// Why one try failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Setback {
+    #[error("{}", .0.reason)]
+    Retry(Retry),
+    #[error(transparent)]
+    Connection(#[from] ConnectionError),
+}
+
+impl Client {
+    /// Uses the first endpoint until it fails, and then the next. Call it inside a Tokio runtime.
+    pub fn new(endpoints: impl IntoIterator<Item = Endpoint>) -> Result<Self, ConfigError> {
+        Self::with_timeouts(endpoints, Timeouts::default())
+    }
+
+    pub fn with_timeouts(
+        endpoints: impl IntoIterator<Item = Endpoint>,
+        timeouts: Timeouts,
+    ) -> Result<Self, ConfigError> {
+        let links: Vec<_> =
+            endpoints.into_iter().map(|endpoint| Link::spawn(endpoint, timeouts.patience)).collect();
+        if links.is_empty() {
+            return Err(ConfigError::NoEndpoints);
+        }
+        let shared = Shared { links, turn: AtomicUsize::new(0), ledger: OnceLock::new() };
+        Ok(Self { shared: Arc::new(shared), timeouts })
+    }
+
+    /// The same client, with another deadline.
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeouts: Timeouts { deadline, ..self.timeouts } }
+    }
+
+    /// What one needs to sign. It is asked for once.
+    pub async fn ledger(&self) -> Result<Ledger, Error> {
+        if let Some(ledger) = self.shared.ledger.get() {
+            return Ok(*ledger);
+        }
+        let fetch = |turn| async move { Ok(Connection::open(self.endpoint(turn)).await?.ledger().await?) };
+        let ledger = self.persist(fetch, Error::Unavailable).await?;
+        Ok(*self.shared.ledger.get_or_init(|| ledger))
+    }
+
+    /// `Ok` means accepted, for good.
+    pub async fn submit(&self, payment: &SignedPayment) -> Result<(), Error> {
+        self.submit_bytes(payment.bytes().clone()).await
+    }
+
+    /// Submits a payment that was encoded elsewhere.
+    pub async fn submit_bytes(&self, payment: Bytes) -> Result<(), Error> {
+        let submit = |turn| {
+            self.ask(turn, Question::Submit(payment.clone()), |answer| match answer {
+                Answer::Submit(Verdict::Accepted) => Some(Ok(())),
+                Answer::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
+                _ => None,
+            })
+        };
+        self.persist(submit, Error::InDoubt).await?
+    }
+
+    /// `false` means not so far: a payment in doubt may still be accepted.
+    pub async fn is_accepted(&self, payment: PaymentId) -> Result<bool, Error> {
+        let look_up = |turn| {
+            self.ask(turn, Question::Status(payment), |answer| match answer {
+                Answer::Status(Status::Accepted) => Some(true),
+                Answer::Status(Status::NotFound) => Some(false),
+                _ => None,
+            })
+        };
+        self.persist(look_up, Error::Unavailable).await
+    }
+
+    pub async fn coin(&self, coin: CoinId) -> Result<Coin, Error> {
+        let look_up = |turn| {
+            self.ask(turn, Question::Coin(coin), |answer| match answer {
+                Answer::Coin(CoinStatus::Unspent(output)) => Some(Coin::Unspent(output)),
+                Answer::Coin(CoinStatus::Spent) => Some(Coin::Spent),
+                Answer::Coin(CoinStatus::NotFound) => Some(Coin::NotFound),
+                _ => None,
+            })
+        };
+        self.persist(look_up, Error::Unavailable).await
+    }
+
+    /// One try. `read` picks out the answers that end the call.
+    async fn ask<T>(
+        &self,
+        turn: usize,
+        question: Question<Bytes>,
+        read: fn(Answer) -> Option<T>,
+    ) -> Result<T, Setback> {
+        match self.link(turn).ask(question).await? {
+            Answer::Submit(Verdict::Retry(retry))
+            | Answer::Status(Status::Unavailable(retry))
+            | Answer::Coin(CoinStatus::Unavailable(retry)) => Err(Setback::Retry(retry)),
+            answer => read(answer)
+                .ok_or_else(|| ConnectionError::Broken("an answer fits no question".into()).into()),
+        }
+    }
+
+    /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback.
+    async fn persist<T, F: Future<Output = Result<T, Setback>>>(
+        &self,
+        attempt: impl Fn(usize) -> F,
+        give_up: fn(String) -> Error,
+    ) -> Result<T, Error> {
+        let mut last = (self.turn(), ConnectionError::silent().into());
+        let tries = async {
+            for failures in 0.. {
+                let turn = self.turn();
+                let setback = match timeout(self.timeouts.patience, attempt(turn)).await {
+                    Ok(Ok(done)) => return Ok(done),
+                    Ok(Err(setback)) => setback,
+                    Err(_) => ConnectionError::silent().into(),
+                };
+                let pause = self.recover(turn, &setback, failures)?;
+                last = (turn, setback);
+                sleep(pause).await;
+            }
+            unreachable!("the deadline comes first")
+        };
+        let outcome = timeout(self.timeouts.deadline, tries).await;
+        outcome.unwrap_or_else(|_| Err(give_up(format!("{}: {}", self.endpoint(last.0), last.1))))
+    }
+
+    /// Moves on from the endpoint of `turn` if another may do better, and says how long to wait.
+    pub(crate) fn recover(&self, turn: usize, setback: &Setback, failures: u32) -> Result<Duration, Error> {
+        let (asked_for, move_on) = match setback {
+            Setback::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
+            Setback::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
+            // A node that is cut off from the others says that there is no majority.
+            Setback::Retry(retry) => {
+                (retry.after(), matches!(retry.reason, RetryReason::ShuttingDown | RetryReason::NoMajority))
+            }
+        };
+        if move_on {
+            // Of all the calls that failed in this turn, only the first moves on.
+            let _ = self.shared.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+        }
+        let backoff = (FIRST_PAUSE * 2u32.pow(failures.min(10))).min(LONGEST_PAUSE);
+        Ok(asked_for.max(backoff).mul_f64(rand::random_range(1.0..1.5)))
+    }
+
+    pub(crate) fn turn(&self) -> usize {
+        self.shared.turn.load(Relaxed)
+    }
+
+    pub(crate) fn endpoint(&self, turn: usize) -> &Endpoint {
+        &self.link(turn).endpoint
+    }
+
+    fn link(&self, turn: usize) -> &Link {
+        &self.shared.links[turn % self.shared.links.len()]
+    }
+}

@@ -1,0 +1,123 @@
+//! The lowest layer: one gRPC connection to one node. Tags in, answers out, and no retries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tollgate_payment::{Answer, Ledger, Question};
+use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
+use tollgate_proto::{MAX_BATCH_BYTES, Tag};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
+
+use crate::{ConnectionError, Endpoint};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const PING_PERIOD: Duration = Duration::from_secs(10);
+const FRAME_BYTES: u32 = 256 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+/// How many batches may wait for the network before sending waits too.
+const QUEUED_BATCHES: usize = 64;
+
+/// Clones share the socket. A node that hangs is noticed only after half a minute: set your own timeouts.
+#[derive(Debug, Clone)]
+pub struct Connection {
+    grpc: TollgateClient<Channel>,
+    authorization: Option<AsciiMetadataValue>,
+}
+
+impl Connection {
+    pub async fn open(endpoint: &Endpoint) -> Result<Self, ConnectionError> {
+        let channel = connect(endpoint).await.map_err(|error| ConnectionError::root_cause(&error))?;
+        let authorization = endpoint.token().map(|token| {
+            let mut value: AsciiMetadataValue = format!("Bearer {token}").parse().expect("a token is ASCII");
+            value.set_sensitive(true);
+            value
+        });
+        Ok(Self {
+            grpc: TollgateClient::new(channel).max_decoding_message_size(4 * MAX_BATCH_BYTES),
+            authorization,
+        })
+    }
+
+    pub async fn ledger(&self) -> Result<Ledger, ConnectionError> {
+        Ok(self.grpc.clone().get_ledger(self.request(v1::Empty {})).await?.into_inner().try_into()?)
+    }
+
+    /// Opens a stream. Keep reading its answers, or the node stops taking its questions.
+    pub async fn stream(&self) -> Result<(Questions, Answers), ConnectionError> {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_BATCHES);
+        let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+        let answers = self.grpc.clone().ask(self.request(batches)).await?.into_inner();
+        Ok((Questions(sender), Answers(answers)))
+    }
+
+    fn request<T>(&self, message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        if let Some(authorization) = &self.authorization {
+            request.metadata_mut().insert("authorization", authorization.clone());
+        }
+        request
+    }
+}
+
+async fn connect(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error> {
+    let mut settings = tonic::transport::Endpoint::from_shared(endpoint.url().to_owned())?
+        .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_nodelay(true)
+        .http2_keep_alive_interval(PING_PERIOD)
+        .max_frame_size(FRAME_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    if endpoint.url().starts_with("https:") {
+        let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
+        settings = settings.tls_config(match endpoint.ca_pem() {
+            Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
+            None => tls.with_native_roots(),
+        })?;
+    }
+    settings.connect().await
+}
+
+/// The sending half of a stream. Dropping every clone ends the stream, after the last answer.
+#[derive(Debug, Clone)]
+pub struct Questions(mpsc::Sender<v1::Questions>);
+
+impl Questions {
+    /// Sends any number of questions. It waits while the node is not reading.
+    pub async fn send(
+        &self,
+        questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
+    ) -> Result<(), ConnectionError> {
+        for batch in v1::Questions::pack(questions) {
+            self.0.send(batch).await.map_err(|_| ConnectionError::closed())?;
+        }
+        Ok(())
+    }
+
+    /// The same, for a thread outside the async runtime.
+    pub fn blocking_send(
+        &self,
+        questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
+    ) -> Result<(), ConnectionError> {
+        v1::Questions::pack(questions)
+            .try_for_each(|batch| self.0.blocking_send(batch).map_err(|_| ConnectionError::closed()))
+    }
+
+    /// Whether one batch can be sent now without waiting.
+    pub fn has_room(&self) -> bool {
+        self.0.capacity() > 0
+    }
+}
+
+/// The receiving half of a stream.
+#[derive(Debug)]
+pub struct Answers(Streaming<v1::Answers>);
+
+impl Answers {
+    /// The next answers, in any order, or why there will be no more. It is safe to cancel.
+    pub async fn next(&mut self) -> Result<Vec<(Tag, Answer)>, ConnectionError> {
+        Ok(self.0.message().await?.ok_or_else(ConnectionError::closed)?.unpack()?)
+    }
+}

@@ -1,0 +1,133 @@
+//! Where a cluster is, and what it takes to get in.
+
+use std::{fmt, fs, path::Path, path::PathBuf};
+
+use tonic::transport::Uri;
+
+use crate::{Client, ConfigError};
+
+/// The first endpoint of `tollgate up`.
+pub const LOCAL_ENDPOINT: &str = "http://127.0.0.1:7400";
+
+/// One node's public address, and the means to use it.
+#[derive(Clone)]
+pub struct Endpoint {
+    url: String,
+    ca_pem: Option<Vec<u8>>,
+    token: Option<String>,
+}
+
+impl Endpoint {
+    pub fn new(url: &str) -> Result<Self, ConfigError> {
+        let url = url.trim_end_matches('/');
+        let valid = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/";
+        if !url.parse().is_ok_and(valid) {
+            return Err(ConfigError::Url(url.into()));
+        }
+        Ok(Self { url: url.into(), ca_pem: None, token: None })
+    }
+
+    /// Trusts this authority for `https`, in place of the system's.
+    pub fn with_ca(self, pem: impl Into<Vec<u8>>) -> Self {
+        Self { ca_pem: Some(pem.into()), ..self }
+    }
+
+    pub fn with_token(self, token: &str) -> Result<Self, ConfigError> {
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(ConfigError::Token);
+        }
+        Ok(Self { token: Some(token.into()), ..self })
+    }
+
+    /// With no slash at the end.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn ca_pem(&self) -> Option<&[u8]> {
+        self.ca_pem.as_deref()
+    }
+
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.url)
+    }
+}
+
+/// Leaves out the token.
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Endpoint").field(&self.url).finish()
+    }
+}
+
+// The flags of every command that talks to a cluster. (A doc comment here would become their help.)
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectArgs {
+    /// Nodes to talk to, separated by commas [default: http://127.0.0.1:7400, as started by `tollgate up`]
+    #[arg(
+        long,
+        visible_alias = "endpoint",
+        env = "TOLLGATE_ENDPOINTS",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    pub endpoints: Vec<String>,
+    /// The certificate authority to trust for https endpoints [default: the system's]
+    #[arg(long, env = "TOLLGATE_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+    /// The credential to present. Other users of this machine can see a flag: prefer the variable or a file
+    #[arg(long, env = "TOLLGATE_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// A file that holds the credential
+    #[arg(long, env = "TOLLGATE_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+}
+
+impl ConnectArgs {
+    /// Those given, or else the local cluster's. Never empty.
+    pub fn endpoints(&self) -> Result<Vec<Endpoint>, ConfigError> {
+        if self.endpoints.is_empty() {
+            return Ok(vec![self.endpoint(LOCAL_ENDPOINT)?]);
+        }
+        self.endpoints.iter().map(|url| self.endpoint(url)).collect()
+    }
+
+    /// Any node's address, with this authority and credential.
+    pub fn endpoint(&self, url: &str) -> Result<Endpoint, ConfigError> {
+        let mut endpoint = Endpoint::new(url)?;
+        if let Some(path) = &self.ca {
+            let pem = read(path)?;
+            if !pem.contains("-----BEGIN CERTIFICATE-----") {
+                return Err(ConfigError::NoCertificate(path.clone()));
+            }
+            endpoint = endpoint.with_ca(pem);
+        }
+        match (&self.token_file, &self.token) {
+            (Some(path), _) => endpoint.with_token(read(path)?.trim()),
+            (None, Some(token)) => endpoint.with_token(token),
+            (None, None) => Ok(endpoint),
+        }
+    }
+
+    pub fn client(&self) -> Result<Client, ConfigError> {
+        Client::new(self.endpoints()?)
+    }
+}
+
+/// Leaves out the token.
+impl fmt::Debug for ConnectArgs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ConnectArgs").field("endpoints", &self.endpoints).finish_non_exhaustive()
+    }
+}
+
+fn read(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|error| ConfigError::Read(path.into(), error))
+}

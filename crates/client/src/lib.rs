@@ -1,0 +1,19 @@
+//! The Rust SDK, in layers.
+//!
+//! - A [`Connection`] streams batches of tagged questions to one node, and never retries.
+//! - A [`Client`] has plain calls. It batches them, retries with the same bytes, fails over between
+//!   endpoints, and gives up at a deadline. [`Client::sweep`] runs a chain of payments at full speed.
+
+mod client;
+mod connection;
+mod endpoint;
+mod error;
+mod link;
+mod sweep;
+
+pub use client::{Client, Coin, Timeouts};
+pub use connection::{Answers, Connection, Questions};
+pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
+pub use error::{ConfigError, ConnectionError, Error};
+pub use sweep::{SweepError, Swept, sweep_link};
+pub use tollgate_proto::Tag;

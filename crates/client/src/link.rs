@@ -1,0 +1,99 @@
+//! Gathers concurrent calls to one endpoint onto one stream, which is opened when there is need.
+
+use std::{collections::HashMap, convert::Infallible, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tollgate_payment::{Answer, Question};
+use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag};
+
+use crate::{Answers, Connection, ConnectionError, Endpoint, Questions};
+
+type Caller = oneshot::Sender<Result<Answer, ConnectionError>>;
+type Call = (Question<Bytes>, Caller);
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub endpoint: Endpoint,
+    calls: mpsc::Sender<Call>,
+}
+
+impl Link {
+    /// A stream on which calls wait, and nothing is heard for `patience`, is given up.
+    pub fn spawn(endpoint: Endpoint, patience: Duration) -> Self {
+        let (calls, receiver) = mpsc::channel(MAX_BATCH_QUESTIONS);
+        tokio::spawn(run(endpoint.clone(), receiver, patience));
+        Self { endpoint, calls }
+    }
+
+    pub async fn ask(&self, question: Question<Bytes>) -> Result<Answer, ConnectionError> {
+        let (caller, answer) = oneshot::channel();
+        self.calls.send((question, caller)).await.map_err(|_| ConnectionError::closed())?;
+        answer.await.unwrap_or_else(|_| Err(ConnectionError::closed()))
+    }
+}
+
+pub(crate) async fn open_stream(
+    endpoint: &Endpoint,
+    patience: Duration,
+) -> Result<(Questions, Answers), ConnectionError> {
+    let open = async { Connection::open(endpoint).await?.stream().await };
+    timeout(patience, open).await.unwrap_or_else(|_| Err(ConnectionError::silent()))
+}
+
+async fn run(endpoint: Endpoint, mut calls: mpsc::Receiver<Call>, patience: Duration) {
+    let mut unsent = Vec::new();
+    while calls.recv_many(&mut unsent, MAX_BATCH_QUESTIONS).await > 0 {
+        let waiting = Waiting::default();
+        let error = match open_stream(&endpoint, patience).await {
+            Ok((questions, answers)) => tokio::select! {
+                () = waiting.send(questions, &mut unsent, &mut calls) => return,
+                Err(error) = waiting.receive(answers, patience) => error,
+            },
+            Err(error) => error,
+        };
+        let sent = waiting.0.into_inner().into_values();
+        for caller in sent.chain(unsent.drain(..).map(|(_, caller)| caller)) {
+            let _ = caller.send(Err(error.clone()));
+        }
+    }
+}
+
+/// The callers whose questions are on the stream. Its two halves run side by side, so that neither blocks the other.
+#[derive(Default)]
+struct Waiting(Mutex<HashMap<Tag, Caller>>);
+
+impl Waiting {
+    /// Returns when the client is gone.
+    async fn send(&self, questions: Questions, unsent: &mut Vec<Call>, calls: &mut mpsc::Receiver<Call>) {
+        let mut tags = 0..;
+        while !unsent.is_empty() || calls.recv_many(unsent, MAX_BATCH_QUESTIONS).await > 0 {
+            let mut batch = Vec::with_capacity(unsent.len());
+            let wanted = unsent.drain(..).filter(|(_, caller)| !caller.is_closed());
+            self.0.lock().extend(wanted.zip(&mut tags).map(|((question, caller), tag)| {
+                batch.push((tag, question));
+                (tag, caller)
+            }));
+            // If the stream has ended, the receiving half is about to learn why.
+            let _ = questions.send(batch).await;
+        }
+    }
+
+    async fn receive(&self, mut answers: Answers, patience: Duration) -> Result<Infallible, ConnectionError> {
+        loop {
+            let expecting = !self.0.lock().is_empty();
+            match timeout(patience, answers.next()).await {
+                Ok(answers) => {
+                    let mut callers = self.0.lock();
+                    for (tag, answer) in answers? {
+                        callers.remove(&tag).map(|caller| caller.send(Ok(answer)));
+                    }
+                }
+                Err(_) if expecting => return Err(ConnectionError::silent()),
+                Err(_) => {}
+            }
+        }
+    }
+}

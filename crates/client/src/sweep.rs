@@ -1,0 +1,252 @@
+//! A sweep chain: each link spends the last one's output and one receipt, and makes the next output.
+//!
+//! A link's ID does not depend on any answer, so links are sent without waiting, in order, on one stream.
+//! All of them follow their first input, so they meet in one shard's log. And a link cannot be accepted
+//! before its parent, so the accepted links are always a prefix, and one ack speaks for all before it.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::{mem, num::NonZero, pin::pin, sync::Arc, thread};
+
+use futures::{Stream, StreamExt, future};
+use thiserror::Error;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_payment::{
+    Amount, Answer, Draft, Input, InvalidPayment, Ledger, MissingKey, Output, Payment, PublicKey, Question,
+    Retry, RetryReason, SecretKey, SignedPayment, Verdict,
+};
+
+use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_stream};
+
+/// The most links that are sent and not yet accepted.
+const WINDOW: usize = 8192;
+/// Links are signed on other threads, up to this many at a time on each.
+const LINKS_PER_CHUNK: usize = 128;
+const MOST_SIGNING_THREADS: usize = 4;
+
+/// How far a chain has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Swept {
+    /// The output of the last accepted link, which holds all that was gathered.
+    pub head: Input,
+    /// How many links were accepted. Each took one receipt.
+    pub links: u64,
+}
+
+/// Each case says how far the chain is known to have come. The fault lies with the next receipt or link.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum SweepError {
+    #[error("link {}: {}", .0.links, .1)]
+    Invalid(Swept, InvalidPayment),
+    #[error("link {}: {}", .0.links, .1)]
+    MissingKey(Swept, MissingKey),
+    /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head
+    /// with the remaining receipts in the same order: that makes the same links.
+    #[error("link {}: {}", .0.links, .1)]
+    Stopped(Swept, Error),
+}
+
+/// The link that adds `receipt` to `head`.
+pub fn sweep_link(head: Input, receipt: Input) -> Result<Payment, InvalidPayment> {
+    let total = head.amount.get().checked_add(receipt.amount.get()).and_then(Amount::new);
+    let output = Output { owner: head.owner, amount: total.ok_or(InvalidPayment::Overflow)? };
+    Draft::transfer(vec![head, receipt], vec![output]).seal()
+}
+
+impl Client {
+    /// Gathers `receipts` into `head` as they come, and calls `accepted` for each link, in order.
+    ///
+    /// It rides out faults, and gives up when no link has been accepted for the client's deadline.
+    pub async fn sweep(
+        &self,
+        head: Input,
+        receipts: impl Stream<Item = Input>,
+        keys: &[SecretKey],
+        accepted: impl FnMut(&SignedPayment),
+    ) -> Result<Swept, SweepError> {
+        let swept = Swept { head, links: 0 };
+        let ledger = self.ledger().await.map_err(|error| SweepError::Stopped(swept, error))?;
+        let links = pin!(signed_links(swept, receipts, keys, ledger));
+        let chain = Chain {
+            client: self,
+            links,
+            accepted,
+            swept,
+            window: VecDeque::new(),
+            unsent: BTreeSet::new(),
+            resume_at: Instant::now(),
+            progress_at: Instant::now(),
+            failures: 0,
+            ending: None,
+        };
+        chain.run().await
+    }
+}
+
+type Chunk = Vec<Result<SignedPayment, SweepError>>;
+
+/// Builds links one after another, since each names the last, and signs them side by side.
+fn signed_links(
+    mut swept: Swept,
+    receipts: impl Stream<Item = Input>,
+    keys: &[SecretKey],
+    ledger: Ledger,
+) -> impl Stream<Item = Chunk> {
+    let keys: Arc<HashMap<PublicKey, SecretKey>> =
+        Arc::new(keys.iter().map(|key| (key.public(), key.clone())).collect());
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_SIGNING_THREADS);
+    let build = move |receipt| {
+        let before = swept;
+        let link =
+            sweep_link(before.head, receipt).map_err(|invalid| SweepError::Invalid(before, invalid))?;
+        swept = Swept { head: link.spend(0), links: before.links + 1 };
+        Ok((before, link))
+    };
+    let sign = move |chunk: Vec<Result<(Swept, Payment), SweepError>>| {
+        let keys = keys.clone();
+        let sign_one = move |(before, link): (Swept, Payment)| {
+            let signers: Vec<_> = link.inputs().filter_map(|input| keys.get(&input.owner)).collect();
+            link.sign(&ledger, &signers).map_err(|missing| SweepError::MissingKey(before, missing))
+        };
+        tokio::task::spawn_blocking(move || chunk.into_iter().map(|link| link.and_then(&sign_one)).collect())
+    };
+    receipts
+        .map(build)
+        .ready_chunks(LINKS_PER_CHUNK)
+        .map(sign)
+        .buffered(threads)
+        .filter_map(|chunk| future::ready(chunk.ok()))
+}
+
+/// A link's tag is its position in the chain.
+struct Chain<'a, L, A> {
+    client: &'a Client,
+    links: L,
+    accepted: A,
+    swept: Swept,
+    /// The links after the accepted prefix.
+    window: VecDeque<SignedPayment>,
+    /// Those of the window to send, or to send again, once it is `resume_at`.
+    unsent: BTreeSet<Tag>,
+    resume_at: Instant,
+    /// When a link was last accepted, or the window last stood empty.
+    progress_at: Instant,
+    failures: u32,
+    /// Once set, the window takes no more links, and the chain ends in this way when it is empty.
+    ending: Option<Result<(), SweepError>>,
+}
+
+impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> {
+    async fn run(mut self) -> Result<Swept, SweepError> {
+        loop {
+            let turn = self.client.turn();
+            let Err(setback) = self.run_stream(turn).await else {
+                return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
+            };
+            let stopped = |error| SweepError::Stopped(self.swept, error);
+            let pause = self.client.recover(turn, &setback, self.failures).map_err(stopped)?;
+            if self.progress_at.elapsed() >= self.client.timeouts.deadline {
+                return Err(stopped(Error::InDoubt(format!("{}: {setback}", self.client.endpoint(turn)))));
+            }
+            self.failures += 1;
+            sleep(pause).await;
+        }
+    }
+
+    /// Drives the chain over one stream, until it ends or that stream is no more use.
+    async fn run_stream(&mut self, turn: usize) -> Result<(), Setback> {
+        let patience = self.client.timeouts.patience;
+        let (questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
+        self.unsent = (self.swept.links..self.end()).collect();
+        let opened_at = Instant::now();
+        let mut last_retry = None;
+        while self.ending.is_none() || !self.window.is_empty() {
+            let stalled_at = self.progress_at.max(opened_at) + patience;
+            let stalled = || last_retry.map_or(ConnectionError::silent().into(), Setback::Retry);
+            let idle = self.window.is_empty();
+            let due = !self.unsent.is_empty();
+            if due && self.resume_at <= Instant::now() {
+                let batch = self.take_unsent();
+                // If the stream has ended, its answers are about to say why.
+                let _ = timeout_at(stalled_at, questions.send(batch)).await.map_err(|_| stalled())?;
+                continue;
+            }
+            let outcome = tokio::select! {
+                () = sleep_until(self.resume_at), if due => Ok(()),
+                () = sleep_until(stalled_at), if !idle => Err(stalled()),
+                chunk = self.links.next(), if self.ending.is_none() && self.window.len() < WINDOW => {
+                    self.extend(chunk);
+                    Ok(())
+                }
+                batch = answers.next() => batch.map_err(Setback::from).and_then(|batch| self.hear(batch, &mut last_retry)),
+            };
+            if idle {
+                self.progress_at = Instant::now();
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// The position after the window's last link.
+    fn end(&self) -> Tag {
+        self.swept.links + self.window.len() as Tag
+    }
+
+    fn take_unsent(&mut self) -> Vec<(Tag, Question<bytes::Bytes>)> {
+        let link = |tag: Tag| self.window.get(tag.checked_sub(self.swept.links)? as usize);
+        let submit = |tag| Some((tag, Question::Submit(link(tag)?.bytes().clone())));
+        mem::take(&mut self.unsent).into_iter().filter_map(submit).collect()
+    }
+
+    fn extend(&mut self, chunk: Option<Chunk>) {
+        let Some(chunk) = chunk else { return self.ending = Some(Ok(())) };
+        for link in chunk {
+            match link {
+                Ok(link) => {
+                    self.unsent.insert(self.end());
+                    self.window.push_back(link);
+                }
+                Err(error) => return self.ending = Some(Err(error)),
+            }
+        }
+    }
+
+    fn hear(&mut self, answers: Vec<(Tag, Answer)>, last_retry: &mut Option<Retry>) -> Result<(), Setback> {
+        let mut outcome = Ok(());
+        for (tag, answer) in answers {
+            if !(self.swept.links..self.end()).contains(&tag) {
+                continue;
+            }
+            let position = (tag - self.swept.links) as usize;
+            match answer {
+                Answer::Submit(Verdict::Accepted) => self.accept(position + 1),
+                Answer::Submit(Verdict::Rejected(rejection)) => {
+                    let before = Swept { head: self.window[position].payment().input(0), links: tag };
+                    self.window.truncate(position);
+                    self.ending = Some(Err(SweepError::Stopped(before, Error::Rejected(rejection))));
+                }
+                Answer::Submit(Verdict::Retry(retry)) => {
+                    *last_retry = Some(retry);
+                    if matches!(retry.reason, RetryReason::ShuttingDown | RetryReason::NoMajority) {
+                        outcome = Err(Setback::Retry(retry));
+                    }
+                    // Only the earliest link that waits sets the pause, or its children would keep putting it off.
+                    if self.unsent.first().is_none_or(|first| tag < *first) {
+                        self.resume_at = Instant::now() + retry.after();
+                    }
+                    self.unsent.insert(tag);
+                }
+                Answer::Status(_) | Answer::Coin(_) => {}
+            }
+        }
+        outcome
+    }
+
+    fn accept(&mut self, count: usize) {
+        for link in self.window.drain(..count) {
+            self.swept = Swept { head: link.payment().spend(0), links: self.swept.links + 1 };
+            (self.accepted)(&link);
+        }
+        (self.progress_at, self.failures) = (Instant::now(), 0);
+    }
+}
