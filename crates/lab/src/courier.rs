@@ -1,0 +1,220 @@
+//! Getting a final answer to each of very many questions, whatever the endpoints do.
+//!
+//! Questions go out in batches, each batch to the next endpoint in turn, so the number of packets does not
+//! grow with the cluster. A `retry` is obeyed. The open questions of an endpoint that breaks or falls
+//! silent go to the others. The owner calls [`Courier::collect`] and [`Courier::dispatch`] from one thread.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use slab::Slab;
+use tollgate_client::Endpoint;
+use tollgate_payment::{Answer, CoinStatus, Question, RetryReason, Status, Verdict};
+
+use crate::link::Link;
+
+const MOST_QUESTIONS_PER_BATCH: usize = 256;
+const FULL_BATCH_BYTES: usize = 256 << 10;
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+
+/// Sees every [`Exchange`] as it ends. It is called from several threads, and its time counts as latency.
+pub type Observer = Arc<dyn Fn(&Exchange) + Send + Sync>;
+
+/// One question to one endpoint. A retry is an exchange of its own.
+pub struct Exchange<'a> {
+    /// Its position among the endpoints.
+    pub endpoint: usize,
+    pub question: &'a Question<Bytes>,
+    /// Whether this is a payment with a wrong signature.
+    pub forged: bool,
+    /// No later than the question left.
+    pub asked: Instant,
+    /// No earlier than the answer came, or the wait for it was given up.
+    pub ended: Instant,
+    pub answer: Option<Answer>,
+}
+
+/// Why a question is asked. It comes back with the answer.
+pub(crate) trait Purpose {
+    fn is_forgery(&self) -> bool {
+        false
+    }
+}
+
+pub(crate) struct Reply<P> {
+    pub purpose: P,
+    pub question: Question<Bytes>,
+    pub answer: Answer,
+    pub at: Instant,
+}
+
+pub(crate) struct Courier<P> {
+    links: Vec<Link>,
+    last_link: usize,
+    /// An errand's key is its tag on the wire.
+    errands: Slab<Errand<P>>,
+    due: VecDeque<usize>,
+    due_apart: Vec<usize>,
+    deferred: BinaryHeap<Reverse<(Instant, usize)>>,
+    observer: Option<Observer>,
+    pub retries: BTreeMap<RetryReason, u64>,
+    pub failovers: u64,
+    /// Answers to no open question.
+    pub strays: u64,
+}
+
+struct Errand<P> {
+    purpose: P,
+    question: Question<Bytes>,
+    /// The link that owes an answer, and since when.
+    out: Option<(usize, Instant)>,
+}
+
+impl<P: Purpose> Courier<P> {
+    /// Opens a stream to each endpoint. Those that are down are tried again all along.
+    pub async fn connect(endpoints: &[Endpoint], observer: Option<Observer>) -> Self {
+        let links: Vec<_> = endpoints.iter().map(Link::open).collect();
+        let started = Instant::now();
+        while !links.iter().all(Link::is_up) && started.elapsed() < CONNECT_WITHIN {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Self {
+            last_link: rand::random_range(0..links.len()),
+            links,
+            errands: Slab::new(),
+            due: VecDeque::new(),
+            due_apart: Vec::new(),
+            deferred: BinaryHeap::new(),
+            observer,
+            retries: BTreeMap::new(),
+            failovers: 0,
+            strays: 0,
+        }
+    }
+
+    /// How many questions have no final answer yet.
+    pub fn open(&self) -> usize {
+        self.errands.len()
+    }
+
+    pub fn ask(&mut self, purpose: P, question: Question<Bytes>) {
+        self.due.push_back(self.errands.insert(Errand { purpose, question, out: None }));
+    }
+
+    /// Like [`Courier::ask`], in a batch of its own kind and so at another endpoint.
+    pub fn ask_apart(&mut self, purpose: P, question: Question<Bytes>) {
+        self.due_apart.push(self.errands.insert(Errand { purpose, question, out: None }));
+    }
+
+    /// Sends all that is due, if any endpoint is up.
+    pub fn dispatch(&mut self) {
+        let now = Instant::now();
+        while let Some(&Reverse((at, key))) = self.deferred.peek()
+            && at <= now
+        {
+            self.deferred.pop();
+            self.due.push_back(key);
+        }
+        self.send_due(now);
+        self.due.extend(self.due_apart.drain(..));
+        self.send_due(now);
+    }
+
+    /// The final answers that have come since the last call.
+    pub fn collect(&mut self) -> Vec<Reply<P>> {
+        let mut replies = Vec::new();
+        for link in 0..self.links.len() {
+            while let Some((at, answers)) = self.links[link].receive() {
+                replies
+                    .extend(answers.into_iter().filter_map(|(tag, answer)| self.take(link, tag, answer, at)));
+            }
+            if self.links[link].has_failed() {
+                self.failovers += u64::from(self.recall(link));
+                self.links[link].reopen();
+            }
+        }
+        replies
+    }
+
+    /// Stops waiting for answers, and tells the observer so.
+    pub fn give_up(&mut self) {
+        for link in 0..self.links.len() {
+            self.recall(link);
+        }
+    }
+
+    fn send_due(&mut self, now: Instant) {
+        while !self.due.is_empty()
+            && let Some(link) = self.next_link()
+        {
+            let (mut batch, mut bytes) =
+                (Vec::with_capacity(self.due.len().min(MOST_QUESTIONS_PER_BATCH)), 0);
+            while batch.len() < MOST_QUESTIONS_PER_BATCH
+                && bytes < FULL_BATCH_BYTES
+                && let Some(key) = self.due.pop_front()
+            {
+                let errand = &mut self.errands[key];
+                if let Question::Submit(payment) = &errand.question {
+                    bytes += payment.len();
+                }
+                errand.out = Some((link, now));
+                batch.push((key as u64, errand.question.clone()));
+            }
+            self.links[link].send(batch);
+        }
+    }
+
+    fn next_link(&mut self) -> Option<usize> {
+        let mut in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
+        self.last_link = in_turn.find(|&link| self.links[link].is_up())?;
+        Some(self.last_link)
+    }
+
+    fn take(&mut self, link: usize, tag: u64, answer: Answer, at: Instant) -> Option<Reply<P>> {
+        let key = tag as usize;
+        let Some(errand) = self.errands.get_mut(key).filter(|errand| errand.is_out_on(link)) else {
+            self.strays += 1;
+            return None;
+        };
+        errand.end_exchange(Some(answer), at, &self.observer);
+        if let Answer::Submit(Verdict::Retry(retry))
+        | Answer::Status(Status::Unavailable(retry))
+        | Answer::Coin(CoinStatus::Unavailable(retry)) = answer
+        {
+            *self.retries.entry(retry.reason).or_default() += 1;
+            self.deferred.push(Reverse((at + retry.after(), key)));
+            return None;
+        }
+        let Errand { purpose, question, .. } = self.errands.remove(key);
+        Some(Reply { purpose, question, answer, at })
+    }
+
+    /// Makes the questions that are out on `link` due again. Returns whether there were any.
+    fn recall(&mut self, link: usize) -> bool {
+        if !self.links[link].owes_answers() {
+            return false;
+        }
+        let now = Instant::now();
+        for (key, errand) in self.errands.iter_mut().filter(|(_, errand)| errand.is_out_on(link)) {
+            errand.end_exchange(None, now, &self.observer);
+            self.due.push_front(key);
+        }
+        true
+    }
+}
+
+impl<P: Purpose> Errand<P> {
+    fn is_out_on(&self, link: usize) -> bool {
+        self.out.is_some_and(|(out_on, _)| out_on == link)
+    }
+
+    fn end_exchange(&mut self, answer: Option<Answer>, ended: Instant, observer: &Option<Observer>) {
+        if let (Some((endpoint, asked)), Some(observer)) = (self.out.take(), observer) {
+            let forged = self.purpose.is_forgery();
+            observer(&Exchange { endpoint, question: &self.question, forged, asked, ended, answer });
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A stream to one endpoint, for a thread that must never wait for it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::{runtime::Handle, task::JoinHandle, time};
+use tollgate_client::{Connection, Endpoint, Tag};
+use tollgate_payment::{Answer, Question};
+
+/// An endpoint that owes answers and gives none at all for this long is taken for hung.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// Patience doubles while no answer comes, in case the endpoint is only slow.
+const MOST_PATIENCE: Duration = Duration::from_secs(8);
+const REOPEN_AFTER: Duration = Duration::from_millis(100);
+const OPEN_WITHIN: Duration = Duration::from_secs(3);
+
+type Questions = Vec<(Tag, Question<Bytes>)>;
+type Answers = (Instant, Vec<(Tag, Answer)>);
+
+pub(crate) struct Link {
+    endpoint: Endpoint,
+    runtime: Handle,
+    patience: Duration,
+    session: Session,
+}
+
+/// One connection. When it is dropped, so are its late answers. The channels need no bounds of their own:
+/// they hold no more than the owner has open.
+struct Session {
+    questions: UnboundedSender<Questions>,
+    answers: UnboundedReceiver<Answers>,
+    is_up: Arc<AtomicBool>,
+    task: JoinHandle<Result<()>>,
+    owed: usize,
+    silent_since: Instant,
+}
+
+impl Link {
+    pub fn open(endpoint: &Endpoint) -> Self {
+        let runtime = Handle::current();
+        let session = Session::open(&runtime, endpoint.clone(), Duration::ZERO);
+        Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, session }
+    }
+
+    /// Only an endpoint that has agreed to the stream is up, so a paused one stays down.
+    pub fn is_up(&self) -> bool {
+        self.session.is_up.load(Relaxed)
+    }
+
+    pub fn owes_answers(&self) -> bool {
+        self.session.owed > 0
+    }
+
+    pub fn has_failed(&self) -> bool {
+        let answers = &self.session.answers;
+        (answers.is_closed() || self.is_hung()) && answers.is_empty()
+    }
+
+    pub fn reopen(&mut self) {
+        if self.is_hung() {
+            self.patience = MOST_PATIENCE.min(2 * self.patience);
+        }
+        self.session = Session::open(&self.runtime, self.endpoint.clone(), REOPEN_AFTER);
+    }
+
+    pub fn send(&mut self, questions: Questions) {
+        if !self.owes_answers() {
+            self.session.silent_since = Instant::now();
+        }
+        self.session.owed += questions.len();
+        let _ = self.session.questions.send(questions);
+    }
+
+    /// The next answers, with the time at which they came.
+    pub fn receive(&mut self) -> Option<Answers> {
+        let (at, answers) = self.session.answers.try_recv().ok()?;
+        self.session.owed = self.session.owed.saturating_sub(answers.len());
+        (self.session.silent_since, self.patience) = (at, FIRST_PATIENCE);
+        Some((at, answers))
+    }
+
+    fn is_hung(&self) -> bool {
+        self.owes_answers() && self.session.silent_since.elapsed() > self.patience
+    }
+}
+
+impl Session {
+    fn open(runtime: &Handle, endpoint: Endpoint, delay: Duration) -> Self {
+        let (questions, mut to_send) = unbounded_channel::<Questions>();
+        let (received, answers) = unbounded_channel();
+        let is_up = Arc::new(AtomicBool::new(false));
+        let went_up = is_up.clone();
+        let task = runtime.spawn(async move {
+            time::sleep(delay).await;
+            let open = async { Connection::open(&endpoint).await?.stream().await };
+            let (sender, mut receiver) = time::timeout(OPEN_WITHIN, open).await??;
+            went_up.store(true, Relaxed);
+            let send = async {
+                while let Some(batch) = to_send.recv().await {
+                    sender.send(batch).await?;
+                }
+                Ok(())
+            };
+            let receive = async {
+                loop {
+                    let answers = receiver.next().await?;
+                    received.send((Instant::now(), answers))?;
+                }
+            };
+            tokio::select! { ended = send => ended, ended = receive => ended }
+        });
+        Self { questions, answers, is_up, task, owed: 0, silent_since: Instant::now() }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

@@ -1,0 +1,169 @@
+//! One thread of a run: it keeps to the schedule whatever the cluster does, and counts what comes back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use parking_lot::Mutex;
+
+use super::purses::Purses;
+use super::schedule::Schedule;
+use super::script::{OutOfCoins, Script};
+use super::signer::Signatures;
+use super::tally::{Second, Tally};
+use super::traffic::{Decision, Traffic};
+
+/// The turns of this long go out as one batch. The wait counts as latency.
+const TICK: Duration = Duration::from_millis(1);
+/// A driver that is behind still looks at its answers after this many turns.
+const MOST_TURNS_AT_ONCE: u64 = 1024;
+/// Bounds the memory. Further turns wait, while their latency runs.
+const MOST_UNDECIDED: usize = 500_000;
+/// Turns that are still unsent this long after the window stay so, and count as unanswered.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
+/// What a run and its drivers tell each other.
+pub(super) struct Board {
+    /// The length of the window. It may be lowered.
+    pub seconds: AtomicU64,
+    pub abandoned: AtomicBool,
+    pub accepted: AtomicU64,
+    /// Of each driver, what was decided in the last whole second, and its violations so far.
+    pub latest: Mutex<Vec<(Second, u64)>>,
+}
+
+pub(super) struct Driver {
+    script: Script,
+    signatures: Signatures,
+    traffic: Traffic,
+    schedule: Schedule,
+    board: Arc<Board>,
+    sent: u64,
+    decided: u64,
+    accepted: u64,
+    window: Vec<Second>,
+    /// What has been decided in the present second, which ends at `second_ends`.
+    latest: Second,
+    second_ends: Instant,
+}
+
+impl Driver {
+    pub fn new(
+        script: Script,
+        signatures: Signatures,
+        traffic: Traffic,
+        schedule: Schedule,
+        board: Arc<Board>,
+    ) -> Self {
+        let (sent, decided, accepted, window, latest) = Default::default();
+        let second_ends = schedule.start + Duration::from_secs(1);
+        Self {
+            script,
+            signatures,
+            traffic,
+            schedule,
+            board,
+            sent,
+            decided,
+            accepted,
+            window,
+            latest,
+            second_ends,
+        }
+    }
+
+    /// Returns when every question has its final answer, or `patience` after the window.
+    pub fn run(mut self, patience: Duration) -> Result<(Purses, Tally), OutOfCoins> {
+        while !self.board.abandoned.load(Relaxed) {
+            let now = Instant::now();
+            let end = self.schedule.start_of(self.board.seconds.load(Relaxed));
+            let due = self.schedule.turns_before(now.min(end));
+            self.traffic.collect().into_iter().for_each(|decision| self.count(decision));
+            if now >= self.second_ends {
+                self.close_second(due);
+            }
+
+            let to_send = if now < end + LAST_CALL { due.saturating_sub(self.sent) } else { 0 };
+            let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now)?;
+            self.traffic.dispatch();
+            if now >= end && (to_send == 0 && self.traffic.open() == 0 || now >= end + patience) {
+                break;
+            }
+            if played < MOST_TURNS_AT_ONCE {
+                // At a low rate, wake for the next turn itself, and not up to a tick later.
+                let next_turn = self.schedule.time_of(self.sent);
+                let is_near = (now + TICK..now + 2 * TICK).contains(&next_turn);
+                thread::sleep(if is_near { next_turn } else { now + TICK } - Instant::now());
+            }
+        }
+        Ok(self.finish())
+    }
+
+    /// Plays up to `turns` turns, and says how many.
+    fn play(&mut self, turns: u64, now: Instant) -> Result<u64, OutOfCoins> {
+        let first = self.sent;
+        if turns == 0 || self.traffic.undecided() >= MOST_UNDECIDED {
+            return Ok(0);
+        }
+        while self.sent < first + turns && !self.signatures.are_late() {
+            let planned = self.schedule.time_of(self.sent);
+            self.traffic.play(self.script.next_turn()?, &mut self.signatures, planned);
+            self.sent += 1;
+        }
+        let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
+        if let Some(second) = self.second_at(now) {
+            second.send_lag_ms = second.send_lag_ms.max(lag_ms);
+        }
+        Ok(self.sent - first)
+    }
+
+    fn count(&mut self, Decision { planned, decided, accepted }: Decision) {
+        self.decided += 1;
+        self.latest.planned += 1;
+        self.latest.latencies.record(decided - planned);
+        if let Some(second) = self.second_at(planned) {
+            second.latencies.record(decided - planned);
+        }
+        if let Some(accepted) = accepted {
+            self.latest.accepted += 1;
+            self.second_at(accepted).into_iter().for_each(|second| second.accepted += 1);
+        }
+    }
+
+    fn close_second(&mut self, due: u64) {
+        let backlog = due.saturating_sub(self.decided);
+        if let Some(second) = self.second_at(self.second_ends - Duration::from_secs(1)) {
+            second.backlog = backlog;
+        }
+        self.second_ends += Duration::from_secs(1);
+        self.accepted += self.latest.accepted;
+        self.board.accepted.fetch_add(self.latest.accepted, Relaxed);
+        let latest = Second { backlog, ..mem::take(&mut self.latest) };
+        self.board.latest.lock()[self.schedule.thread as usize] = (latest, self.traffic.violations());
+    }
+
+    fn second_at(&mut self, time: Instant) -> Option<&mut Second> {
+        let second = self.schedule.second_of(time)? as usize;
+        if second >= self.window.len() {
+            self.window.resize_with(second + 1, Second::default);
+        }
+        Some(&mut self.window[second])
+    }
+
+    fn finish(self) -> (Purses, Tally) {
+        let (mut purses, mix) = self.script.finish();
+        if self.traffic.undecided() > 0 || self.traffic.violations() > 0 {
+            purses.forget_earned();
+        }
+        let mut tally = Tally { seconds: self.window, ..self.traffic.finish() };
+        tally.mix += mix;
+        tally.accepted = self.accepted + self.latest.accepted;
+        tally.seconds.resize_with(self.board.seconds.load(Relaxed) as usize, Second::default);
+        let turns_before = |second| self.schedule.turns_before(self.schedule.start_of(second));
+        for (second, number) in tally.seconds.iter_mut().zip(0..) {
+            second.planned = turns_before(number + 1) - turns_before(number);
+        }
+        (purses, tally)
+    }
+}

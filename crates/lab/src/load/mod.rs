@@ -1,0 +1,245 @@
+//! The load engine: it sends a workload at a fixed rate, and checks every answer.
+//!
+//! The loop is open. A payment is due at its planned time whatever became of those before it, and its
+//! latency runs from then until its final answer, through every retry and failover.
+//!
+//! Each thread has coins of its own and shares nothing. Its `script` makes payments from its `purses`, its
+//! `signer` signs them ahead of time, its `driver` keeps to the `schedule`, and `traffic` checks the answers.
+
+mod driver;
+mod purses;
+mod schedule;
+mod script;
+mod signer;
+mod tally;
+mod traffic;
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use indicatif::ProgressBar;
+use tokio::task::JoinHandle;
+use tollgate_client::Endpoint;
+use tollgate_payment::{LedgerId, Signature};
+
+use self::driver::{Board, Driver};
+use self::purses::Purses;
+use self::schedule::Schedule;
+use self::script::{OutOfCoins, Script};
+use self::signer::Signatures;
+pub use self::tally::{Latencies, Mix, NEVER_MS, Second, Tally};
+use self::traffic::Traffic;
+use crate::courier::Courier;
+use crate::{Observer, Part, Stock, Workload};
+
+/// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
+const MOST_EARNED_COINS: u64 = 20_000_000;
+
+/// A workload with the coins that it has left. It can be run again and again.
+pub struct Load {
+    workload: Arc<Workload>,
+    stock: Arc<Stock>,
+    /// For each thread.
+    purses: Vec<Purses>,
+    runs: u64,
+}
+
+/// How to run a load once.
+#[derive(Clone)]
+pub struct Plan {
+    /// Payments a second, not counting the workload's extras.
+    pub rate: u64,
+    /// The length of the window that is measured.
+    pub seconds: u64,
+    pub warm_up_s: u64,
+    /// When the warm-up begins, if not as soon as possible.
+    pub start_at: Option<SystemTime>,
+    /// How long after the window to wait for the last answers.
+    pub patience: Duration,
+    /// This much is signed before the start, and the rest along the way.
+    pub sign_ahead_bytes: u64,
+    /// Shows how far the signing before the start has got, in percent.
+    pub signing: ProgressBar,
+    pub observer: Option<Observer>,
+}
+
+/// A load that is running in the background. Dropping it ends that at once.
+pub struct Run {
+    /// Without its purses, which the drivers have.
+    load: Load,
+    window_starts: Instant,
+    board: AbandonOnDrop,
+    drivers: Vec<JoinHandle<Result<(Purses, Tally), OutOfCoins>>>,
+}
+
+struct AbandonOnDrop(Arc<Board>);
+
+/// A look at a run from outside, at most a second old.
+pub struct Progress {
+    pub accepted: u64,
+    pub violations: u64,
+    /// The payments that were decided in the last whole second.
+    pub latest: Second,
+}
+
+impl Plan {
+    pub fn new(rate: u64, seconds: u64) -> Self {
+        Self {
+            rate,
+            seconds,
+            warm_up_s: 0,
+            start_at: None,
+            patience: Duration::from_secs(60),
+            sign_ahead_bytes: 4 << 20,
+            signing: ProgressBar::hidden(),
+            observer: None,
+        }
+    }
+}
+
+impl Load {
+    /// Spends `part` of a stock that has been [imported](crate::mint_stock) and is untouched. One of the
+    /// `threads` can send about 200,000 payments a second.
+    pub fn new(workload: Workload, stock: Arc<Stock>, part: Part, threads: usize) -> Result<Self> {
+        let threads = threads.min(part.among(stock.owners().into()) as usize / 2);
+        ensure!(threads > 0, "there are too few coins to divide into so many parts");
+        let most_earned = part.among(stock.coins()).min(MOST_EARNED_COINS) / threads as u64;
+        let purses = part.divide(threads).map(|part| Purses::new(&stock, part, most_earned)).collect();
+        Ok(Self { workload: workload.into(), stock, purses, runs: 0 })
+    }
+
+    /// Writes down which coins are left, so that another process can go on from here.
+    pub fn save(&self, to: impl Write) -> Result<()> {
+        Ok(borsh::to_writer(to, &(self.identity(), self.runs, &self.purses))?)
+    }
+
+    /// Takes over the coins of a saved load.
+    pub fn resume(&mut self, mut from: impl Read) -> Result<()> {
+        let (identity, runs, purses): ((_, _, _, _), _, Vec<Purses>) = borsh::from_reader(&mut from)?;
+        ensure!(
+            identity == self.identity(),
+            "it was saved for another ledger, seed, or number of coins or owners"
+        );
+        (self.runs, self.purses) = (runs, purses);
+        Ok(())
+    }
+
+    /// Runs it to the end.
+    pub async fn run(self, endpoints: &[Endpoint], plan: Plan) -> Result<(Self, Tally)> {
+        self.start(endpoints, plan).await?.finish().await
+    }
+
+    /// Signs ahead, connects to every endpoint, and sets the load going.
+    pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<Run> {
+        ensure!(plan.rate > 0, "the rate is at least one payment a second");
+        let scripts = self.sign_ahead(&plan).await;
+        let couriers =
+            join_all(scripts.iter().map(|_| Courier::connect(endpoints, plan.observer.clone()))).await;
+        let wait = match plan.start_at {
+            Some(time) => {
+                time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
+            }
+            None => Duration::from_millis(10),
+        };
+
+        let threads = scripts.len();
+        let (start, Plan { rate, seconds, warm_up_s, patience, .. }) = (Instant::now() + wait, plan);
+        let board = Arc::new(Board {
+            seconds: seconds.into(),
+            abandoned: false.into(),
+            accepted: 0.into(),
+            latest: vec![Default::default(); threads].into(),
+        });
+        let mut drivers = Vec::new();
+        for (((script, signatures), courier), thread) in scripts.into_iter().zip(couriers).zip(0..) {
+            let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
+            let traffic = Traffic::new(self.workload.clone(), self.stock.clone(), courier);
+            let driver = Driver::new(script, signatures, traffic, schedule, board.clone());
+            drivers.push(tokio::task::spawn_blocking(move || driver.run(patience)));
+        }
+        let window_starts = start + Duration::from_secs(warm_up_s);
+        Ok(Run { load: self, window_starts, board: AbandonOnDrop(board), drivers })
+    }
+
+    /// Hands the purses to a script for each thread, and waits until their signers have a head start.
+    async fn sign_ahead(&mut self, plan: &Plan) -> Vec<(Script, Signatures)> {
+        self.runs += 1;
+        let threads = self.purses.len() as u64;
+        let turns = plan.rate.saturating_mul(plan.warm_up_s.saturating_add(plan.seconds)).div_ceil(threads);
+        let bytes_per_turn = size_of::<Signature>() as f64 * (1.0 + self.workload.two_owners);
+        let turns_ahead = (plan.sign_ahead_bytes as f64 / bytes_per_turn) as u64 / threads;
+        let begin = |purses: Purses| {
+            let seed = self.stock.seed() ^ (self.runs << 48) ^ (purses.part().nth(0) << 32);
+            let turns_per_s = plan.rate as f64 / threads as f64;
+            let script = Script::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
+            let signatures = Signatures::start(script.clone(), self.stock.clone(), turns, turns_ahead);
+            (script, signatures)
+        };
+        let scripts: Vec<_> = self.purses.drain(..).map(begin).collect();
+        loop {
+            let signed = scripts.iter().map(|(_, signatures)| signatures.head_start()).fold(1.0, f64::min);
+            plan.signing.set_position((100.0 * signed) as u64);
+            if signed >= 1.0 {
+                plan.signing.finish_and_clear();
+                return scripts;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn identity(&self) -> (LedgerId, u64, u64, u32) {
+        (self.stock.ledger().id, self.stock.seed(), self.stock.coins(), self.stock.owners())
+    }
+}
+
+impl Run {
+    /// When second 0 of the tally begins.
+    pub fn window_starts(&self) -> Instant {
+        self.window_starts
+    }
+
+    pub fn progress(&self) -> Progress {
+        let board = &self.board.0;
+        let mut progress =
+            Progress { accepted: board.accepted.load(Relaxed), violations: 0, latest: Second::default() };
+        for (latest, violations) in board.latest.lock().iter() {
+            progress.latest += latest;
+            progress.violations += violations;
+        }
+        progress
+    }
+
+    /// Whether some thread has ended. Before the window has, that means that it ran out of coins.
+    pub fn has_ended(&self) -> bool {
+        self.drivers.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Ends the window with the next whole second, and then [finishes](Run::finish).
+    pub async fn stop(self) -> Result<(Load, Tally)> {
+        let notice = Instant::now() + Duration::from_millis(200);
+        let seconds = (notice - self.window_starts).as_secs() + 1;
+        self.board.0.seconds.fetch_min(seconds, Relaxed);
+        self.finish().await
+    }
+
+    /// Waits for the end of the window and for the last answers.
+    pub async fn finish(mut self) -> Result<(Load, Tally)> {
+        let mut whole = Tally::default();
+        for driver in self.drivers {
+            let (purses, tally) = driver.await??;
+            self.load.purses.push(purses);
+            whole += &tally;
+        }
+        Ok((self.load, whole))
+    }
+}
+
+impl Drop for AbandonOnDrop {
+    fn drop(&mut self) {
+        self.0.abandoned.store(true, Relaxed);
+    }
+}

@@ -1,0 +1,119 @@
+//! Which coins each owner has left to spend.
+//!
+//! Starting coins are only counted. Coins that the load's own payments created, the *earned* ones, wait in
+//! one table, linked into a queue for each owner, so that a load can outlast its starting coins.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{Rng, RngExt};
+
+use crate::stock::{Coin, Owner};
+use crate::{Part, Stock};
+
+/// Draws among all owners, before the search turns to those who have earned the most.
+const EVEN_DRAWS: u32 = 4;
+const MOST_DRAWS: u32 = 1024;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Purses {
+    /// The owners whose starting coins are ours. Earned coins are ours whoever owns them.
+    part: Part,
+    purses: Vec<Purse>,
+    earned: Vec<Earned>,
+    vacant: Vec<u32>,
+    /// Earned coins beyond this many are forgotten, and stay unspent.
+    most_earned: u64,
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Purse {
+    starting: u32,
+    earned: u32,
+    oldest: u32,
+    newest: u32,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Earned {
+    coin: Coin,
+    next: u32,
+}
+
+impl Purses {
+    pub fn new(stock: &Stock, part: Part, most_earned: u64) -> Self {
+        let mut purses = vec![Purse::default(); stock.owners() as usize];
+        for owner in (0..part.among(stock.owners().into())).map(|n| part.nth(n)) {
+            purses[owner as usize].starting = stock.held_by(owner as Owner);
+        }
+        Self { part, purses, earned: Vec::new(), vacant: Vec::new(), most_earned }
+    }
+
+    pub fn part(&self) -> Part {
+        self.part
+    }
+
+    pub fn held_by(&self, owner: Owner) -> u32 {
+        let purse = &self.purses[owner as usize];
+        purse.starting + purse.earned
+    }
+
+    /// A random owner of `coins` coins or more, or failing that the richest that the search met.
+    pub fn find_payer(&self, coins: u32, except: Option<Owner>, random: &mut impl Rng) -> Option<Owner> {
+        let own_owners = self.part.among(self.purses.len() as u64);
+        let mut richest = (0, None);
+        for draw in 0..MOST_DRAWS {
+            let owner = if draw < EVEN_DRAWS || draw % 2 == 0 || self.earned.is_empty() {
+                self.part.nth(random.random_range(0..own_owners)) as Owner
+            } else {
+                self.earned[random.random_range(0..self.earned.len())].coin.owner
+            };
+            let held = if Some(owner) == except { 0 } else { self.held_by(owner) };
+            if held >= coins {
+                return Some(owner);
+            } else if held > richest.0 {
+                richest = (held, Some(owner));
+            }
+        }
+        richest.1
+    }
+
+    /// The owner's oldest coin.
+    pub fn take(&mut self, stock: &Stock, owner: Owner) -> Option<Coin> {
+        let purse = &mut self.purses[owner as usize];
+        if purse.starting > 0 {
+            purse.starting -= 1;
+            return Some(stock.coin(owner, purse.starting));
+        }
+        purse.earned = purse.earned.checked_sub(1)?;
+        let Earned { coin, next } = self.earned[purse.oldest as usize];
+        self.vacant.push(purse.oldest);
+        purse.oldest = next;
+        Some(coin)
+    }
+
+    pub fn put(&mut self, coin: Coin) {
+        let entry = Earned { coin, next: 0 };
+        let place = if let Some(place) = self.vacant.pop() {
+            self.earned[place as usize] = entry;
+            place
+        } else if (self.earned.len() as u64) < self.most_earned {
+            self.earned.push(entry);
+            self.earned.len() as u32 - 1
+        } else {
+            return;
+        };
+        let purse = &mut self.purses[coin.owner as usize];
+        match purse.earned {
+            0 => purse.oldest = place,
+            _ => self.earned[purse.newest as usize].next = place,
+        }
+        purse.newest = place;
+        purse.earned += 1;
+    }
+
+    /// For when it is not known which of them exist.
+    pub fn forget_earned(&mut self) {
+        self.purses.iter_mut().for_each(|purse| purse.earned = 0);
+        self.earned.clear();
+        self.vacant.clear();
+    }
+}

@@ -1,0 +1,283 @@
+//! The payments of a run, one turn after another, as the workload describes them.
+//!
+//! A script depends on no answer: an ID leaves out signatures, so a payment's outputs are known before it
+//! is signed or sent. A copy of a script therefore yields the same payments, and can run ahead to sign them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand_distr::Zipf;
+use smallvec::{SmallVec, smallvec};
+use thiserror::Error;
+use tollgate_payment::{Amount, Draft, Output, Payment};
+
+use super::purses::Purses;
+use super::tally::Mix;
+use crate::stock::{Coin, Owner};
+use crate::{Stock, Workload};
+
+/// A fresh spend's parent was planned at least this long before it, so that its ack is normally in.
+const YOUNGEST_FRESH_S: f64 = 0.1;
+const MOST_FRESH_DRAWS: u32 = 64;
+/// A fresh spend that finds no fitting output is made up for by a later payment.
+const MOST_FRESH_OWED: u32 = 64;
+
+#[derive(Debug, Error)]
+#[error("the workload has run out of coins; start with more")]
+pub struct OutOfCoins;
+
+/// One planned payment, and what is sent along with it.
+pub(super) struct Turn {
+    pub payment: Unsigned,
+    pub rival: Option<Unsigned>,
+    pub forgery: Option<Unsigned>,
+}
+
+pub(super) struct Unsigned {
+    pub payment: Payment,
+    pub signers: SmallVec<[Owner; 2]>,
+}
+
+#[derive(Clone)]
+pub(super) struct Script {
+    workload: Arc<Workload>,
+    stock: Arc<Stock>,
+    purses: Purses,
+    random: Xoshiro256PlusPlus,
+    merchants: Zipf<f64>,
+    turns_per_s: f64,
+    /// The outputs of the last second, each with its turn. Those spent already have left a gap.
+    fresh: VecDeque<(u64, Option<Coin>)>,
+    fresh_owed: u32,
+    mix: Mix,
+}
+
+type Coins = SmallVec<[Coin; 6]>;
+
+impl Turn {
+    /// In the order in which they are signed.
+    pub fn payments(&self) -> impl Iterator<Item = &Unsigned> {
+        [&self.payment].into_iter().chain(&self.rival).chain(&self.forgery)
+    }
+}
+
+impl Script {
+    pub fn new(
+        workload: Arc<Workload>,
+        stock: Arc<Stock>,
+        purses: Purses,
+        turns_per_s: f64,
+        seed: u64,
+    ) -> Self {
+        let merchants = Zipf::new(stock.owners().into(), workload.merchant_zipf);
+        Self {
+            merchants: merchants.expect("the workload was checked"),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            workload,
+            stock,
+            purses,
+            turns_per_s,
+            fresh: VecDeque::new(),
+            fresh_owed: 0,
+            mix: Mix::default(),
+        }
+    }
+
+    pub fn next_turn(&mut self) -> Result<Turn, OutOfCoins> {
+        while let Some(&(turn, coin)) = self.fresh.front()
+            && self.age_s(turn) >= 1.0
+        {
+            self.fresh.pop_front();
+            coin.into_iter().for_each(|coin| self.purses.put(coin));
+        }
+        if self.random.random_bool(self.workload.fresh_spends) {
+            self.fresh_owed = MOST_FRESH_OWED.min(self.fresh_owed + 1);
+        }
+
+        let mut inputs = self.draw_inputs(self.fresh_owed > 0)?;
+        let (payment, outputs) = self.pay(&inputs);
+        let rival = if self.random.random_bool(self.workload.extra.rivals) {
+            // Reversed, the inputs are claimed from another home. Nobody spends the outputs of either
+            // payment, since the script cannot know the winner.
+            inputs.reverse();
+            Some(self.pay(&inputs).0)
+        } else {
+            self.fresh.extend(outputs.into_iter().map(|coin| (self.mix.payments, Some(coin))));
+            None
+        };
+        let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge());
+        let turn = Turn { payment, rival, forgery: forgery.transpose()? };
+        self.count(&turn);
+        Ok(turn)
+    }
+
+    /// The coins that are left if every payment so far is decided, and what the payments were like.
+    pub fn finish(mut self) -> (Purses, Mix) {
+        self.fresh.iter().filter_map(|(_, coin)| *coin).for_each(|coin| self.purses.put(coin));
+        (self.purses, self.mix)
+    }
+
+    fn age_s(&self, turn: u64) -> f64 {
+        (self.mix.payments - turn) as f64 / self.turns_per_s
+    }
+
+    fn draw_inputs(&mut self, with_fresh: bool) -> Result<Coins, OutOfCoins> {
+        let count = self.workload.inputs.draw(&mut self.random);
+        let shared = count > 1 && self.random.random_bool(self.workload.two_owners);
+        let of_second = if shared { self.random.random_range(1..count) } else { 0 };
+        let of_first = count - of_second;
+
+        let mut inputs = Coins::new();
+        if with_fresh && let Some(coin) = self.take_fresh(of_first - 1) {
+            inputs.push(coin);
+            self.take_from(coin.owner, of_first - 1, &mut inputs);
+        } else {
+            let payer = self.purses.find_payer(of_first, None, &mut self.random).ok_or(OutOfCoins)?;
+            self.take_from(payer, of_first, &mut inputs);
+        }
+        if shared {
+            let partner = self.purses.find_payer(of_second, Some(inputs[0].owner), &mut self.random);
+            self.take_from(partner.ok_or(OutOfCoins)?, of_second, &mut inputs);
+        }
+        self.mix.short_of_inputs += u64::from(inputs.len() < count as usize);
+        Ok(inputs)
+    }
+
+    fn take_from(&mut self, owner: Owner, count: u32, inputs: &mut Coins) {
+        inputs.extend((0..count).map_while(|_| self.purses.take(&self.stock, owner)));
+    }
+
+    /// An output of the last second whose owner has `more` other coins.
+    fn take_fresh(&mut self, more: u32) -> Option<Coin> {
+        for _ in 0..MOST_FRESH_DRAWS {
+            let place = self.random.random_range(0..self.fresh.len().max(1));
+            if let &(turn, Some(coin)) = self.fresh.get(place)?
+                && self.age_s(turn) >= YOUNGEST_FRESH_S
+                && self.purses.held_by(coin.owner) >= more
+            {
+                self.fresh_owed -= 1;
+                self.mix.fresh_spends += 1;
+                return self.fresh[place].1.take();
+            }
+        }
+        None
+    }
+
+    /// A payment of `inputs` to merchants, with change, and the coins that it creates.
+    fn pay(&mut self, inputs: &[Coin]) -> (Unsigned, Coins) {
+        let sum: u64 = inputs.iter().map(|coin| coin.amount.get()).sum();
+        let count = sum.min(self.workload.outputs.draw(&mut self.random).into());
+        let payee = |index| {
+            let is_change = index > 0 && index == count - 1;
+            let owner =
+                if is_change { inputs[0].owner } else { self.random.sample(self.merchants) as Owner - 1 };
+            let amount = sum / count + u64::from(index < sum % count);
+            (owner, Amount::new(amount).expect("there are no more outputs than units"))
+        };
+        let payees: SmallVec<[(Owner, Amount); 6]> = (0..count).map(payee).collect();
+
+        let output = |&(owner, amount): &_| Output { owner: self.stock.public_key(owner), amount };
+        let mut draft = Draft::transfer(
+            inputs.iter().map(|coin| self.stock.input(coin)).collect(),
+            payees.iter().map(output).collect(),
+        );
+        draft.placement = self.workload.placement.unwrap_or(draft.placement);
+        draft.nonce = self.random.random();
+        let payment = draft.seal().expect("the script obeys the rules");
+
+        let coin =
+            |(&(owner, amount), index): (&_, u16)| Coin { id: payment.id().coin(index), owner, amount };
+        let outputs = payees.iter().zip(0..).map(coin).collect();
+        let mut signers: SmallVec<_> = smallvec![inputs[0].owner, inputs[inputs.len() - 1].owner];
+        signers.dedup();
+        (Unsigned { payment, signers }, outputs)
+    }
+
+    /// Its coins are never used again, so that the signature is all that is ever wrong with it.
+    fn forge(&mut self) -> Result<Unsigned, OutOfCoins> {
+        let inputs = self.draw_inputs(false)?;
+        let (mut forgery, _) = self.pay(&inputs);
+        let forged = self.random.random_range(0..forgery.signers.len());
+        forgery.signers[forged] = (forgery.signers[forged] + 1) % self.stock.owners();
+        Ok(forgery)
+    }
+
+    fn count(&mut self, Turn { payment, rival, forgery }: &Turn) {
+        self.mix.payments += 1;
+        self.mix.inputs += u64::from(payment.payment.input_count());
+        self.mix.outputs += u64::from(payment.payment.output_count());
+        self.mix.signatures += payment.signers.len() as u64;
+        self.mix.rivals += u64::from(rival.is_some());
+        self.mix.forgeries += u64::from(forgery.is_some());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use tollgate_payment::{CoinId, Ledger, LedgerId, PublicKey};
+
+    use super::*;
+    use crate::Part;
+
+    const TURNS_PER_S: u64 = 1000;
+
+    /// Plays the scripts of two parts against a model ledger, which insists that each input is unspent.
+    fn play(workload: Workload, coins: u64, turns: u64) -> Vec<Mix> {
+        let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
+        let stock = Arc::new(Stock::new(ledger, &workload, coins, 7).unwrap());
+        let mut unspent: HashMap<CoinId, (Output, Option<u64>)> = HashMap::new();
+        let create = |unspent: &mut HashMap<_, _>, payment: &Payment, turn| {
+            unspent.extend(payment.outputs().zip(0..).map(|(out, n)| (payment.id().coin(n), (out, turn))));
+        };
+        (0..stock.mints()).for_each(|number| create(&mut unspent, &stock.mint(number), None));
+        assert_eq!(unspent.len() as u64, coins);
+
+        let play_part = |part| {
+            let purses = Purses::new(&stock, part, coins);
+            let mut script =
+                Script::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
+            let mut fresh_spends = 0;
+            for now in 0..turns {
+                let Unsigned { payment, signers } = script.next_turn().unwrap().payment;
+                assert!(payment.signers(&ledger).eq(signers.iter().map(|&owner| stock.public_key(owner))));
+                for input in payment.inputs() {
+                    let (output, born) = unspent.remove(&input.coin).expect("the input is unspent");
+                    assert_eq!((output.owner, output.amount), (input.owner, input.amount));
+                    fresh_spends += u64::from(born.is_some_and(|born| now - born < TURNS_PER_S));
+                }
+                create(&mut unspent, &payment, Some(now));
+            }
+            let (_, mix) = script.finish();
+            assert_eq!(mix.fresh_spends, fresh_spends);
+            mix
+        };
+        Part::WHOLE.divide(2).map(play_part).collect()
+    }
+
+    #[test]
+    fn retail_keeps_its_mix_long_after_the_starting_coins_are_gone() {
+        for mix in play(Workload::retail(), 40_001, 100_000) {
+            for (count, each, tolerance) in [
+                (mix.inputs, 2.17, 0.03),
+                (mix.outputs, 2.21, 0.03),
+                (mix.signatures, 1.1, 0.005),
+                (mix.fresh_spends, 0.1, 0.005),
+                (mix.rivals, 0.001, 0.0004),
+                (mix.forgeries, 0.001, 0.0004),
+                (mix.short_of_inputs, 0.0, 0.0001),
+            ] {
+                assert!((count as f64 / mix.payments as f64 - each).abs() < tolerance, "{each}: {mix:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn pairs_always_have_two_of_everything() {
+        for mix in play(Workload::pairs(), 10_000, 20_000) {
+            assert_eq!([mix.inputs, mix.outputs, mix.signatures], [2 * mix.payments; 3]);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What a run counted. Tallies of threads and machines add up exactly.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hdrhistogram::Histogram;
+use hdrhistogram::serialization::{self, Serializer as _, V2DeflateSerializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use tollgate_payment::RetryReason;
+
+/// The latency of a payment that got no final answer. JSON has no infinity, and `null` compares as small.
+pub const NEVER_MS: f64 = 1e9;
+const MOST_EXAMPLES: usize = 20;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// The window, second by second. Everything below also covers the warm-up and the wait for last answers.
+    pub seconds: Vec<Second>,
+    /// Distinct payments accepted.
+    pub accepted: u64,
+    /// Questions of any kind that were still without a final answer at the end.
+    pub left_open: u64,
+    pub mix: Mix,
+    pub retries: BTreeMap<RetryReason, u64>,
+    /// How often an endpoint broke or hung with questions open, which then went to another.
+    pub failovers: u64,
+    /// Wrong answers.
+    pub violations: u64,
+    /// The first few of them, in words.
+    pub examples: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// Payments whose planned send time lies in this second.
+    pub planned: u64,
+    /// How long those took to be decided, if they were.
+    pub latencies: Latencies,
+    /// Distinct payments that were first accepted in this second, whenever they were planned.
+    pub accepted: u64,
+    /// Payments that were due but undecided as this second ended.
+    pub backlog: u64,
+    /// The furthest that the generator itself fell behind its plan.
+    pub send_lag_ms: f64,
+}
+
+/// What was really sent, to hold against the workload's description.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct Mix {
+    pub payments: u64,
+    pub inputs: u64,
+    pub outputs: u64,
+    pub signatures: u64,
+    pub fresh_spends: u64,
+    pub status_queries: u64,
+    pub resubmissions: u64,
+    pub rivals: u64,
+    pub forgeries: u64,
+    /// Payments with fewer inputs than were drawn for them, because no owner had enough coins.
+    pub short_of_inputs: u64,
+}
+
+/// Microseconds, to within 1%. Stored as an HdrHistogram in its usual compressed form.
+#[derive(Debug, Clone)]
+pub struct Latencies(Histogram<u64>);
+
+impl Tally {
+    /// The whole window as one.
+    pub fn window(&self) -> Second {
+        Second::sum(&self.seconds)
+    }
+
+    /// Distinct payments first accepted in the window, for each of its seconds.
+    pub fn accepted_per_s(&self) -> f64 {
+        self.window().accepted as f64 / self.seconds.len().max(1) as f64
+    }
+
+    /// The highest p99 of any `seconds` in a row.
+    pub fn worst_p99_ms(&self, seconds: usize) -> f64 {
+        let spans = self.seconds.windows(seconds.min(self.seconds.len()).max(1));
+        spans.map(|span| Second::sum(span).quantile_ms(0.99)).fold(0.0, f64::max)
+    }
+
+    pub fn violation(&mut self, what: String) {
+        self.violations += 1;
+        if self.examples.len() < MOST_EXAMPLES {
+            self.examples.push(what);
+        }
+    }
+}
+
+impl AddAssign<&Self> for Tally {
+    fn add_assign(&mut self, other: &Self) {
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Second::default);
+        self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| *ours += theirs);
+        self.accepted += other.accepted;
+        self.left_open += other.left_open;
+        self.mix += other.mix;
+        for (&reason, count) in &other.retries {
+            *self.retries.entry(reason).or_default() += count;
+        }
+        self.failovers += other.failovers;
+        self.violations += other.violations;
+        self.examples.extend_from_slice(&other.examples);
+        self.examples.truncate(MOST_EXAMPLES);
+    }
+}
+
+impl Second {
+    /// Several seconds as one.
+    pub fn sum(seconds: &[Self]) -> Self {
+        let mut sum = Self::default();
+        seconds.iter().for_each(|second| sum += second);
+        Self { backlog: seconds.last().map_or(0, |last| last.backlog), ..sum }
+    }
+
+    pub fn unanswered(&self) -> u64 {
+        self.planned - self.latencies.0.len()
+    }
+
+    /// Over all planned payments, of which the unanswered are the slowest. Rounds up.
+    pub fn quantile_ms(&self, quantile: f64) -> f64 {
+        let mut wanted = (quantile * self.planned as f64).ceil() as u64;
+        for step in self.latencies.0.iter_recorded() {
+            wanted = wanted.saturating_sub(step.count_at_value());
+            if wanted == 0 {
+                return step.value_iterated_to() as f64 / 1e3;
+            }
+        }
+        if self.planned == 0 { 0.0 } else { NEVER_MS }
+    }
+}
+
+impl AddAssign<&Self> for Second {
+    fn add_assign(&mut self, other: &Self) {
+        self.planned += other.planned;
+        self.latencies.0 += &other.latencies.0;
+        self.accepted += other.accepted;
+        self.backlog += other.backlog;
+        self.send_lag_ms = self.send_lag_ms.max(other.send_lag_ms);
+    }
+}
+
+impl Latencies {
+    pub fn record(&mut self, latency: Duration) {
+        self.0 += latency.as_micros() as u64;
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+impl Serialize for Latencies {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::new();
+        V2DeflateSerializer::new().serialize(&self.0, &mut bytes).map_err(ser::Error::custom)?;
+        serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+    }
+}
+
+impl<'de> Deserialize<'de> for Latencies {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)?;
+        let histogram = serialization::Deserializer::new().deserialize(&mut &bytes[..]);
+        let mut latencies = Self(histogram.map_err(de::Error::custom)?);
+        latencies.0.auto(true);
+        Ok(latencies)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tally(planned: u64, latencies_ms: impl Iterator<Item = u64>) -> Tally {
+        let mut second = Second { planned, ..Second::default() };
+        latencies_ms.for_each(|ms| second.latencies.record(Duration::from_millis(ms)));
+        Tally { seconds: vec![second], ..Tally::default() }
+    }
+
+    #[test]
+    fn an_unanswered_payment_is_infinitely_slow() {
+        let window = tally(100, 1..=98).window();
+        assert!((98.0..99.0).contains(&window.quantile_ms(0.98)));
+        assert_eq!((window.quantile_ms(0.99), window.unanswered()), (NEVER_MS, 2));
+    }
+
+    #[test]
+    fn stored_parts_add_up_to_the_whole() {
+        let stored = |tally| serde_json::from_str::<Tally>(&serde_json::to_string(&tally).unwrap()).unwrap();
+        let mut sum = stored(tally(900, 1..=900));
+        sum += &stored(tally(100, 901..=1000));
+        for quantile in [0.5, 0.99, 1.0] {
+            assert_eq!(
+                sum.window().quantile_ms(quantile),
+                tally(1000, 1..=1000).window().quantile_ms(quantile)
+            );
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Sending a script's turns with the workload's extras, and checking every answer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use rand::{RngExt, rngs::Xoshiro256PlusPlus};
+use tollgate_payment::{Answer, PaymentId, Question, RejectReason, SignedPayment, Status, Verdict};
+
+use super::script::Turn;
+use super::signer::Signatures;
+use super::tally::{Mix, Tally};
+use crate::courier::{Courier, Purpose, Reply};
+use crate::{Stock, Workload};
+
+const RECENT: Duration = Duration::from_secs(1);
+
+pub(super) struct Traffic {
+    workload: Arc<Workload>,
+    stock: Arc<Stock>,
+    courier: Courier<Role>,
+    random: Xoshiro256PlusPlus,
+    undecided: HashMap<PaymentId, Undecided>,
+    /// The payments without a rival that were planned in the last second.
+    recent: VecDeque<(Instant, PaymentId, Bytes)>,
+    /// Holds the violations, and the extras in the mix.
+    tally: Tally,
+}
+
+/// A planned payment that has its final answer, as has its rival if there is one.
+pub(super) struct Decision {
+    pub planned: Instant,
+    pub decided: Instant,
+    pub accepted: Option<Instant>,
+}
+
+struct Undecided {
+    planned: Instant,
+    submission: Bytes,
+    rival: Option<Bytes>,
+    /// The answer to whichever of two rivals was answered first.
+    first_answer: Option<(Answer, Instant)>,
+    /// A payer spends only what was acked. So it waits for this many parents, while its latency runs.
+    parents: usize,
+    children: Vec<PaymentId>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Role {
+    /// A planned payment, or its rival.
+    Payment(PaymentId),
+    Resubmission,
+    Forgery,
+    StatusAfterAck,
+    StatusBeforeAck,
+    StatusOfUnknown,
+}
+
+impl Purpose for Role {
+    fn is_forgery(&self) -> bool {
+        matches!(self, Self::Forgery)
+    }
+}
+
+impl Traffic {
+    pub fn new(workload: Arc<Workload>, stock: Arc<Stock>, courier: Courier<Role>) -> Self {
+        let (undecided, recent, tally) = Default::default();
+        Self { workload, stock, courier, random: rand::make_rng(), undecided, recent, tally }
+    }
+
+    pub fn undecided(&self) -> usize {
+        self.undecided.len()
+    }
+
+    /// Questions of any kind that are waiting for a final answer.
+    pub fn open(&self) -> usize {
+        self.courier.open()
+    }
+
+    pub fn violations(&self) -> u64 {
+        self.tally.violations
+    }
+
+    pub fn play(&mut self, turn: Turn, signatures: &mut Signatures, planned: Instant) {
+        let payment = &turn.payment.payment;
+        let submission = signatures.attach(&turn.payment);
+        let rival = turn.rival.map(|rival| signatures.attach(&rival));
+        if let Some(forgery) = turn.forgery {
+            self.courier.ask(Role::Forgery, Question::Submit(signatures.attach(&forgery)));
+        }
+        self.ask_about_the_past(planned);
+        if rival.is_none() {
+            self.recent.push_back((planned, payment.id(), submission.clone()));
+        }
+
+        let mut parents = 0;
+        for input in payment.inputs() {
+            if let Some(parent) = self.undecided.get_mut(&input.coin.payment) {
+                parent.children.push(payment.id());
+                parents += 1;
+            }
+        }
+        let undecided =
+            Undecided { planned, submission, rival, first_answer: None, parents, children: Vec::new() };
+        undecided.submit_if_free(payment.id(), &mut self.courier);
+        self.undecided.insert(payment.id(), undecided);
+    }
+
+    pub fn dispatch(&mut self) {
+        self.courier.dispatch();
+    }
+
+    /// Checks the answers that have come.
+    pub fn collect(&mut self) -> Vec<Decision> {
+        self.courier.collect().into_iter().filter_map(|reply| self.check(reply)).collect()
+    }
+
+    /// Everything but the seconds, and what the script knows of the mix.
+    pub fn finish(mut self) -> Tally {
+        self.courier.give_up();
+        if self.courier.strays > 0 {
+            self.tally.violation(format!("{} answers belonged to no open question", self.courier.strays));
+        }
+        let left_open = self.courier.open() as u64;
+        Tally { left_open, retries: self.courier.retries, failovers: self.courier.failovers, ..self.tally }
+    }
+
+    fn ask_about_the_past(&mut self, now: Instant) {
+        while self.recent.front().is_some_and(|(planned, ..)| now - *planned > RECENT) {
+            self.recent.pop_front();
+        }
+        let status_queries = self.times(self.workload.extra.status_queries);
+        for _ in 0..status_queries {
+            let (role, id) = self.draw_status_query();
+            self.courier.ask(role, Question::Status(id));
+        }
+        self.tally.mix += Mix { status_queries, ..Mix::default() };
+        for _ in 0..self.times(self.workload.extra.resubmissions) {
+            if let Some((_, submission)) = self.draw_recent() {
+                let question = Question::Submit(submission.clone());
+                self.courier.ask(Role::Resubmission, question);
+                self.tally.mix.resubmissions += 1;
+            }
+        }
+    }
+
+    /// A whole number that is `mean` on average.
+    fn times(&mut self, mean: f64) -> u64 {
+        mean as u64 + u64::from(self.random.random_bool(mean.fract()))
+    }
+
+    fn draw_recent(&mut self) -> Option<(PaymentId, &Bytes)> {
+        let (_, id, submission) = self.recent.get(self.random.random_range(0..self.recent.len().max(1)))?;
+        Some((*id, submission))
+    }
+
+    fn draw_status_query(&mut self) -> (Role, PaymentId) {
+        let (draw, extra) = (self.random.random::<f64>(), &self.workload.extra);
+        if draw < extra.status_of_unknown {
+            (Role::StatusOfUnknown, PaymentId(self.random.random()))
+        } else if draw >= extra.status_of_unknown + extra.status_of_old
+            && let Some((id, _)) = self.draw_recent()
+        {
+            (if self.undecided.contains_key(&id) { Role::StatusBeforeAck } else { Role::StatusAfterAck }, id)
+        } else {
+            (Role::StatusAfterAck, self.stock.mint(self.random.random_range(0..self.stock.mints())).id())
+        }
+    }
+
+    fn check(&mut self, reply: Reply<Role>) -> Option<Decision> {
+        let is_right = match (reply.purpose, reply.answer) {
+            (Role::Payment(id), answer) => return self.decide(id, answer, reply.at),
+            (Role::Forgery, answer) => is_rejection(answer, RejectReason::BadSignature),
+            (Role::Resubmission, Answer::Submit(Verdict::Accepted))
+            | (Role::StatusAfterAck, Answer::Status(Status::Accepted))
+            | (Role::StatusBeforeAck, Answer::Status(_))
+            | (Role::StatusOfUnknown, Answer::Status(Status::NotFound)) => true,
+            _ => false,
+        };
+        if !is_right {
+            let subject = describe(reply.question);
+            self.tally.violation(format!("{:?} of {subject} was answered {:?}", reply.purpose, reply.answer));
+        }
+        None
+    }
+
+    fn decide(&mut self, id: PaymentId, answer: Answer, at: Instant) -> Option<Decision> {
+        let undecided = self.undecided.get_mut(&id).expect("a payment stays until it is decided");
+        if undecided.rival.is_some() && undecided.first_answer.is_none() {
+            undecided.first_answer = Some((answer, at));
+            return None;
+        }
+        let Undecided { planned, first_answer, children, .. } = self.undecided.remove(&id)?;
+        for id in children {
+            let child =
+                self.undecided.get_mut(&id).expect("a child is not sent before its parents are decided");
+            child.parents -= 1;
+            child.submit_if_free(id, &mut self.courier);
+        }
+
+        let answers = || first_answer.into_iter().chain([(answer, at)]);
+        let accepted = answers().find(|(answer, _)| *answer == Answer::Submit(Verdict::Accepted));
+        let losers = answers().filter(|(answer, _)| is_rejection(*answer, RejectReason::InputSpent)).count();
+        if accepted.is_none() || losers != answers().count() - 1 {
+            self.tally.violation(match first_answer {
+                None => format!("the honest payment {id} was answered {answer:?}"),
+                Some((first, _)) => format!("{id} and its rival were answered {first:?} and {answer:?}"),
+            });
+        }
+        let decided = answers().map(|(_, at)| at).max()?;
+        Some(Decision { planned, decided, accepted: accepted.map(|(_, at)| at) })
+    }
+}
+
+impl Undecided {
+    fn submit_if_free(&self, id: PaymentId, courier: &mut Courier<Role>) {
+        if self.parents == 0 {
+            courier.ask(Role::Payment(id), Question::Submit(self.submission.clone()));
+            if let Some(rival) = &self.rival {
+                courier.ask_apart(Role::Payment(id), Question::Submit(rival.clone()));
+            }
+        }
+    }
+}
+
+fn is_rejection(answer: Answer, reason: RejectReason) -> bool {
+    matches!(answer, Answer::Submit(Verdict::Rejected(rejection)) if rejection.reason == reason)
+}
+
+fn describe(question: Question<Bytes>) -> String {
+    match question {
+        Question::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
+        Question::Status(id) => id.to_string(),
+        Question::Coin(coin) => coin.to_string(),
+    }
+}

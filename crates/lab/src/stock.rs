@@ -1,0 +1,120 @@
+//! The coins that a load starts with, and their owners.
+//!
+//! Everything follows from a seed, so 200 million coins take no memory, and separate machines agree on
+//! them without talking. Coin number `n` belongs to owner `n % owners` and is an output of mint `n / 2`.
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+use tollgate_payment::{Amount, CoinId, Draft, Input, Ledger, Output, Payment, PublicKey, SecretKey};
+
+use crate::Workload;
+
+const COINS_PER_MINT: u64 = 2;
+const FEWEST_COINS_PER_OWNER: u32 = 20;
+/// Large enough to be divided again and again, and small enough that billions of coins add up.
+const SMALLEST_AMOUNT: u64 = 1 << 30;
+
+/// An owner's number.
+pub(crate) type Owner = u32;
+
+/// A coin whose owner's key is in the stock.
+#[derive(Debug, Clone, Copy, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct Coin {
+    pub id: CoinId,
+    pub owner: Owner,
+    pub amount: Amount,
+}
+
+pub struct Stock {
+    ledger: Ledger,
+    seed: u64,
+    coins: u64,
+    secret_keys: Vec<SecretKey>,
+    /// A second copy, ten times as dense as the secret keys, since every payment looks up several.
+    public_keys: Vec<PublicKey>,
+}
+
+impl Stock {
+    /// Makes the owners' keys, which takes all cores about ten CPU-seconds for a million.
+    pub fn new(ledger: Ledger, workload: &Workload, coins: u64, seed: u64) -> Result<Self> {
+        let each = u64::from(workload.inputs.most().max(FEWEST_COINS_PER_OWNER));
+        ensure!(coins >= 2 * each, "this workload needs at least {} coins", 2 * each);
+        let owners = (coins / each).min(workload.owners.into());
+        let key = |owner: u64| {
+            let secret = Sha256::digest([seed.to_be_bytes(), owner.to_be_bytes()].as_flattened());
+            SecretKey::from_seed(&secret.into())
+        };
+        let secret_keys: Vec<_> = (0..owners).into_par_iter().map(key).collect();
+        let public_keys = secret_keys.iter().map(SecretKey::public).collect();
+        Ok(Self { ledger, seed, coins, secret_keys, public_keys })
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn coins(&self) -> u64 {
+        self.coins
+    }
+
+    /// The key of every owner. Between them they hold all that a load ever spends or creates.
+    pub fn keys(&self) -> &[SecretKey] {
+        &self.secret_keys
+    }
+
+    pub fn mints(&self) -> u64 {
+        self.coins.div_ceil(COINS_PER_MINT)
+    }
+
+    /// One of the [`Stock::mints`] that create the starting coins.
+    pub fn mint(&self, number: u64) -> Payment {
+        let first = number * COINS_PER_MINT;
+        let outputs = (first..self.coins.min(first + COINS_PER_MINT)).map(|coin| Output {
+            owner: self.public_key((coin % u64::from(self.owners())) as Owner),
+            amount: self.amount(coin),
+        });
+        Draft::mint(number, outputs.collect()).seal().expect("a mint of two coins obeys the rules")
+    }
+
+    pub(crate) fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    pub(crate) fn owners(&self) -> u32 {
+        self.public_keys.len() as u32
+    }
+
+    pub(crate) fn public_key(&self, owner: Owner) -> PublicKey {
+        self.public_keys[owner as usize]
+    }
+
+    pub(crate) fn input(&self, coin: &Coin) -> Input {
+        Input { coin: coin.id, owner: self.public_key(coin.owner), amount: coin.amount }
+    }
+
+    /// How many coins this owner starts with.
+    pub(crate) fn held_by(&self, owner: Owner) -> u32 {
+        (self.coins - u64::from(owner)).div_ceil(self.owners().into()) as u32
+    }
+
+    /// The owner's starting coin number `n`.
+    ///
+    /// Each owner counts from a place of its own. Otherwise a run would spend coins in the order of their
+    /// minting, from a corner of the servers' memory that fits their caches.
+    pub(crate) fn coin(&self, owner: Owner, n: u32) -> Coin {
+        let round = (self.scramble(owner.into()) + u64::from(n)) % u64::from(self.held_by(owner));
+        let number = round * u64::from(self.owners()) + u64::from(owner);
+        let id = self.mint(number / COINS_PER_MINT).id().coin((number % COINS_PER_MINT) as u16);
+        Coin { id, owner, amount: self.amount(number) }
+    }
+
+    fn amount(&self, coin: u64) -> Amount {
+        Amount::new(SMALLEST_AMOUNT + self.scramble(coin) % SMALLEST_AMOUNT).expect("it is not zero")
+    }
+
+    /// 32 well-mixed bits, by Fibonacci hashing.
+    fn scramble(&self, number: u64) -> u64 {
+        (number ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32
+    }
+}
