@@ -26,7 +26,8 @@ use rustls::crypto::{CryptoProvider, ring};
 /// way to a peer may lead through proxies and translated addresses.
 pub const ANY_NODE: &str = "node.tollgate.invalid";
 
+/// The cryptography behind every TLS connection.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }

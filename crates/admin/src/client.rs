@@ -1,0 +1,129 @@
+//! One call for each route.
+
+use std::{sync::Arc, time::Duration};
+
+use reqwest::{Certificate, Method, RequestBuilder, Response};
+use serde::{Deserialize, de::DeserializeOwned};
+use tollgate_client::Endpoint;
+
+use crate::{Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const ANSWER_WITHIN: Duration = Duration::from_secs(25);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot reach the node")]
+    Unreachable(#[from] reqwest::Error),
+    #[error("{message}")]
+    Refused { code: String, message: String, retry: bool },
+}
+
+#[derive(Debug, Clone)]
+pub struct Admin {
+    endpoint: Endpoint,
+    http: reqwest::Client,
+}
+
+impl Admin {
+    pub fn new(endpoint: Endpoint) -> Result<Self, Error> {
+        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_WITHIN).timeout(ANSWER_WITHIN);
+        if endpoint.ca_pem().is_some() || endpoint.url().starts_with("http:") {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(endpoint.ca_pem().unwrap_or_default())?);
+        }
+        Ok(Self { endpoint, http: http.no_proxy().build()? })
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        send(self.request(Method::GET, "/readyz")).await.is_ok()
+    }
+
+    pub async fn stats(&self) -> Result<NodeStats, Error> {
+        fetch(self.request(Method::GET, "/v1/node")).await
+    }
+
+    /// In the text format of Prometheus.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        Ok(send(self.request(Method::GET, "/metrics")).await?.text().await?)
+    }
+
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/status")).await
+    }
+
+    /// One look at the books. Payments that are still settling show as problems.
+    pub async fn audit(&self) -> Result<Audit, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/audit")).await
+    }
+
+    /// Starts to empty the node with this name or ID.
+    pub async fn drain(&self, node: &str) -> Result<(), Error> {
+        act(self.request(Method::PUT, &format!("/v1/admin/nodes/{node}/drain"))).await
+    }
+
+    pub async fn undrain(&self, node: &str) -> Result<(), Error> {
+        act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}/drain"))).await
+    }
+
+    pub async fn remove(&self, node: &str) -> Result<(), Error> {
+        act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
+    }
+
+    /// Through the directory, which must have a leader.
+    pub async fn vouch(&self, vouch: &Vouch) -> Result<(), Error> {
+        act(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
+    }
+
+    /// For this node's own disk. It needs no directory.
+    pub async fn vouch_here(&self, seconds: u32) -> Result<(), Error> {
+        act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}"))).await
+    }
+
+    pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/credentials")).await
+    }
+
+    /// Every node learns of it within about a second.
+    pub async fn issue(&self, credential: &CredentialInfo) -> Result<Issued, Error> {
+        fetch(self.request(Method::POST, "/v1/admin/credentials").json(credential)).await
+    }
+
+    pub async fn revoke(&self, name: &str) -> Result<(), Error> {
+        act(self.request(Method::DELETE, &format!("/v1/admin/credentials/{name}"))).await
+    }
+
+    pub async fn configure(&self, settings: &Settings) -> Result<(), Error> {
+        act(self.request(Method::PUT, "/v1/admin/settings").json(settings)).await
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.endpoint.url()));
+        match self.endpoint.token() {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+}
+
+async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
+    Ok(send(request).await?.json().await?)
+}
+
+async fn act(request: RequestBuilder) -> Result<(), Error> {
+    send(request).await.map(drop)
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Error> {
+    #[derive(Deserialize)]
+    struct Body {
+        code: String,
+        message: String,
+        retry: bool,
+    }
+
+    let response = request.send().await?;
+    let Err(failed) = response.error_for_status_ref() else { return Ok(response) };
+    let Body { code, message, retry } = response.json().await.map_err(|_| failed)?;
+    Err(Error::Refused { code, message, retry })
+}

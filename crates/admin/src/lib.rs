@@ -1,0 +1,13 @@
+//! The operator's side of a node's API: the JSON that its routes take and give, and a client for them.
+//!
+//! [`Admin`] talks to one node. Any node can speak for the whole cluster; only [`Admin::stats`],
+//! [`Admin::is_ready`] and [`Admin::vouch_here`] are about the node itself.
+
+mod client;
+mod reports;
+
+pub use client::{Admin, Error};
+pub use reports::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
+pub use tollgate_directory::{
+    Access, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus,
+};

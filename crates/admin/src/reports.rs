@@ -1,0 +1,94 @@
+//! The bodies of requests and responses.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tollgate_directory::Access;
+
+/// One node's figures. Counts run from the start of its process.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStats {
+    pub name: String,
+    pub id: u32,
+    pub ready: bool,
+    pub uptime_s: f64,
+    /// User and system time, of all threads.
+    pub cpu_s: f64,
+    pub rss_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub signature_backend: String,
+    pub replicas: u64,
+    pub leaders: u64,
+    /// Unspent, in all its replicas.
+    pub coins: u64,
+    pub claims: u64,
+    /// The age of the oldest claim in a shard that it leads.
+    pub oldest_claim_s: f64,
+    /// The greatest age that such a claim has reached.
+    pub longest_claim_s: f64,
+    /// Answers to submissions: `accepted`, or the code of a reason.
+    pub verdicts: BTreeMap<String, u64>,
+    /// To other nodes.
+    pub packets_sent: u64,
+    pub bytes_sent: u64,
+    pub disk_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub log_disk_bytes: u64,
+}
+
+/// The books of a quiet ledger.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    #[serde(with = "as_text")]
+    pub minted: u128,
+    #[serde(with = "as_text")]
+    pub redeemed: u128,
+    #[serde(with = "as_text")]
+    pub unspent: u128,
+    pub coins: u64,
+    pub claims: u64,
+    pub shards: usize,
+    pub replicas: usize,
+    /// Empty if the audit passed.
+    pub problems: Vec<String>,
+}
+
+/// See [`tollgate_directory::Command::Vouch`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vouch {
+    /// A name or an ID. Without one, every node.
+    pub node: Option<String>,
+    pub seconds: u32,
+}
+
+/// All of a credential but its token.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CredentialInfo {
+    pub name: String,
+    pub access: Access,
+    pub expires_unix_s: Option<u64>,
+    /// Questions a second, at each node.
+    pub rate_limit: Option<u32>,
+}
+
+/// The only time that a token is shown.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Issued {
+    pub name: String,
+    pub token: String,
+}
+
+/// Sums are strings in JSON, which JavaScript cannot round.
+mod as_text {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(sum: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(sum)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+    }
+}
