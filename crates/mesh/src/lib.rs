@@ -1,59 +1,44 @@
 //! Messages between nodes. They may be lost, copied or reordered, and their contents mean nothing here.
+//!
+//! A packet costs more than all the work on the payment inside it, so the mesh exists to send few:
+//!
+//! - A message is appended, as a `frame`, to the outbox of a `peer`.
+//! - The `pacer` says when to flush: at once while the packet budget lasts, and in rounds after that.
+//! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
+//!   with certificates on both sides, and watched by its `pulse`.
+//! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
+//!
+//! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
+//! repeat what still matters.
 
-use std::{io, sync::Arc};
+mod batch;
+mod config;
+mod frame;
+mod grid;
+mod handshake;
+mod hub;
+mod link;
+mod pacer;
+mod peer;
+mod port;
+mod pulse;
+mod receive;
+mod relay;
+mod stats;
 
+use std::{io, pin::Pin, sync::Arc, vec};
+
+pub use batch::{Batch, Options};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+pub use config::{Config, Routing, Tuning};
+pub use frame::MAX_MESSAGE_BYTES;
+pub use grid::Grid;
+pub use handshake::{WIRE_VERSION, call};
+use hub::Hub;
+pub use stats::Stats;
 use tokio::net::TcpListener;
-use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
-
-/// A longer message is dropped.
-pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
-
-#[derive(Debug, Clone)]
-pub struct Config {
-    pub ledger: LedgerId,
-    pub node: NodeId,
-    /// The `host:port` at which others reach this node.
-    pub address: String,
-    pub tuning: Tuning,
-}
-
-/// What an operator may set.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Tuning {
-    pub routing: Routing,
-    /// The packet budget: how many writes a second the node aims to stay under.
-    pub packets_per_s: u32,
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        Self { routing: Routing::Auto, packets_per_s: 6_000 }
-    }
-}
-
-/// How the messages that may be relayed travel.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Routing {
-    Direct,
-    Grid,
-    /// By the grid while that saves packets that the budget lacks.
-    Auto,
-}
-
-/// How one message travels.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Options {
-    /// Otherwise it rides along with an urgent one, or waits about 20 ms.
-    pub urgent: bool,
-    /// Set for requests and replies, which go to many nodes; not for replication, which goes to few.
-    pub may_relay: bool,
-}
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Message {
@@ -67,37 +52,35 @@ pub struct Message {
 /// The node, as the mesh sees it.
 pub trait Handler: Send + Sync + 'static {
     /// Takes what one read brought. It runs on the runtime, so it must not block.
-    fn deliver(&self, messages: std::vec::Drain<'_, Message>);
+    fn deliver(&self, messages: vec::Drain<'_, Message>);
 
     /// Answers a [`call`].
-    fn answer(&self, request: Bytes) -> std::pin::Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>>;
-}
-
-/// Counts since the start, but for the last two.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
-pub struct Stats {
-    pub packets_sent: u64,
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
-    pub messages_sent: u64,
-    pub messages_received: u64,
-    pub messages_relayed: u64,
-    pub messages_dropped: u64,
-    pub links_up: u64,
-    pub using_grid: bool,
+    fn answer(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>>;
 }
 
 /// One node's end of the mesh. Share it in an `Arc`; dropping it closes the port and every link.
-pub struct Mesh {}
+pub struct Mesh {
+    hub: Arc<Hub>,
+}
 
 impl Mesh {
     /// Serves `listener` on the current tokio runtime.
-    pub fn start(_: Config, _: TcpListener, _: Identity, _: Arc<dyn Handler>) -> io::Result<Self> {
-        Ok(Self {})
+    pub fn start(
+        config: Config,
+        listener: TcpListener,
+        identity: Identity,
+        handler: Arc<dyn Handler>,
+    ) -> io::Result<Self> {
+        let hub = Arc::new(Hub::new(config, listener.local_addr()?.ip(), identity, handler));
+        hub.spawn(port::serve(hub.clone(), listener));
+        hub.spawn(hub.clone().flush_when_due());
+        Ok(Self { hub })
     }
 
     /// Replaces the address book, which should list every member, this node included.
-    pub fn set_addresses(&self, _: impl IntoIterator<Item = (NodeId, String)>) {}
+    pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
+        self.hub.set_addresses(addresses);
+    }
 
     /// Queues what `write` appends, from any thread, without blocking.
     pub fn send(&self, to: NodeId, lane_key: u8, options: Options, write: impl FnOnce(&mut Vec<u8>)) {
@@ -106,29 +89,16 @@ impl Mesh {
 
     /// For many messages at once: they are flushed together when the batch is dropped.
     pub fn batch(&self) -> Batch<'_> {
-        Batch { _mesh: self }
+        Batch::new(&self.hub)
     }
 
     pub fn stats(&self) -> Stats {
-        Stats::default()
+        self.hub.stats()
     }
 }
 
-pub struct Batch<'a> {
-    _mesh: &'a Mesh,
-}
-
-impl Batch<'_> {
-    pub fn send(&mut self, _to: NodeId, _lane_key: u8, _: Options, _write: impl FnOnce(&mut Vec<u8>)) {}
-}
-
-/// Asks one question of the node at `address`, with no more than a node certificate. It gives up after
-/// 30 s. `from` is the IP address of the caller's own listener, which may be unspecified.
-pub async fn call(
-    _: &Identity,
-    _from: std::net::IpAddr,
-    _address: &str,
-    _request: &[u8],
-) -> io::Result<Bytes> {
-    Err(io::ErrorKind::Unsupported.into())
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        self.hub.stop();
+    }
 }

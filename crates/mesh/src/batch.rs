@@ -1,0 +1,111 @@
+//! Putting messages into outboxes.
+
+use std::sync::Arc;
+
+use tollgate_topology::{NodeId, Now};
+
+use crate::{
+    frame::{Header, Kind},
+    hub::{Book, Hub},
+    pacer::Class,
+    peer::{Peer, Pushed},
+};
+
+/// How one message travels.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// Otherwise it rides along with an urgent one, or waits about 20 ms.
+    pub urgent: bool,
+    /// Set for requests and replies, which go to many nodes; not for replication, which goes to few.
+    pub may_relay: bool,
+}
+
+/// Messages that the flusher is told of once, when this is dropped. Drop it soon: other threads'
+/// messages to the same peers may wait for it.
+pub struct Batch<'a> {
+    hub: &'a Hub,
+    book: Arc<Book>,
+    now: Now,
+    to_list: Vec<(NodeId, Class)>,
+    sent: u64,
+    relayed: u64,
+    dropped: u64,
+}
+
+impl<'a> Batch<'a> {
+    pub(crate) fn new(hub: &'a Hub) -> Self {
+        Self { hub, book: hub.book(), now: hub.now(), to_list: Vec::new(), sent: 0, relayed: 0, dropped: 0 }
+    }
+
+    /// Queues what `write` appends. It runs under the outbox's lock, so it should only copy or encode.
+    pub fn send(&mut self, to: NodeId, lane_key: u8, options: Options, write: impl FnOnce(&mut Vec<u8>)) {
+        let (kind, class) = match options {
+            Options { urgent: false, .. } => (Kind::Lazy, Class::Lazy),
+            Options { may_relay: true, .. } => (Kind::Urgent, Class::Request),
+            Options { may_relay: false, .. } => (Kind::Urgent, Class::Replication),
+        };
+        let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
+        let header = Header { kind, lane_key, from: self.hub.config.node, to };
+        self.sent += u64::from(self.push(hop, header, class, write));
+    }
+
+    /// Passes on another node's frame.
+    pub(crate) fn relay(&mut self, header: Header, payload: &[u8]) {
+        let class = if header.kind == Kind::Lazy { Class::Lazy } else { Class::Request };
+        let queued = self.push(header.to, header, class, |bytes| bytes.extend_from_slice(payload));
+        self.relayed += u64::from(queued && header.kind.is_message());
+    }
+
+    /// Sends a probe or an echo.
+    pub(crate) fn signal(&mut self, kind: Kind, relay: NodeId, to: NodeId) {
+        self.push(relay, Header::signal(kind, self.hub.config.node, to), Class::Request, |_| {});
+    }
+
+    pub(crate) fn peer(&self, node: NodeId) -> Option<&Peer> {
+        self.book.peers.get(&node).map(Arc::as_ref)
+    }
+
+    /// The first corner that works, if the grid is in use.
+    fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
+        self.hub.chooser.count(self.now, &self.peer(to)?.paths);
+        if !self.hub.chooser.using_grid() {
+            return None;
+        }
+        for (rank, relay) in self.book.grid.corners(self.hub.config.node, to).enumerate() {
+            let health = self.peer(to)?.paths.check(self.now, rank, relay);
+            if health.wants_probe {
+                self.signal(Kind::Probe, relay, to);
+            }
+            if health.works && !self.peer(relay)?.is_unreachable() {
+                return Some(relay);
+            }
+        }
+        None
+    }
+
+    fn push(&mut self, hop: NodeId, header: Header, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        match self.peer(hop).map_or(Pushed::Dropped, |peer| peer.push(header, class, write)) {
+            Pushed::List(class) => self.to_list.push((hop, class)),
+            Pushed::AlreadyListed => {}
+            Pushed::Dropped => {
+                self.dropped += u64::from(header.kind.is_message());
+                return false;
+            }
+        }
+        true
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        if !self.to_list.is_empty() {
+            self.hub.list(self.now, &self.to_list);
+        }
+        if self.sent + self.relayed + self.dropped > 0 {
+            let mut stats = self.hub.stats.lock();
+            stats.messages_sent += self.sent;
+            stats.messages_relayed += self.relayed;
+            stats.messages_dropped += self.dropped;
+        }
+    }
+}

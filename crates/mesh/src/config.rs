@@ -1,0 +1,46 @@
+//! What a node tells its mesh.
+
+use serde::{Deserialize, Serialize};
+use tollgate_payment::LedgerId;
+use tollgate_topology::NodeId;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub ledger: LedgerId,
+    pub node: NodeId,
+    /// The `host:port` at which others reach this node.
+    pub address: String,
+    pub tuning: Tuning,
+}
+
+/// What an operator may set.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    pub routing: Routing,
+    /// The packet budget: how many writes a second the node aims to stay under.
+    pub packets_per_s: u32,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { routing: Routing::Auto, packets_per_s: 6_000 }
+    }
+}
+
+impl Tuning {
+    /// Replication and requests each have half of the budget, so that neither can starve the other.
+    pub(crate) fn share_per_s(&self) -> u32 {
+        (self.packets_per_s / 2).max(1)
+    }
+}
+
+/// How the messages that may be relayed travel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Routing {
+    Direct,
+    Grid,
+    /// By the grid while that saves packets that the budget lacks.
+    Auto,
+}

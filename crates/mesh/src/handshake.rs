@@ -1,0 +1,169 @@
+//! How a connection to the peer port begins.
+//!
+//! After TLS, in which both sides prove a node certificate, the dialler sends an [`Opening`] and gets a
+//! [`Reply`]. Each is the wire version (2 bytes), a length (4 bytes) and that much borsh. Every version
+//! must begin so, for a mismatch to be reported as one.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rustls::pki_types::ServerName;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream, lookup_host},
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tollgate_payment::LedgerId;
+use tollgate_pki::{ANY_NODE, Certificate, Identity};
+use tollgate_topology::NodeId;
+
+/// Covers the messages inside frames too: raise it whenever any of them changes.
+pub const WIRE_VERSION: u16 = 1;
+const MAX_OPENING_BYTES: u32 = 1 << 20;
+const MAX_REPLY_BYTES: u32 = 64 << 20;
+/// Shorter than TCP's own first retry, so that a healed partition is noticed sooner.
+const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+/// For each step after that: TLS, and the hello.
+pub const STEP_WITHIN: Duration = Duration::from_secs(2);
+pub const CALL_WITHIN: Duration = Duration::from_secs(30);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Opening {
+    Link(Hello),
+    Call(Bytes),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub ledger: LedgerId,
+    pub from: NodeId,
+    /// A machine that returned empty has a new ID at its old address, and must not hear the old one's mail.
+    pub to: NodeId,
+    /// Where to reach `from`, for a peer whose book lacks it.
+    pub address: String,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Refused(String),
+    Welcome,
+    Answer(Bytes),
+}
+
+/// A connection to the holder of an admitted certificate.
+pub struct Session {
+    pub stream: TlsStream<TcpStream>,
+    pub peer: Certificate,
+}
+
+/// Asks one question, of up to a mebibyte, of the node at `address`, with no more than a node
+/// certificate. It gives up after 30 s. `from` is the IP address of the caller's own listener, which may
+/// be unspecified.
+pub async fn call(identity: &Identity, from: IpAddr, address: &str, request: &[u8]) -> io::Result<Bytes> {
+    let mut session = Session::dial(identity, from, address).await?;
+    match timeout(CALL_WITHIN, session.ask(Opening::Call(Bytes::copy_from_slice(request)))).await?? {
+        Reply::Answer(answer) => Ok(answer),
+        reply => Err(reply.into_error()),
+    }
+}
+
+impl Reply {
+    fn into_error(self) -> io::Error {
+        match self {
+            Self::Refused(reason) => io::Error::other(format!("refused: {reason}")),
+            _ => invalid("the reply does not fit the question"),
+        }
+    }
+}
+
+impl Session {
+    pub async fn dial(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
+        let socket = connect(from, address).await?;
+        socket.set_nodelay(true)?;
+        let name = ServerName::try_from(ANY_NODE).expect("it is a host name");
+        let handshake = TlsConnector::from(identity.peer_client_config()).connect(name, socket);
+        let stream: TlsStream<_> = timeout(STEP_WITHIN, handshake).await??.into();
+        Ok(Self { peer: identity.admit(stream.get_ref().1).map_err(invalid)?, stream })
+    }
+
+    pub async fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Self, Opening)> {
+        socket.set_nodelay(true)?;
+        let handshake = TlsAcceptor::from(identity.peer_server_config()).accept(socket);
+        let mut stream: TlsStream<_> = timeout(STEP_WITHIN, handshake).await??.into();
+        let admitted = async {
+            // Closing with the opening unread would reset the connection, and lose the reason for it.
+            let opening = timeout(STEP_WITHIN, read(&mut stream, MAX_OPENING_BYTES)).await??;
+            io::Result::Ok((identity.admit(stream.get_ref().1).map_err(invalid)?, opening))
+        };
+        match admitted.await {
+            Ok((peer, opening)) => Ok((Self { stream, peer }, opening)),
+            Err(error) => {
+                _ = timeout(STEP_WITHIN, write(&mut stream, &Reply::Refused(error.to_string()))).await;
+                Err(error)
+            }
+        }
+    }
+
+    pub async fn greet(&mut self, hello: Hello) -> io::Result<()> {
+        match timeout(STEP_WITHIN, self.ask(Opening::Link(hello))).await?? {
+            Reply::Welcome => Ok(()),
+            reply => Err(reply.into_error()),
+        }
+    }
+
+    pub async fn reply(&mut self, reply: Reply) -> io::Result<()> {
+        timeout(CALL_WITHIN, write(&mut self.stream, &reply)).await?
+    }
+
+    async fn ask(&mut self, opening: Opening) -> io::Result<Reply> {
+        write(&mut self.stream, &opening).await?;
+        read(&mut self.stream, MAX_REPLY_BYTES).await
+    }
+}
+
+/// The peer's fault, not the network's.
+pub fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+async fn connect(from: IpAddr, address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
+    for to in lookup_host(address).await? {
+        let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // Firewalls and proxies tell nodes apart by source address. But binding reserves a whole port,
+        // of which a large cluster on 127.0.0.1 has too few, and that source is the default there anyway.
+        if !from.is_unspecified() && from != Ipv4Addr::LOCALHOST && from.is_ipv4() == to.is_ipv4() {
+            socket.bind(SocketAddr::new(from, 0))?;
+        }
+        match timeout(CONNECT_WITHIN, socket.connect(to)).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => failure = error,
+            Err(late) => failure = late.into(),
+        }
+    }
+    Err(failure)
+}
+
+async fn write(stream: &mut TlsStream<TcpStream>, body: &impl BorshSerialize) -> io::Result<()> {
+    stream.write_all(&borsh::to_vec(&(WIRE_VERSION, borsh::to_vec(body)?))?).await?;
+    stream.flush().await
+}
+
+async fn read<T: BorshDeserialize>(stream: &mut TlsStream<TcpStream>, max_bytes: u32) -> io::Result<T> {
+    let (version, length) = (stream.read_u16_le().await?, stream.read_u32_le().await?);
+    if version != WIRE_VERSION {
+        return Err(invalid(format!("the peer speaks wire version {version}, and this node {WIRE_VERSION}")));
+    }
+    if length > max_bytes {
+        return Err(invalid(format!("{length} bytes are too many for a handshake")));
+    }
+    let mut body = Vec::new();
+    stream.take(length.into()).read_to_end(&mut body).await?;
+    borsh::from_slice(&body)
+}

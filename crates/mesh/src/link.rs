@@ -1,0 +1,146 @@
+//! One TLS connection.
+//!
+//! It drives rustls by hand, for two reasons. The flusher can write to every due link without waking a
+//! task for each. And a read takes all that has arrived in one system call, where rustls would ask for
+//! 4 KiB at a time.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice, Read, Write},
+    mem::MaybeUninit,
+    pin::Pin,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    task::ready,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::Notify,
+};
+use tokio_rustls::TlsStream;
+
+use crate::{handshake::invalid, pulse::Pulse};
+
+const READ_BYTES: usize = 64 << 10;
+
+pub struct Link {
+    tls: Mutex<rustls::Connection>,
+    socket: OwnedWriteHalf,
+    /// The socket has not taken all of the last write, so the next should wait in the outbox.
+    congested: AtomicBool,
+    became_congested: Notify,
+    pub pulse: Mutex<Pulse>,
+}
+
+impl Link {
+    pub fn new(stream: TlsStream<TcpStream>) -> (Self, OwnedReadHalf) {
+        let (socket, mut tls): (_, rustls::Connection) = match stream {
+            TlsStream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+        };
+        // It holds one outbox at most.
+        tls.set_buffer_limit(None);
+        let (reader, socket) = socket.into_split();
+        let link = Self {
+            tls: Mutex::new(tls),
+            socket,
+            congested: AtomicBool::new(false),
+            became_congested: Notify::new(),
+            pulse: Mutex::default(),
+        };
+        (link, reader)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congested.load(SeqCst)
+    }
+
+    /// Never waits. What the socket does not take, and any error, is left to [`Link::relieve`].
+    pub fn write(&self, frames: &[u8]) {
+        let mut tls = self.tls.lock();
+        if tls.writer().write_all(frames).and_then(|()| self.push(&mut tls)).is_err() {
+            self.congested.store(true, SeqCst);
+            self.became_congested.notify_one();
+        }
+    }
+
+    /// Waits for the link to become congested, and writes until it no longer is.
+    pub async fn relieve(&self) -> io::Result<()> {
+        self.became_congested.notified().await;
+        loop {
+            self.socket.writable().await?;
+            let mut tls = self.tls.lock();
+            match self.push(&mut tls) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                pushed => return pushed.map(|()| self.congested.store(false, SeqCst)),
+            }
+        }
+    }
+
+    /// Waits for bytes, and appends their plaintext to `plain`.
+    pub async fn read(&self, socket: &mut OwnedReadHalf, plain: &mut Vec<u8>) -> io::Result<()> {
+        // The buffer is on the stack of one poll, so that a quiet link holds none.
+        poll_fn(|context| {
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut cipher = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut *socket).poll_read(context, &mut cipher))?;
+            match cipher.filled() {
+                [] => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it")),
+                cipher => self.decrypt(cipher, plain),
+            }
+            .into()
+        })
+        .await
+    }
+
+    /// With no `cipher`, it gives what came in along with the handshake.
+    pub fn decrypt(&self, mut cipher: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+        plain.reserve(cipher.len());
+        let mut tls = self.tls.lock();
+        loop {
+            let start = plain.len();
+            plain.resize(start + tls.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read(), 0);
+            tls.reader().read_exact(&mut plain[start..])?;
+            if cipher.is_empty() {
+                return Ok(());
+            }
+            if tls.read_tls(&mut cipher)? == 0 {
+                return Err(invalid("the peer wrote after closing"));
+            }
+        }
+    }
+
+    fn push(&self, tls: &mut rustls::Connection) -> io::Result<()> {
+        while tls.wants_write() {
+            tls.write_tls(&mut WithoutWaiting(&self.socket))?;
+        }
+        Ok(())
+    }
+}
+
+struct WithoutWaiting<'a>(&'a OwnedWriteHalf);
+
+impl Write for WithoutWaiting<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.try_write_vectored(records)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Another node: its address, its outbox, and the link that the outbox is flushed to.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tollgate_topology::{NodeId, Now};
+
+use crate::{frame::Header, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
+
+/// An outbox takes no further message once it holds this much.
+const MAX_OUTBOX_BYTES: usize = 16 << 20;
+/// With this much to send, a longer wait would save nothing.
+const FULL_PACKET_BYTES: usize = 64 << 10;
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+pub struct Peer {
+    pub node: NodeId,
+    pub paths: Paths,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    address: String,
+    outbox: Vec<u8>,
+    messages: u64,
+    /// The strongest reason to flush that the pacer has been told of.
+    listed: Option<Class>,
+    chosen: Option<Chosen>,
+    /// Includes the backoff after a failure.
+    dialling: bool,
+    /// Why the last dial failed and how long the backoff was, until there is a link again.
+    failure: Option<(String, Duration)>,
+}
+
+struct Chosen {
+    link: Arc<Link>,
+    dialler: NodeId,
+    since: Now,
+}
+
+pub enum Pushed {
+    /// The caller must tell the pacer.
+    List(Class),
+    AlreadyListed,
+    Dropped,
+}
+
+/// What the flusher must do.
+pub enum Flush {
+    Write(Arc<Link>, Vec<u8>),
+    Dial(String),
+    Nothing,
+}
+
+impl Peer {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, paths: Paths::default(), state: Mutex::default() }
+    }
+
+    pub fn set_address(&self, address: String) {
+        self.state.lock().address = address;
+    }
+
+    pub fn push(&self, header: Header, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> Pushed {
+        let mut state = self.state.lock();
+        if state.outbox.len() >= MAX_OUTBOX_BYTES {
+            return Pushed::Dropped;
+        }
+        if !header.append(&mut state.outbox, write) {
+            tracing::error!(to = %header.to, "dropped a message that is too long to send");
+            return Pushed::Dropped;
+        }
+        state.messages += u64::from(header.kind.is_message());
+        let class = if state.outbox.len() >= FULL_PACKET_BYTES { Class::Replication } else { class };
+        if state.listed >= Some(class) {
+            return Pushed::AlreadyListed;
+        }
+        state.listed = Some(class);
+        Pushed::List(class)
+    }
+
+    pub fn flush(&self) -> Flush {
+        let state = &mut *self.state.lock();
+        state.listed = None;
+        if state.outbox.is_empty() {
+            return Flush::Nothing;
+        }
+        if let Some(chosen) = state.chosen.as_ref().filter(|chosen| !chosen.link.is_congested()) {
+            state.messages = 0;
+            return Flush::Write(chosen.link.clone(), mem::take(&mut state.outbox));
+        }
+        // Senders need not list it again: whoever ends the congestion or the dial will.
+        state.listed = Some(Class::Replication);
+        if state.chosen.is_some() || mem::replace(&mut state.dialling, true) {
+            return Flush::Nothing;
+        }
+        Flush::Dial(state.address.clone())
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.state.lock().failure.is_some()
+    }
+
+    /// Empties the outbox, whose messages are stale by now. Returns how many there were, and how long to
+    /// wait before [`Peer::dial_ended`].
+    pub fn dial_failed(&self, error: String) -> (u64, Duration) {
+        let state = &mut *self.state.lock();
+        if state.chosen.is_some() {
+            return (0, Duration::ZERO);
+        }
+        let last = state.failure.take();
+        if last.as_ref().is_none_or(|(known, _)| *known != error) {
+            tracing::warn!(peer = %self.node, address = state.address, error, "cannot reach a peer");
+        }
+        let backoff = last.map_or(FIRST_BACKOFF, |(_, backoff)| MAX_BACKOFF.min(backoff * 2));
+        state.failure = Some((error, backoff));
+        state.outbox = Vec::new();
+        (mem::take(&mut state.messages), backoff)
+    }
+
+    pub fn dial_ended(&self) {
+        self.state.lock().dialling = false;
+    }
+
+    /// A new link replaces the old, whose other end has probably restarted. But when dials cross, both
+    /// ends keep the one that the lower ID dialled. The other is still read until it falls idle, so
+    /// nothing is lost, even if the ends choose differently.
+    pub fn link_up(&self, now: Now, link: &Arc<Link>, dialler: NodeId) {
+        let mut state = self.state.lock();
+        if state.failure.take().is_some() {
+            tracing::info!(peer = %self.node, "reached a peer again");
+        }
+        if !state.chosen.as_ref().is_some_and(|old| old.dialler < dialler && now < old.since + STEP_WITHIN) {
+            state.chosen = Some(Chosen { link: link.clone(), dialler, since: now });
+        }
+    }
+
+    pub fn link_down(&self, link: &Arc<Link>) {
+        self.state.lock().chosen.take_if(|chosen| Arc::ptr_eq(&chosen.link, link));
+    }
+
+    pub fn has_chosen(&self, link: &Arc<Link>) -> bool {
+        self.state.lock().chosen.as_ref().is_some_and(|chosen| Arc::ptr_eq(&chosen.link, link))
+    }
+}

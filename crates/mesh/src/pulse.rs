@@ -1,0 +1,100 @@
+//! Whether a link still lives.
+//!
+//! A machine that loses power closes nothing, and TCP takes minutes to notice. So whoever hears messages
+//! soon writes something back, and whoever writes messages and hears nothing gives up. A busy link needs
+//! no extra packet for that, and a quiet one sends none. Time is counted in ticks, so that a node that
+//! was itself paused does not blame its peers.
+
+use std::time::Duration;
+
+pub const TICK: Duration = Duration::from_millis(250);
+const ANSWER_TICKS: u32 = 2;
+const SILENT_TICKS: u32 = 7;
+const IDLE_TICKS: u32 = 240;
+/// For a link that this side no longer writes messages to, because the pair has another.
+const SPARE_IDLE_TICKS: u32 = 8;
+
+#[derive(Default)]
+pub struct Pulse {
+    /// Ticks since the first write that nothing has been heard after.
+    awaiting: Option<u32>,
+    /// Ticks since the first read that nothing has been written after.
+    owing: Option<u32>,
+    /// Ticks since the last message either way.
+    idle: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    Fine,
+    /// Tell the peer that it was heard.
+    Answer,
+    Silent,
+    Idle,
+}
+
+impl Pulse {
+    pub fn wrote_messages(&mut self) {
+        self.owing = None;
+        self.still_writing();
+    }
+
+    /// A write is stuck.
+    pub fn still_writing(&mut self) {
+        self.awaiting.get_or_insert(0);
+        self.idle = 0;
+    }
+
+    /// Also for a part of a message, or while messages wait for room.
+    pub fn heard_messages(&mut self) {
+        self.heard_answer();
+        self.owing.get_or_insert(0);
+        self.idle = 0;
+    }
+
+    pub fn heard_answer(&mut self) {
+        self.awaiting = None;
+    }
+
+    pub fn tick(&mut self, spare: bool) -> Finding {
+        for ticks in self.awaiting.iter_mut().chain(&mut self.owing).chain([&mut self.idle]) {
+            *ticks += 1;
+        }
+        if self.awaiting >= Some(SILENT_TICKS) {
+            Finding::Silent
+        } else if self.idle >= if spare { SPARE_IDLE_TICKS } else { IDLE_TICKS } {
+            Finding::Idle
+        } else if self.owing.take_if(|ticks| *ticks >= ANSWER_TICKS).is_some() {
+            Finding::Answer
+        } else {
+            Finding::Fine
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn next_finding(pulse: &mut Pulse) -> (u32, Finding) {
+        (1..).map(|ticks| (ticks, pulse.tick(false))).find(|(_, finding)| *finding != Finding::Fine).unwrap()
+    }
+
+    #[test]
+    fn messages_are_answered_once_and_then_the_link_idles() {
+        let mut pulse = Pulse::default();
+        pulse.heard_messages();
+        assert_eq!(next_finding(&mut pulse), (ANSWER_TICKS, Finding::Answer));
+        assert_eq!(next_finding(&mut pulse), (IDLE_TICKS - ANSWER_TICKS, Finding::Idle));
+    }
+
+    #[test]
+    fn only_an_unanswered_write_condemns_the_link() {
+        let mut pulse = Pulse::default();
+        pulse.wrote_messages();
+        pulse.heard_answer();
+        assert_eq!(next_finding(&mut pulse), (IDLE_TICKS, Finding::Idle));
+        pulse.wrote_messages();
+        assert_eq!(next_finding(&mut pulse), (SILENT_TICKS, Finding::Silent));
+    }
+}

@@ -1,0 +1,117 @@
+//! From a link to the handler, or on to another link.
+
+use std::{convert::Infallible, io, mem, pin::pin, sync::Arc};
+
+use bytes::Bytes;
+use tokio::{
+    net::tcp::OwnedReadHalf,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+use tollgate_topology::NodeId;
+
+use crate::{
+    Batch, Message,
+    frame::{self, Frame, Kind},
+    handshake::invalid,
+    hub::Hub,
+    link::Link,
+    pulse::TICK,
+};
+
+const INBOX_BYTES: usize = 64 << 20;
+
+/// Room for messages that the node has not finished with. Without room a link is not read, so TCP holds
+/// the sender back, and in the end the sender's outbox drops.
+pub struct Inbox(Arc<Semaphore>);
+
+/// The whole frames of one read. Their room is free again when the last of their payloads is dropped.
+struct Burst {
+    bytes: Vec<u8>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Burst {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(INBOX_BYTES)))
+    }
+
+    async fn take_in(&self, bytes: Vec<u8>, link: &Link) -> Bytes {
+        let mut room = pin!(self.0.clone().acquire_many_owned(bytes.capacity() as u32));
+        loop {
+            match timeout(TICK, &mut room).await {
+                Ok(room) => return Bytes::from_owner(Burst { bytes, _room: room.expect("never closed") }),
+                // The node is slow, but the link is not dead, and neither end should think so.
+                Err(_) => link.pulse.lock().heard_messages(),
+            }
+        }
+    }
+}
+
+/// Reads the link to `peer` until it fails.
+pub async fn receive(
+    hub: &Hub,
+    peer: NodeId,
+    link: &Link,
+    mut socket: OwnedReadHalf,
+) -> io::Result<Infallible> {
+    let (mut pending, mut frames, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+    link.decrypt(&[], &mut pending)?;
+    loop {
+        let end = frame::parse(&pending, &mut frames).map_err(invalid)?;
+        if pending.len() > end || frames.iter().any(|frame| frame.header.kind != Kind::Heard) {
+            link.pulse.lock().heard_messages();
+        }
+        if end > 0 {
+            let rest = pending.split_off(end);
+            let burst = hub.inbox.take_in(mem::replace(&mut pending, rest), link).await;
+            sort(hub, peer, &burst, frames.drain(..), &mut messages);
+            {
+                let mut stats = hub.stats.lock();
+                stats.bytes_received += end as u64;
+                stats.messages_received += messages.len() as u64;
+            }
+            if !messages.is_empty() {
+                hub.handler.deliver(messages.drain(..));
+            }
+        }
+        link.read(&mut socket, &mut pending).await?;
+        link.pulse.lock().heard_answer();
+    }
+}
+
+/// Picks out the messages for this node, and deals with the other frames.
+fn sort(
+    hub: &Hub,
+    peer: NodeId,
+    burst: &Bytes,
+    frames: impl Iterator<Item = Frame>,
+    messages: &mut Vec<Message>,
+) {
+    let mut batch = Batch::new(hub);
+    for Frame { header, payload } in frames {
+        let (from, lane_key) = (header.from, header.lane_key);
+        if header.to != hub.config.node {
+            // Only for the node that wrote it, so that no frame takes a second relay.
+            if from == peer {
+                batch.relay(header, &burst[payload]);
+            }
+            continue;
+        }
+        match (header.kind, batch.peer(from)) {
+            (Kind::Urgent | Kind::Lazy, _) => {
+                messages.push(Message { from, lane_key, payload: burst.slice(payload) });
+            }
+            (Kind::Probe, Some(_)) => batch.signal(Kind::Echo, peer, from),
+            (Kind::Echo, Some(writer)) => writer.paths.echoed(peer),
+            // We could not reply to a stranger's requests. With no echo it will dial, and tell its address.
+            (Kind::Probe | Kind::Echo, None) | (Kind::Heard, _) => {}
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Whether to use the grid, and which of its corners work.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tollgate_topology::{NodeId, Now};
+
+use crate::{Grid, Routing, Tuning, pacer::SLOWEST_ROUND};
+
+/// Together, these two are the longest that messages go on being sent through a dead relay.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+const ECHO_WITHIN: Duration = Duration::from_millis(200);
+const LOAD_WINDOW: Duration = Duration::from_millis(500);
+/// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
+const MARGIN: f64 = 1.25;
+
+/// The ways to one destination. They are probed end to end, and only while messages take them, so it
+/// makes no difference whether the relay or either of its links is at fault.
+#[derive(Default)]
+pub struct Paths {
+    corners: Mutex<[Option<Corner>; 2]>,
+    /// The last round in which a direct link would have been flushed.
+    round: AtomicU64,
+}
+
+struct Corner {
+    relay: NodeId,
+    next_probe: Now,
+    /// When the oldest probe since the last echo was sent.
+    unanswered: Option<Now>,
+}
+
+pub struct Health {
+    pub works: bool,
+    /// The caller must send one.
+    pub wants_probe: bool,
+}
+
+impl Paths {
+    /// Looks at the first or second corner, on behalf of a message. A corner is trusted until it fails.
+    pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> Health {
+        let slot = &mut self.corners.lock()[rank];
+        slot.take_if(|corner| corner.relay != relay);
+        let corner = slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None });
+        let wants_probe = corner.next_probe <= now;
+        if wants_probe {
+            corner.next_probe = now + PROBE_EVERY;
+            corner.unanswered.get_or_insert(now);
+        }
+        Health { works: corner.unanswered.is_none_or(|since| now < since + ECHO_WITHIN), wants_probe }
+    }
+
+    pub fn echoed(&self, relay: NodeId) {
+        for corner in self.corners.lock().iter_mut().flatten().filter(|corner| corner.relay == relay) {
+            corner.unanswered = None;
+        }
+    }
+}
+
+/// Chooses between direct links and the grid, by what direct links cost or would cost.
+pub struct Chooser {
+    tuning: Tuning,
+    using_grid: AtomicBool,
+    window_start: Mutex<Now>,
+    /// What this node's own requests need in this window, if they go direct in the slowest rounds.
+    direct_packets: AtomicU64,
+}
+
+impl Chooser {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            using_grid: AtomicBool::new(tuning.routing == Routing::Grid),
+            window_start: Mutex::default(),
+            direct_packets: AtomicU64::new(0),
+        }
+    }
+
+    pub fn using_grid(&self) -> bool {
+        self.using_grid.load(Relaxed)
+    }
+
+    /// Notes a message that may be relayed.
+    pub fn count(&self, now: Now, destination: &Paths) {
+        let round = now.as_micros() as u64 / SLOWEST_ROUND.as_micros() as u64;
+        if destination.round.load(Relaxed) < round {
+            destination.round.store(round, Relaxed);
+            self.direct_packets.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Chooses afresh, if a window has ended.
+    pub fn review(&self, now: Now, grid: &Grid) {
+        let mut start = self.window_start.lock();
+        if self.tuning.routing != Routing::Auto || now < *start + LOAD_WINDOW {
+            return;
+        }
+        let direct_per_s = self.direct_packets.swap(0, Relaxed) as f64 / (now - *start).as_secs_f64();
+        *start = now;
+        let to_beat = grid_per_s(direct_per_s, grid).max(self.tuning.share_per_s().into());
+        let using_grid = direct_per_s > if self.using_grid() { to_beat } else { to_beat * MARGIN };
+        if self.using_grid.swap(using_grid, Relaxed) != using_grid {
+            tracing::info!(using_grid, direct_per_s = direct_per_s.round(), "requests change their route");
+        }
+    }
+}
+
+/// The packets that the grid needs if all nodes are as busy as this one: each direct packet becomes two
+/// hops, which fall at random into the rounds of the grid's links and share a packet when they meet.
+fn grid_per_s(direct_per_s: f64, grid: &Grid) -> f64 {
+    let rounds_per_s = grid.links_per_node().max(1) as f64 / SLOWEST_ROUND.as_secs_f64();
+    rounds_per_s * (1.0 - (-2.0 * direct_per_s / rounds_per_s).exp())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_corner_is_avoided_until_it_echoes() {
+        let (paths, relay) = (Paths::default(), NodeId(2));
+        let check = |ms, relay| {
+            let health = paths.check(Duration::from_millis(ms), 0, relay);
+            (health.works, health.wants_probe)
+        };
+        assert_eq!(check(0, relay), (true, true));
+        paths.echoed(relay);
+        assert_eq!(check(99, relay), (true, false));
+        assert_eq!(check(100, relay), (true, true));
+        assert_eq!(check(299, relay), (true, true));
+        assert_eq!(check(300, relay), (false, false));
+        assert_eq!(check(400, relay), (false, true));
+        paths.echoed(relay);
+        assert_eq!(check(401, relay), (true, false));
+        assert_eq!(check(402, NodeId(3)), (true, true), "the grid has changed");
+    }
+
+    /// The choice after each second of requests, spread evenly over the nodes.
+    fn choices<const N: usize>(nodes: u32, requests_per_s: [u32; N]) -> [bool; N] {
+        let (chooser, grid) = (Chooser::new(Tuning::default()), Grid::new((1..=nodes).map(NodeId)));
+        let others: Vec<Paths> = (1..nodes).map(|_| Paths::default()).collect();
+        let mut now = Now::ZERO;
+        requests_per_s.map(|rate| {
+            for destination in others.iter().cycle().take(rate as usize) {
+                now += Duration::from_secs(1) / rate;
+                chooser.count(now, destination);
+            }
+            chooser.review(now, &grid);
+            chooser.using_grid()
+        })
+    }
+
+    #[test]
+    fn the_grid_is_for_large_and_busy_clusters() {
+        assert_eq!(choices(6, [200_000]), [false]);
+        assert_eq!(choices(16, [200_000]), [false]);
+        assert_eq!(choices(64, [1_000, 3_500, 20_000, 3_500, 1_000]), [false, false, true, true, false]);
+        assert_eq!(choices(256, [20_000]), [true]);
+        assert_eq!(choices(1_000, [5_000, 20_000]), [false, true]);
+    }
+}

@@ -1,0 +1,149 @@
+//! Messages between two nodes.
+
+use std::{thread, time::Duration};
+
+use tokio::time::sleep;
+use tollgate_mesh::{MAX_MESSAGE_BYTES, Message, Routing, call};
+use tollgate_payment::LedgerId;
+use tollgate_pki::Identity;
+use tollgate_topology::NodeId;
+
+use crate::cluster::{LAZY, LEDGER, Node, REPLICATION, REQUEST, cluster, credentials, until};
+
+#[tokio::test]
+async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
+    let (_, [a, b]) = cluster(Routing::Auto).await;
+    let mut batch = a.mesh.batch();
+    for lane_key in 0..100 {
+        batch.send(b.id, lane_key, [LAZY, REQUEST][usize::from(lane_key % 2)], |bytes| bytes.push(lane_key));
+    }
+    drop(batch);
+    let sent = (0..100).map(|lane_key| Message { from: a.id, lane_key, payload: vec![lane_key].into() });
+    assert_eq!(b.receive(100).await, sent.collect::<Vec<_>>());
+    assert_eq!(a.mesh.stats().packets_sent, 1);
+
+    b.send(&a, LAZY, b"");
+    assert_eq!(a.receive(1).await[0].from, b.id);
+    assert_eq!(a.proxy.connections_from(b.listener.ip()), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_message_from_many_threads_is_left_in_an_outbox() {
+    let (_, [a, b]) = cluster(Routing::Auto).await;
+    a.reach(&b, REQUEST).await;
+    thread::scope(|scope| {
+        for options in [LAZY, REQUEST, REPLICATION] {
+            let (a, b) = (&a, &b);
+            scope.spawn(move || (0..20_000).for_each(|_| a.send(b, options, b"busy")));
+        }
+    });
+    let mut received = 0;
+    until("all arrive", || {
+        received += b.take_messages().iter().filter(|got| got.payload == "busy").count();
+        received == 60_000
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
+    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let payload: Vec<u8> = (0..=MAX_MESSAGE_BYTES).map(|index| (index % 251) as u8).collect();
+    a.send(&b, REPLICATION, &payload);
+    a.send(&b, REPLICATION, &payload[1..]);
+    assert!(b.receive(1).await[0].payload == payload[1..]);
+    assert_eq!(a.mesh.stats().messages_dropped, 1);
+}
+
+#[tokio::test]
+async fn crossed_dials_lose_nothing_and_leave_one_link() {
+    let (_, [a, b]) = cluster(Routing::Direct).await;
+    a.send(&b, REPLICATION, b"to b");
+    b.send(&a, REPLICATION, b"to a");
+    assert_eq!(a.receive(1).await[0].payload, "to a");
+    assert_eq!(b.receive(1).await[0].payload, "to b");
+    assert!(a.proxy.connections_from(b.listener.ip()) > 0 && b.proxy.connections_from(a.listener.ip()) > 0);
+    until("one link is left", || a.links_up() == 1 && b.links_up() == 1).await;
+    a.reach(&b, REPLICATION).await;
+    b.reach(&a, REPLICATION).await;
+}
+
+#[tokio::test]
+async fn a_silent_link_is_closed_and_dialled_again() {
+    let (_, [a, b]) = cluster(Routing::Direct).await;
+    a.reach(&b, REPLICATION).await;
+    a.cut_from(&b);
+    a.send(&b, LAZY, b"lost");
+    until("the link is given up", || a.links_up() == 0).await;
+    a.fail_to_reach(b.id, &b).await;
+
+    b.proxy.heal();
+    a.reach(&b, REPLICATION).await;
+    // The other end never saw the old link die, and must not go on writing to it.
+    b.send(&a, REPLICATION, b"reply");
+    assert_eq!(a.receive(1).await[0].payload, "reply");
+}
+
+#[tokio::test]
+async fn a_receiver_that_keeps_its_messages_holds_the_sender_back() {
+    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let payload = vec![0; 1 << 20];
+    for _ in 0..200 {
+        a.send(&b, REPLICATION, &payload);
+        sleep(Duration::from_millis(2)).await;
+    }
+    sleep(Duration::from_millis(2_500)).await;
+    assert!(b.mesh.stats().bytes_received <= 64 << 20);
+    assert!(a.mesh.stats().messages_dropped > 0);
+
+    // The link outlived the stall, so every message that was queued arrives.
+    until("the rest arrive", || {
+        b.take_messages();
+        b.mesh.stats().messages_received == a.mesh.stats().messages_sent
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stranger_is_answered_at_the_address_that_it_gave() {
+    let (authority, [a]) = cluster(Routing::Direct).await;
+    let stranger = Node::start(&authority, LEDGER, 9, Routing::Direct).await;
+    a.fail_to_reach(stranger.id, &stranger).await;
+    stranger.mesh.set_addresses([a.entry()]);
+    stranger.reach(&a, REPLICATION).await;
+
+    a.mesh.set_addresses([a.entry()]);
+    a.proxy.cut(stranger.listener.ip());
+    a.reach(&stranger, REPLICATION).await;
+}
+
+#[tokio::test]
+async fn another_node_or_ledger_at_the_address_hears_nothing() {
+    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    let foreign = Node::start(&authority, LedgerId([8; 16]), 4, Routing::Direct).await;
+    a.mesh.set_addresses([(NodeId(3), b.proxy.address.clone()), foreign.entry()]);
+    a.fail_to_reach(foreign.id, &foreign).await;
+    a.fail_to_reach(NodeId(3), &b).await;
+    assert_eq!((a.links_up(), b.links_up(), foreign.links_up()), (0, 0, 0));
+}
+
+#[tokio::test]
+async fn a_node_that_moves_is_found_by_the_new_book() {
+    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    a.reach(&b, REPLICATION).await;
+    drop(b);
+    until("the link closes", || a.links_up() == 0).await;
+    let b = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
+    a.fail_to_reach(b.id, &b).await;
+    a.mesh.set_addresses([a.entry(), b.entry()]);
+    a.reach(&b, REPLICATION).await;
+}
+
+#[tokio::test]
+async fn a_call_needs_only_a_certificate() {
+    let (authority, [a]) = cluster(Routing::Direct).await;
+    let joiner = Identity::new(&credentials(&authority, "joiner")).unwrap();
+    let from = [127, 77, 0, 9].into();
+    assert_eq!(call(&joiner, from, &a.proxy.address, b"join").await.unwrap(), "JOIN");
+    assert_eq!(a.proxy.connections_from(from), 1);
+}

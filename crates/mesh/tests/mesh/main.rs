@@ -1,0 +1,7 @@
+//! Real meshes on loopback sockets.
+
+mod cluster;
+mod links;
+mod port;
+mod proxy;
+mod relays;

@@ -1,0 +1,76 @@
+//! Requests across a grid of four: `a b` above `c d`.
+
+use tollgate_mesh::Routing;
+
+use crate::cluster::{Node, REPLICATION, REQUEST, cluster, until};
+
+fn relayed(node: &Node) -> u64 {
+    node.mesh.stats().messages_relayed
+}
+
+async fn reach_by(relay: &Node, from: &Node, to: &Node) {
+    let before = relayed(relay);
+    until("the relay is used", || {
+        from.send(to, REQUEST, b"relayed");
+        relayed(relay) > before
+    })
+    .await;
+    from.reach(to, REQUEST).await;
+}
+
+#[tokio::test]
+async fn requests_take_the_row_and_replication_goes_direct() {
+    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    a.mesh.send(d.id, 5, REQUEST, |bytes| bytes.extend(b"request"));
+    let message = d.receive(1).await.remove(0);
+    assert_eq!((message.from, message.lane_key, &message.payload[..]), (a.id, 5, &b"request"[..]));
+    assert_eq!((relayed(&b), relayed(&c), d.proxy.connections_from(a.listener.ip())), (1, 0, 0));
+    assert_eq!(b.take_messages(), []);
+
+    a.reach(&d, REPLICATION).await;
+    assert_eq!((relayed(&b), relayed(&c)), (1, 0));
+}
+
+#[tokio::test]
+async fn a_dead_second_hop_is_avoided_until_it_heals() {
+    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    a.cut_from(&d);
+    reach_by(&b, &a, &d).await;
+    b.cut_from(&d);
+    reach_by(&c, &a, &d).await;
+
+    b.proxy.heal();
+    d.proxy.heal();
+    a.cut_from(&d);
+    a.cut_from(&c);
+    reach_by(&b, &a, &d).await;
+}
+
+#[tokio::test]
+async fn with_both_corners_dead_requests_go_direct() {
+    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    reach_by(&b, &a, &d).await;
+    drop(b);
+    a.cut_from(&c);
+    a.reach(&d, REQUEST).await;
+}
+
+#[tokio::test]
+async fn a_relay_that_does_not_know_the_destination_is_avoided() {
+    let (_, [a, b, _c, d]) = cluster(Routing::Grid).await;
+    b.mesh.set_addresses([a.entry(), b.entry()]);
+    a.reach(&d, REQUEST).await;
+    assert_eq!(relayed(&b), 0);
+}
+
+#[tokio::test]
+async fn a_destination_that_does_not_know_the_sender_learns_how_to_reply() {
+    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    d.mesh.set_addresses([b.entry(), c.entry(), d.entry()]);
+    until("a reply arrives", || {
+        a.send(&d, REQUEST, b"request");
+        d.send(&a, REQUEST, b"reply");
+        !a.take_messages().is_empty()
+    })
+    .await;
+}
