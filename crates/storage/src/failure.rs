@@ -1,12 +1,15 @@
-//! What takes a node out of service, and how it is told.
+//! What takes a node out of service.
 
 use std::{
     fmt,
     io::{self, ErrorKind},
+    path::Path,
 };
 
 use thiserror::Error;
 use tollgate_replica::disk::Corrupt;
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 #[error("{kind}: {message}")]
@@ -39,12 +42,26 @@ impl Failure {
     }
 }
 
+/// Makes an error a [`Failure`] that names its file.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<Failure>> At<T> for std::result::Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|error| {
+            let Failure { kind, message } = error.into();
+            Failure::new(kind, format!("{}: {message}", path.display()))
+        })
+    }
+}
+
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         let kind = match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => FailureKind::Full,
-            // A file that is cut short, or does not parse.
-            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => FailureKind::Corrupt,
+            // A file of ours that is gone, cut short or does not parse.
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => FailureKind::Corrupt,
             _ => FailureKind::Io,
         };
         Self::new(kind, error)

@@ -1,112 +1,174 @@
-//! A node's disk: the real [`Disk`] and [`History`].
+//! A node's disk: the real [`Disk`](tollgate_replica::disk::Disk) and
+//! [`History`](tollgate_replica::disk::History).
+//!
+//! ```text
+//! format         the version of all that follows
+//! log/           the Raft logs of all groups, in one `raft-engine`
+//! checkpoints/   a file for each group
+//! history/       the accepted payments of all shards
+//! DAMAGED        there once damage has been found
+//! ```
+//!
+//! Lanes only read, and queue jobs. One thread writes the log, with one sync for all the jobs that wait.
+//! Another writes checkpoints and history, in steps small enough not to hold up those syncs.
+//!
+//! Nothing is repaired here and nothing is retried. A torn tail of the log is dropped; any other damage, a
+//! full disk or a failed sync stops the node, and the other replicas carry on.
 
-#![allow(unused)]
-
+mod alarm;
+mod checkpoints;
+mod dir;
 mod failure;
+mod files;
+mod history;
+mod lane;
+mod log;
+mod sealed;
+pub mod small_file;
+mod stats;
 
 use std::{
+    fs::File,
     path::{Path, PathBuf},
-    time::Duration,
+    sync::Arc,
 };
 
-pub use failure::{Failure, FailureKind};
-use tollgate_payment::PaymentId;
-use tollgate_replica::disk::{Corrupt, Disk, Done, Entry, History, Job, Record, Stored};
-use tollgate_topology::GroupId;
+use crossbeam_channel::Sender;
+use parking_lot::Mutex;
+use tollgate_replica::disk::Done;
+
+use crate::{
+    alarm::{Alarm, Worker},
+    checkpoints::Checkpoints,
+    failure::Result,
+    files::Task,
+    history::HistoryStore,
+    log::{Log, LogJob, LogWriter},
+};
+pub use crate::{
+    dir::{mark_damaged, set_aside},
+    failure::{Failure, FailureKind},
+    lane::LaneDisk,
+    stats::Stats,
+};
+
+/// Raise it with any change to what is stored, the encoding of entries, states and pieces included.
+const FORMAT_VERSION: u32 = 1;
+
+const FORMAT: &str = "format";
+const LOG: &str = "log";
+const CHECKPOINTS: &str = "checkpoints";
+const HISTORY: &str = "history";
+
+type OnDone = Arc<dyn Fn(Done) + Send + Sync>;
 
 /// Sizes. The defaults suit both an idle node and a busy one.
-#[derive(Debug, Clone, Default)]
-pub struct Options {}
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The log is freed a file at a time.
+    pub log_file_bytes: u64,
+    /// The most rows of history that a lane gathers before they are written. Each takes under 50 bytes.
+    pub history_buffer_rows: usize,
+}
 
-/// A node's open data directory. Clones share it; it closes when they and every [`LaneDisk`] are dropped.
+impl Default for Options {
+    fn default() -> Self {
+        Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000 }
+    }
+}
+
+/// A node's open data directory. Clones share it. Once they and every [`LaneDisk`] are dropped, it finishes
+/// the jobs that wait, and closes.
 #[derive(Clone)]
-pub struct Storage {}
+pub struct Storage(Arc<Open>);
+
+/// Dropped in this order: closing the queues ends the workers, and the lock outlasts them.
+struct Open {
+    /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
+    log_jobs: Sender<LogJob>,
+    tasks: Sender<Task>,
+    _workers: [Worker; 2],
+    shared: Arc<Shared>,
+    _lock: File,
+}
+
+/// What lanes and workers both use.
+struct Shared {
+    dir: PathBuf,
+    options: Options,
+    alarm: Arc<Alarm>,
+    log: Log,
+    checkpoints: Checkpoints,
+    history: HistoryStore,
+    stats: Mutex<Stats>,
+}
 
 impl Storage {
-    /// Creates `dir` if need be, and leaves alone other files in it. `on_failure` is called at most once, on
-    /// any thread, and should end the process.
+    /// Creates `dir` if need be, and leaves alone other files in it.
+    ///
+    /// `on_failure` is for failures after this returns. It is called at most once, on any thread, and should
+    /// end the process. If it returns, that thread unwinds: the read gives no result and the job is never done.
     pub fn open(
         dir: &Path,
         options: Options,
         on_failure: impl Fn(Failure) + Send + Sync + 'static,
-    ) -> Result<Self, Failure> {
-        todo!()
+    ) -> Result<Self> {
+        dir::create(dir)?;
+        let lock = dir::lock(dir)?;
+        let alarm = Arc::new(Alarm::new(dir, on_failure));
+        let (shared, log_writer) =
+            recover(dir, options, &alarm).inspect_err(|failure| alarm.note(failure))?;
+        let shared = Arc::new(shared);
+
+        let (log_jobs, waiting_jobs) = crossbeam_channel::unbounded();
+        let (tasks, waiting_tasks) = crossbeam_channel::unbounded();
+        let (for_log, for_files) = (shared.clone(), shared.clone());
+        let workers = [
+            alarm.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
+            alarm.spawn("files", move || files::serve(for_files, waiting_tasks)),
+        ];
+        Ok(Self(Arc::new(Open { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
     }
 
-    /// The handle of lane `index` out of `count`. Call it on that lane's thread. `on_done` must not block.
+    /// The handle of lane `index` out of `count`. Call it once, on that lane's thread. `on_done` must not block.
     pub fn lane(
         &self,
         index: usize,
         count: usize,
         on_done: impl Fn(Done) + Send + Sync + 'static,
     ) -> LaneDisk {
-        todo!()
+        LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
     }
 
+    /// Lists the directory, so it is not for a lane's thread.
     pub fn stats(&self) -> Stats {
-        todo!()
+        let Shared { dir, history, stats, .. } = &*self.0.shared;
+        let totals = *stats.lock();
+        Stats {
+            log_disk_bytes: dir::size_bytes(&dir.join(LOG)),
+            checkpoint_disk_bytes: dir::size_bytes(&dir.join(CHECKPOINTS)),
+            history_disk_bytes: dir::size_bytes(&dir.join(HISTORY)),
+            history_memory_bytes: history.memory_bytes(),
+            ..totals
+        }
     }
 }
 
-/// Totals since the start, and present sizes.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Stats {
-    pub log_written_bytes: u64,
-    pub checkpoint_written_bytes: u64,
-    pub history_written_bytes: u64,
-    pub log_syncs: u64,
-    pub log_sync_time: Duration,
-    pub log_disk_bytes: u64,
-    pub checkpoint_disk_bytes: u64,
-    pub history_disk_bytes: u64,
-}
-
-/// Moves everything in `dir` into a folder inside it, which it returns, so that the node can start empty.
-pub fn set_aside(dir: &Path) -> Result<PathBuf, Failure> {
-    todo!()
-}
-
-pub mod small_file {
-    use super::*;
-
-    /// Replaces the file, atomically and durably.
-    pub fn save(path: &Path, version: u32, bytes: &[u8]) -> Result<(), Failure> {
-        todo!()
+fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, LogWriter)> {
+    dir::check_unmarked(dir)?;
+    // The format file is written last, so from then on whatever is missing has been lost.
+    let is_new = small_file::load(&dir.join(FORMAT), FORMAT_VERSION)?.is_none();
+    if is_new {
+        [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
+        HistoryStore::create(&dir.join(HISTORY))?;
     }
-
-    /// `None` if there is no such file.
-    pub fn load(path: &Path, version: u32) -> Result<Option<Vec<u8>>, Failure> {
-        todo!()
+    let (log, log_writer) = Log::open(&dir.join(LOG), options.log_file_bytes, is_new)?;
+    let checkpoints =
+        Checkpoints::open(&dir.join(CHECKPOINTS), log.stored()?.iter().map(|stored| stored.group))?;
+    let history = HistoryStore::open(&dir.join(HISTORY))?;
+    if is_new {
+        small_file::save(&dir.join(FORMAT), FORMAT_VERSION, &[])?;
     }
-}
-
-#[derive(Clone)]
-pub struct LaneDisk(std::rc::Rc<()>);
-
-impl Disk for LaneDisk {
-    fn stored(&self) -> Result<Vec<Stored>, Corrupt> {
-        todo!()
-    }
-
-    fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt> {
-        todo!()
-    }
-
-    fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry> {
-        todo!()
-    }
-
-    fn submit(&self, job: Job) {
-        todo!()
-    }
-}
-
-impl History for LaneDisk {
-    fn get(&self, payment: &PaymentId) -> Option<Record> {
-        todo!()
-    }
-
-    fn insert(&self, payment: PaymentId, record: Record) {
-        todo!()
-    }
+    let (dir, alarm) = (dir.to_owned(), alarm.clone());
+    Ok((Shared { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() }, log_writer))
 }

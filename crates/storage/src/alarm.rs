@@ -1,0 +1,88 @@
+//! How a failure stops the node, from whichever thread meets it.
+
+use std::{
+    panic::{self, AssertUnwindSafe},
+    path::{Path, PathBuf},
+    sync::{Arc, Once},
+    thread::{self, JoinHandle},
+};
+
+use crate::{
+    dir::mark_damaged,
+    failure::{Failure, FailureKind, Result},
+};
+
+pub struct Alarm {
+    dir: PathBuf,
+    on_failure: Box<dyn Fn(Failure) + Send + Sync>,
+    raised: Once,
+}
+
+impl Alarm {
+    pub fn new(dir: &Path, on_failure: impl Fn(Failure) + Send + Sync + 'static) -> Self {
+        Self { dir: dir.to_owned(), on_failure: Box::new(on_failure), raised: Once::new() }
+    }
+
+    /// Sees to it that damage is remembered at the next start.
+    pub fn note(&self, failure: &Failure) {
+        if failure.kind == FailureKind::Corrupt
+            && let Err(error) = mark_damaged(&self.dir, &failure.message)
+        {
+            tracing::warn!(%error, "could not mark the data directory as damaged");
+        }
+    }
+
+    /// Reports the first failure and, should the process live on, unwinds this thread.
+    pub fn raise(&self, failure: Failure) -> ! {
+        self.note(&failure);
+        self.raised.call_once(|| (self.on_failure)(failure));
+        panic::resume_unwind(Box::new("storage has failed"))
+    }
+
+    pub fn unwrap<T>(&self, result: Result<T>) -> T {
+        result.unwrap_or_else(|failure| self.raise(failure))
+    }
+
+    /// Runs `work` on a new thread. An error or a panic there raises the alarm.
+    pub fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce() -> Result<()> + Send + 'static) -> Worker {
+        let alarm = self.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || alarm.unwrap(catch_panic(work)));
+        Worker(Some(self.unwrap(thread.map_err(Failure::from))))
+    }
+}
+
+/// A thread that is waited for when this is dropped.
+#[derive(Default)]
+pub struct Worker(Option<JoinHandle<()>>);
+
+impl Worker {
+    pub fn is_running(&self) -> bool {
+        self.0.as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if let Some(thread) = self.0.take() {
+            // If it failed, it has raised the alarm already.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// `raft-engine` unwraps the errors of syncing and purging, so the panic's text is all that is left of them.
+pub fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        let mentions = |words: &[&str]| words.iter().any(|word| text.contains(word));
+        let kind = if mentions(&["StorageFull", "QuotaExceeded", "FileTooLarge"]) {
+            FailureKind::Full
+        } else if mentions(&["Corruption", "has a hole"]) {
+            FailureKind::Corrupt
+        } else {
+            FailureKind::Io
+        };
+        Err(Failure::new(kind, text))
+    })
+}

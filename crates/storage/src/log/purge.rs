@@ -1,0 +1,73 @@
+//! Keeps the log small.
+//!
+//! Files can be deleted only oldest first, and what still lives in them must first be copied to the engine's
+//! *rewrite queue*. The engine's own rule waits for a fixed size and counts entries, so it either wastes disk
+//! on a quiet node or copies gigabytes on a busy one. Ours goes by live bytes: it copies the little that idle
+//! groups leave in a file, and waits for busy groups to checkpoint.
+
+use std::collections::BTreeMap;
+
+use raft_engine::{Engine, internals::LogQueue};
+
+/// A file is purged once no more than one part in this many is live.
+const NEARLY_DEAD: u64 = 32;
+/// Files are purged whatever it costs while the log is this many times its live size.
+const MAX_SPREAD: u64 = 4;
+/// ... plus this many files.
+const SPARE_FILES: u64 = 4;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Purge {
+    last_file: u64,
+    pub copied_bytes: u64,
+    /// The rewrite queue is purged too if it has more files than this.
+    max_rewrite_files: u64,
+}
+
+impl Purge {
+    /// `live` is the live bytes of each file. The log has the files from `first` to `active`.
+    pub fn plan(live: &BTreeMap<u64, u64>, (first, active): (u64, u64), file_bytes: u64) -> Option<Self> {
+        let live_in = |file| live.get(&file).copied().unwrap_or(0);
+        let live_files = live.values().sum::<u64>() / file_bytes;
+        let is_due = |&file: &u64| {
+            live_in(file) <= file_bytes / NEARLY_DEAD
+                || active - file >= MAX_SPREAD * live_files + SPARE_FILES
+        };
+        let last_file = (first..active).take_while(is_due).last()?;
+        let copied_bytes = (first..=last_file).map(live_in).sum();
+        Some(Self { last_file, copied_bytes, max_rewrite_files: 2 * live_files + 2 })
+    }
+
+    /// Panics if the disk fails.
+    pub fn run(&self, engine: &Engine) {
+        engine.purge_manager().must_rewrite_append_queue(Some(self.last_file), None);
+        let (first, active) = engine.file_span(LogQueue::Rewrite);
+        if active - first >= self.max_rewrite_files {
+            engine.purge_manager().must_rewrite_rewrite_queue();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last file to purge, given how many of each one's 100 bytes are live.
+    fn last_purged(live: &[u64]) -> Option<u64> {
+        let span = (1, live.len() as u64);
+        Purge::plan(&(1..).zip(live.iter().copied()).collect(), span, 100).map(|purge| purge.last_file)
+    }
+
+    #[test]
+    fn idle_groups_are_copied_and_busy_ones_awaited() {
+        assert_eq!(last_purged(&[1, 0, 2, 50, 0, 100]), Some(3));
+        assert_eq!(last_purged(&[50, 50, 50, 50, 100, 100]), None);
+        assert_eq!(last_purged(&[0]), None);
+    }
+
+    #[test]
+    fn a_group_that_falls_silent_pins_only_so_much() {
+        assert_eq!(last_purged(&[50, 0, 0, 0]), None);
+        assert_eq!(last_purged(&[50, 0, 0, 0, 0]), Some(4));
+    }
+}

@@ -1,0 +1,173 @@
+//! The format of every file but the log's: written once, checksummed throughout, and there whole or not at all.
+//!
+//! A file is a row of frames, each followed by its CRC-32. The first holds a magic word and the version. Then
+//! come the caller's frames, then a summary that says where those are, and last an end mark with the
+//! summary's offset. A frame's offset seeds its checksum, so a frame in the wrong place fails too.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    dir,
+    failure::{At, Failure, FailureKind, Result},
+};
+
+const MAGIC: [u8; 8] = *b"tollgate";
+const CHECKSUM_BYTES: u64 = 4;
+const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
+
+/// Where the caller's first frame starts.
+pub const BODY_OFFSET: u64 = 12 + CHECKSUM_BYTES;
+
+// The log's syncs queue behind whatever else the disk was given, so it is given only this much at a time.
+const WRITE_STEP_BYTES: usize = 2 << 20;
+const FREE_STEP_BYTES: u64 = 16 << 20;
+const FREE_PAUSE: Duration = Duration::from_millis(2);
+
+fn checksum(offset: u64, frame: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
+    hasher.update(frame);
+    hasher.finalize().to_le_bytes()
+}
+
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// A file in the making, under a temporary name. Dropping it discards it.
+pub struct Writer {
+    file: SealedFile,
+    path: PathBuf,
+    unwritten: Vec<u8>,
+}
+
+impl Writer {
+    pub fn create(path: &Path, version: u32) -> Result<Self> {
+        let temporary = path.with_added_extension("new");
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
+        let file = SealedFile { file: file.at(&temporary)?, path: temporary, bytes: 0, unfinished: true };
+        let mut writer = Self { file, path: path.to_owned(), unwritten: Vec::new() };
+        writer.append(&encode(&(MAGIC, version)))?;
+        Ok(writer)
+    }
+
+    /// Adds a frame, and returns where it lies.
+    pub fn append(&mut self, frame: &[u8]) -> Result<Range<u64>> {
+        let offset = self.file.bytes;
+        self.unwritten.extend_from_slice(frame);
+        self.unwritten.extend_from_slice(&checksum(offset, frame));
+        self.file.bytes += SealedFile::framed(frame.len());
+        if self.unwritten.len() >= WRITE_STEP_BYTES {
+            self.sync()?;
+        }
+        Ok(offset..self.file.bytes)
+    }
+
+    /// Puts the file in place of any older one, atomically and durably.
+    pub fn seal(mut self, summary: &impl BorshSerialize) -> Result<SealedFile> {
+        let summary = self.append(&encode(summary))?;
+        self.append(&encode(&summary.start))?;
+        self.sync()?;
+        fs::rename(&self.file.path, &self.path).at(&self.path)?;
+        dir::sync_parent(&self.path)?;
+        (self.file.path, self.file.unfinished) = (self.path, false);
+        Ok(self.file)
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        let SealedFile { file, path, .. } = &mut self.file;
+        file.write_all(&self.unwritten).and_then(|()| file.sync_data()).at(path)?;
+        self.unwritten.clear();
+        Ok(())
+    }
+}
+
+/// An open file. It stays readable after it is deleted or replaced, until it is dropped.
+pub struct SealedFile {
+    file: File,
+    path: PathBuf,
+    bytes: u64,
+    unfinished: bool,
+}
+
+impl SealedFile {
+    /// Returns the file and its summary.
+    pub fn open<S: BorshDeserialize>(path: &Path, version: u32) -> Result<(Self, S)> {
+        let file = File::options().read(true).write(true).open(path).at(path)?;
+        let bytes = file.metadata().at(path)?.len();
+        let file = Self { file, path: path.to_owned(), bytes, unfinished: false };
+
+        let (magic, found): ([u8; 8], u32) = file.decode(0..BODY_OFFSET)?;
+        if magic != MAGIC {
+            return Err(file.damage("this is not a file of Tollgate's"));
+        }
+        if found != version {
+            let message = format!("its version is {found}, and this build reads only {version}");
+            return Err(Failure::new(FailureKind::Version, message)).at(path);
+        }
+        let end_mark = bytes - END_MARK_BYTES;
+        let summary = file.decode(file.decode(end_mark..bytes)?..end_mark)?;
+        Ok((file, summary))
+    }
+
+    /// The room that a frame of this length takes.
+    pub const fn framed(length: usize) -> u64 {
+        length as u64 + CHECKSUM_BYTES
+    }
+
+    /// Reads and verifies the frame that lies at `place`.
+    pub fn read(&self, place: Range<u64>) -> Result<Vec<u8>> {
+        if place.end > self.bytes || place.end.saturating_sub(place.start) < CHECKSUM_BYTES {
+            return Err(self.damage("the file is cut short"));
+        }
+        let mut frame = vec![0; (place.end - place.start) as usize];
+        self.file.read_exact_at(&mut frame, place.start).at(&self.path)?;
+        let length = frame.len() - CHECKSUM_BYTES as usize;
+        if frame[length..] != checksum(place.start, &frame[..length]) {
+            return Err(self.damage(&format!("bytes {place:?} fail their checksum")));
+        }
+        frame.truncate(length);
+        Ok(frame)
+    }
+
+    /// Removes the file's name. That is durable only once its directory is synced.
+    pub fn delete(&self) -> Result<()> {
+        fs::remove_file(&self.path).at(&self.path)
+    }
+
+    pub fn damage(&self, what: &str) -> Failure {
+        Failure::corrupt(format!("{}: {what}", self.path.display()))
+    }
+
+    fn decode<T: BorshDeserialize>(&self, place: Range<u64>) -> Result<T> {
+        borsh::from_slice(&self.read(place)?).at(&self.path)
+    }
+}
+
+impl Drop for SealedFile {
+    /// Frees a deleted file in steps. Errors do no harm: closing frees the rest, or the next start does.
+    fn drop(&mut self) {
+        if self.unfinished {
+            let _ = self.delete();
+        }
+        let Ok(metadata) = self.file.metadata() else { return };
+        let mut bytes = metadata.len();
+        // The name must be durably gone first, or a power cut could bring it back on a shortened file.
+        if metadata.nlink() == 0 && bytes > FREE_STEP_BYTES && dir::sync_parent(&self.path).is_ok() {
+            while bytes > FREE_STEP_BYTES {
+                bytes -= FREE_STEP_BYTES;
+                let _ = self.file.set_len(bytes);
+                thread::sleep(FREE_PAUSE);
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Figures for metrics.
+
+use std::time::Duration;
+
+/// Totals since the start, and present sizes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stats {
+    pub log_written_bytes: u64,
+    /// Roughly what purging has copied out of old log files, besides.
+    pub log_rewritten_bytes: u64,
+    pub checkpoint_written_bytes: u64,
+    /// Merges included.
+    pub history_written_bytes: u64,
+    pub log_syncs: u64,
+    /// The time that those syncs took, with their writes.
+    pub log_sync_time: Duration,
+    pub log_disk_bytes: u64,
+    pub checkpoint_disk_bytes: u64,
+    pub history_disk_bytes: u64,
+    /// The filters and indexes of the history on disk.
+    pub history_memory_bytes: u64,
+}

@@ -1,0 +1,67 @@
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tempfile::tempdir;
+use tollgate_replica::disk::{Disk, Job};
+use tollgate_topology::IdRange;
+
+use crate::harness::*;
+
+fn make_durable(node: &Node) {
+    node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(0, 1)]).unwrap();
+}
+
+#[test]
+fn a_row_is_readable_at_every_stage_and_durable_after_a_checkpoint() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    let all = rows(0, 20_000);
+    for end in (100..=all.len()).step_by(100) {
+        node.insert(&all[end - 100..end]);
+        let latest = &all[end.saturating_sub(2_000)..end];
+        assert_eq!(node.count_held(latest), latest.len());
+    }
+    make_durable(&node);
+    drop(node);
+
+    let node = Node::open(dir.path()).unwrap();
+    assert_eq!(node.count_held(&all), all.len());
+    assert_eq!(node.count_held(&rows(1, 20_000)), 0);
+}
+
+#[test]
+fn ids_that_differ_in_one_byte_are_told_apart() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    let mut all = rows(0, 32 * 100);
+    for (number, (id, _)) in all.iter_mut().enumerate() {
+        id.0 = [0; 32];
+        id.0[number % 32] = (number / 32 + 1) as u8;
+    }
+    let (held, absent) = all.split_at(32 * 50);
+    node.insert(held);
+    make_durable(&node);
+    assert_eq!((node.count_held(held), node.count_held(absent)), (held.len(), 0));
+}
+
+#[test]
+fn forgetting_spares_other_ranges_and_later_rows() {
+    let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let (mut kept, mut forgotten) = (Vec::new(), Vec::new());
+    for life in 0..4 {
+        let node = Node::open(dir.path()).unwrap();
+        for step in 0..20 {
+            // Some forgotten rows return, as they do when a shard moves back.
+            let mut added = rows(life * 100 + step, 1_000);
+            added.extend(forgotten.drain(..forgotten.len() / 4));
+            node.insert(&added);
+            kept.extend(added);
+
+            let first = random.random();
+            let range =
+                IdRange { first, last: first.saturating_add(random.random::<u32>() >> (step % 6 + 1)) };
+            node.disk.submit(Job::ForgetHistory(range));
+            forgotten.extend(kept.extract_if(.., |(id, _)| range.contains(id)));
+        }
+        make_durable(&node);
+        assert_eq!((node.count_held(&kept), node.count_held(&forgotten)), (kept.len(), 0));
+    }
+}
