@@ -80,12 +80,13 @@ impl RangeMap {
 
     /// Merges news of a shard. Returns whether it was news.
     pub fn learn(&mut self, news: &Route) -> bool {
-        let added = self.divide_at(news.range.first, news);
-        // A range that ends early betrays a child, which began with the members of its parent.
+        // A range that ends early betrays a child, which began with the members of its parent. It goes first,
+        // so that the guess comes from an ancestor and not from `news`, which may have moved since.
         let child = news.range.last.checked_add(1).is_some_and(|next| {
             let parent = self.route(next).clone();
             self.divide_at(next, &Route { group: parent.group.child(next), term: 0, ..parent })
         });
+        let added = self.divide_at(news.range.first, news);
         let position = self.position(news.range.first);
         self.routes[position].merge(news) || added || child
     }
