@@ -7,10 +7,11 @@
 //! None of this is on a payment's path, and no promise rests on it. Routes are hints, which shards check.
 //! Orders are requests, which a group's own leader carries out if they still make sense.
 
-#![allow(dead_code)]
-
 mod agent;
+mod alarms;
+mod cluster;
 mod command;
+mod decide;
 mod directory;
 mod genesis;
 mod message;
@@ -18,8 +19,11 @@ mod node;
 mod planner;
 mod report;
 mod settings;
+mod state;
 mod status;
+mod survey;
 mod view;
+mod watch;
 
 pub use agent::{Agent, Event};
 pub use command::{Command, Outcome, Refusal, Reply, Welcome};

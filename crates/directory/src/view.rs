@@ -64,7 +64,8 @@ impl View {
     /// The certificate names that no node may use any more.
     pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
         let removed = self.nodes.iter().filter(|node| node.standing == Standing::Removed);
-        removed.map(|node| node.profile.name.as_str())
+        let last_of_its_name = |node: &&Node| self.find_node(&node.profile.name) == Some(node);
+        removed.filter(last_of_its_name).map(|node| node.profile.name.as_str())
     }
 
     pub fn credential(&self, name: &str) -> Option<&Credential> {

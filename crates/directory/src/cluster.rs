@@ -1,0 +1,227 @@
+//! The view and the latest reports, put together: the picture from which the leader plans and answers.
+
+use std::{
+    collections::BTreeMap,
+    ops::{Index, IndexMut},
+};
+
+use tollgate_topology::{GroupId, NodeId, Now, Route};
+
+use crate::{
+    Memory, Node, ReplicaReport, ReplicaState, Settings, Standing, View,
+    watch::{Figures, Heard, Watch, width},
+};
+
+/// A value for every node. Their IDs count from 1 without gaps.
+#[derive(Debug, Clone)]
+pub(crate) struct PerNode<T>(pub Vec<T>);
+
+impl<T> Index<NodeId> for PerNode<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.0[node.0 as usize - 1]
+    }
+}
+
+impl<T> IndexMut<NodeId> for PerNode<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.0[node.0 as usize - 1]
+    }
+}
+
+pub(crate) struct Cluster<'a> {
+    pub settings: Settings,
+    pub hosts: Hosts<'a>,
+    /// The shards in ID order, then the directory.
+    pub groups: Vec<Group<'a>>,
+}
+
+pub(crate) struct Hosts<'a> {
+    all: PerNode<Host<'a>>,
+    pub replication: usize,
+    /// The most replicas of one group that a zone may hold: one, unless there are too few zones. A zone counts
+    /// until its last node is removed, so losing one does not crowd its replicas into the others.
+    pub per_zone: usize,
+}
+
+pub(crate) struct Host<'a> {
+    pub id: NodeId,
+    pub node: &'a Node,
+    pub zone: usize,
+    /// Replicas belong on it, even while it is briefly down.
+    pub wanted: bool,
+    /// Its replicas are to be dropped, not moved.
+    pub lost: bool,
+    /// It may be given leaderships.
+    pub steady: bool,
+    /// None unless it is up.
+    pub heard: Option<&'a Heard>,
+}
+
+pub(crate) struct Group<'a> {
+    pub route: &'a Route,
+    pub leader: Option<NodeId>,
+    /// Its leader's last report, however old.
+    pub report: Option<&'a ReplicaReport>,
+    pub heat: f64,
+    /// Its share of the work. IDs are hashes, so the width of its range says that without noise, and even
+    /// before there is any load; heat corrects it.
+    pub weight: u64,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(now: Now, view: &'a View, replication: u8, watch: &'a Watch) -> Self {
+        let mut hosts = Hosts::new(&view.nodes, replication.into());
+        for host in &mut hosts.all.0 {
+            host.heard = watch.heard(now, host.id);
+            host.steady = watch.is_steady(now, host.id);
+            host.lost = match host.node.standing {
+                Standing::Active => false,
+                Standing::Draining => watch.is_overdue(now, host.id, view),
+                Standing::GivenUp => !host.is_up(),
+                Standing::Replaced | Standing::Removed => true,
+            };
+        }
+        let group = |route: &'a Route| {
+            let figures = watch.figures(route.group);
+            let heat = figures.map_or(1.0, Figures::heat);
+            let weight =
+                if route.group == GroupId::DIRECTORY { 0.0 } else { width(route.range) as f64 * heat };
+            let leader = figures.and_then(|figures| figures.leader(now, route));
+            Group {
+                route,
+                leader,
+                report: figures.map(|figures| &figures.report),
+                heat,
+                weight: weight as u64,
+            }
+        };
+        Self { settings: view.settings, hosts, groups: view.routes().map(group).collect() }
+    }
+
+    /// What each node carries now: its groups' weights, twice where it leads.
+    pub fn loads(&self, weigh: impl Fn(&Group) -> u64) -> PerNode<u64> {
+        let mut loads = self.hosts.each(0);
+        for group in &self.groups {
+            group.voters().chain(group.leader).for_each(|node| loads[node] += weigh(group));
+        }
+        loads
+    }
+
+    /// What each wanted node would carry if the work were even.
+    pub fn mean_load(&self) -> u64 {
+        let total: u64 = self.groups.iter().map(|group| group.weight).sum();
+        total * (self.hosts.replication as u64 + 1) / self.hosts.wanted().count().max(1) as u64
+    }
+
+    pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = &Group<'a>> {
+        self.groups.iter().filter(move |group| group.route.membership.on(node).is_some())
+    }
+
+    /// The state of one replica, if its node is up and has reported it.
+    pub fn state(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaState> {
+        Some(&self.hosts[node].heard?.replica(group.route.group)?.state)
+    }
+
+    pub fn is_serving(&self, group: &Group, node: NodeId) -> bool {
+        matches!(self.state(group, node), Some(ReplicaState::Leading | ReplicaState::Following { .. }))
+    }
+}
+
+impl<'a> Hosts<'a> {
+    /// As they are before any has been heard from.
+    pub fn new(nodes: &'a [Node], replication: usize) -> Self {
+        let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
+        let host = |node: &'a Node| {
+            let unused = zones.len();
+            let zone = *zones.entry(&node.profile.zone).or_insert(unused);
+            let wanted = node.standing == Standing::Active && node.profile.role.hosts_shards();
+            Host { id: node.id, node, zone, wanted, lost: false, steady: false, heard: None }
+        };
+        let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };
+        let counts = |host: &Host| host.node.profile.role.hosts_shards() && !host.node.standing.is_retired();
+        while hosts.per_zone < replication && hosts.seats(counts) < replication {
+            hosts.per_zone += 1;
+        }
+        hosts
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Host<'a>> {
+        self.all.0.iter()
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = &Host<'a>> {
+        self.iter().filter(|host| host.wanted)
+    }
+
+    pub fn each<T: Clone>(&self, value: T) -> PerNode<T> {
+        PerNode(vec![value; self.all.0.len()])
+    }
+
+    /// The most replicas of one group that the chosen hosts could hold between them.
+    pub fn seats(&self, chosen: impl Fn(&Host) -> bool) -> usize {
+        let mut sizes: BTreeMap<usize, usize> = BTreeMap::new();
+        self.iter().filter(|host| chosen(host)).for_each(|host| *sizes.entry(host.zone).or_default() += 1);
+        sizes.values().map(|&size| size.min(self.per_zone)).sum()
+    }
+
+    /// Whether a group with these members has a seat for `node`, in its zone.
+    pub fn admits(&self, members: &[NodeId], node: NodeId) -> bool {
+        members.len() < self.replication
+            && !members.contains(&node)
+            && members.iter().filter(|&&member| self[member].zone == self[node].zone).count() < self.per_zone
+    }
+}
+
+impl<'a> Index<NodeId> for Hosts<'a> {
+    type Output = Host<'a>;
+
+    fn index(&self, node: NodeId) -> &Host<'a> {
+        &self.all[node]
+    }
+}
+
+impl Host<'_> {
+    pub fn is_up(&self) -> bool {
+        self.heard.is_some()
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.heard.map(|heard| heard.memory).unwrap_or_default()
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.heard.map_or(1, |heard| heard.lanes.len())
+    }
+}
+
+impl Group<'_> {
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.route.membership.voters().map(|replica| replica.node)
+    }
+
+    /// Its members once the move under way is over.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        let membership = &self.route.membership;
+        membership.nodes().filter(|&node| membership.leaving.is_none_or(|leaving| leaving.node != node))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.report.map_or(0, |report| report.bytes)
+    }
+
+    pub fn coins(&self) -> u64 {
+        self.report.map_or(0, |report| report.coins)
+    }
+
+    /// Requests a second, just now.
+    pub fn load(&self) -> u32 {
+        self.leader.and(self.report).map_or(0, |report| report.load)
+    }
+
+    /// Its lane on a node that has this many.
+    pub fn lane(&self, lanes: usize) -> usize {
+        usize::from(self.route.group.lane_key()) % lanes
+    }
+}

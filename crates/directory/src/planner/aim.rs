@@ -1,0 +1,218 @@
+//! Where each group belongs.
+//!
+//! It starts from the earlier goals and changes one only for a clear gain. Every such change lowers the sum of
+//! the squared loads, so it comes to rest; and noise smaller than the margin changes nothing.
+
+use std::{cmp::Reverse, collections::BTreeSet, mem};
+
+use tollgate_topology::NodeId;
+
+use super::{Goals, teams::Team};
+use crate::cluster::{Cluster, Group, PerNode};
+
+/// The share of its memory up to which a node takes on replicas, and beyond which it sheds them.
+pub(crate) const TAKE_UP_TO_PERCENT: u64 = 70;
+const KEEP_UP_TO_PERCENT: u64 = 80;
+/// A move must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
+const MARGIN_PERCENT: u64 = 6;
+
+pub(super) fn aim(cluster: &Cluster, teams: &[Team], earlier: &Goals) -> Goals {
+    let mut draft = Draft::new(cluster, teams, earlier);
+    draft.seat_all();
+    if !teams.is_empty() {
+        draft.level_teams();
+        while draft.level_borrowed() {}
+    }
+    cluster.groups.iter().map(|group| group.route.group).zip(draft.goals).collect()
+}
+
+/// Groups and teams are named by their positions.
+struct Draft<'a> {
+    cluster: &'a Cluster<'a>,
+    teams: &'a [Team],
+    margin: u64,
+    /// For each group.
+    goals: Vec<Vec<NodeId>>,
+    /// For each team: its groups, and their weight.
+    portfolios: Vec<(Vec<usize>, u64)>,
+    /// By the goals, and leaving out who leads.
+    loads: PerNode<u64>,
+    bytes: PerNode<u64>,
+}
+
+impl<'a> Draft<'a> {
+    fn new(cluster: &'a Cluster, teams: &'a [Team], earlier: &Goals) -> Self {
+        let mut draft = Self {
+            cluster,
+            teams,
+            margin: cluster.mean_load() * MARGIN_PERCENT / 100,
+            goals: vec![Vec::new(); cluster.groups.len()],
+            portfolios: vec![(Vec::new(), 0); teams.len()],
+            loads: cluster.hosts.each(0),
+            bytes: cluster.hosts.each(0),
+        };
+        for (position, group) in cluster.groups.iter().enumerate() {
+            let goal = earlier.get(&group.route.group).cloned();
+            draft.set_goal(position, goal.unwrap_or_else(|| group.members().collect()));
+        }
+        draft
+    }
+
+    /// Gives each group to the team that it is nearest to, or else to the lightest.
+    fn seat_all(&mut self) {
+        let mut team_of = self.cluster.hosts.each(None);
+        for (position, team) in self.teams.iter().enumerate() {
+            team.iter().for_each(|&node| team_of[node] = Some(position));
+        }
+        for group in 0..self.goals.len() {
+            let goal = &self.goals[group];
+            let missing = |team: usize| self.teams[team].iter().filter(|node| !goal.contains(node)).count();
+            let weight = |team: usize| self.portfolios[team].1;
+            let nearest =
+                goal.iter().filter_map(|&node| team_of[node]).min_by_key(|&t| (missing(t), weight(t)));
+            self.seat(group, nearest.or_else(|| (0..self.teams.len()).min_by_key(|&team| weight(team))));
+        }
+    }
+
+    /// Chooses a group's members: its team, then those that it has, then the lightest nodes. If that is not
+    /// enough, a replica on a node that is not wanted is better than none.
+    fn seat(&mut self, position: usize, team: Option<usize>) {
+        let (group, hosts) = (&self.cluster.groups[position], &self.cluster.hosts);
+        let mut earlier = self.set_goal(position, Vec::new());
+        earlier.sort_by_key(|&node| self.loads[node]);
+        let mates = team.map_or(&[][..], |team| &self.teams[team]);
+
+        let mut goal = Vec::new();
+        for node in mates.iter().chain(&earlier).copied().chain(group.members()) {
+            let has_it = earlier.contains(&node) || group.members().any(|member| member == node);
+            let fits = if has_it { self.may_keep(node, group) } else { self.may_take(node, group) };
+            if fits && hosts.admits(&goal, node) {
+                goal.push(node);
+            }
+        }
+        while let Some(node) = self.lightest_taker(&goal, group) {
+            goal.push(node);
+        }
+        for node in group.members().filter(|&node| !hosts[node].node.standing.is_retired()) {
+            if goal.len() < hosts.replication && !goal.contains(&node) {
+                goal.push(node);
+            }
+        }
+        self.set_goal(position, goal);
+        if let Some(team) = team {
+            self.portfolios[team].0.push(position);
+            self.portfolios[team].1 += group.weight;
+        }
+    }
+
+    /// Passes groups from the heaviest teams to the lightest. A team with a node down neither gives nor takes.
+    fn level_teams(&mut self) {
+        let is_up = |&team: &usize| self.teams[team].iter().all(|&node| self.cluster.hosts[node].is_up());
+        let mut ranks: BTreeSet<(u64, usize)> =
+            (0..self.teams.len()).filter(is_up).map(|team| (self.portfolios[team].1, team)).collect();
+        while let Some((weight, giver)) = ranks.pop_last() {
+            let weights = self.portfolios[giver].0.iter().map(|&group| self.cluster.groups[group].weight);
+            let Some(least) = weights.filter(|&weight| weight > 0).min() else { continue };
+            let mut takers = ranks.iter().take_while(|(lighter, _)| lighter + least + self.margin < weight);
+            let found = takers.find_map(|&(_, taker)| Some((taker, self.best_gift(giver, taker)?)));
+            let Some((taker, group)) = found else { continue };
+
+            ranks.remove(&(self.portfolios[taker].1, taker));
+            self.portfolios[giver].0.retain(|&other| other != group);
+            self.portfolios[giver].1 -= self.cluster.groups[group].weight;
+            self.seat(group, Some(taker));
+            ranks.extend([giver, taker].map(|team| (self.portfolios[team].1, team)));
+        }
+    }
+
+    /// The group that costs the fewest copies to pass on; among those, the one that best evens out the two teams
+    /// and their lanes.
+    fn best_gift(&self, giver: usize, taker: usize) -> Option<usize> {
+        let groups = &self.cluster.groups;
+        let gap = self.portfolios[giver].1 - self.portfolios[taker].1;
+        let lanes = self.cluster.hosts[self.teams[taker][0]].lanes();
+        let mut lane_gaps = vec![0; lanes];
+        for (team, sign) in [(giver, 1), (taker, -1)] {
+            for group in self.portfolios[team].0.iter().map(|&group| &groups[group]) {
+                lane_gaps[group.lane(lanes)] += sign * i128::from(group.weight);
+            }
+        }
+        let helps = |&&position: &&usize| {
+            let group = &groups[position];
+            let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group);
+            group.weight > 0 && group.weight + self.margin < gap && self.teams[taker].iter().all(fits)
+        };
+        let merit = |&&position: &&usize| {
+            let group = &groups[position];
+            let held_by =
+                |team: usize| group.members().filter(|node| self.teams[team].contains(node)).count() as i32;
+            let weight = i128::from(group.weight);
+            let gain = weight * (i128::from(gap) - weight)
+                + weight * (lane_gaps[group.lane(lanes)] - weight) * lanes as i128;
+            (held_by(giver) - held_by(taker), Reverse(gain))
+        };
+        self.portfolios[giver].0.iter().filter(helps).min_by_key(merit).copied()
+    }
+
+    /// Spreads the seats that short teams borrow over the lightest nodes. Returns whether it changed any.
+    fn level_borrowed(&mut self) -> bool {
+        let mut changed = false;
+        for (team, mates) in self.teams.iter().enumerate() {
+            for position in self.portfolios[team].0.clone() {
+                let group = &self.cluster.groups[position];
+                let borrowed = self.goals[position].iter().filter(|node| !mates.contains(node));
+                let swap = borrowed.filter(|&&node| self.cluster.hosts[node].is_up()).find_map(|&heavy| {
+                    let mut goal: Vec<NodeId> =
+                        self.goals[position].iter().copied().filter(|&n| n != heavy).collect();
+                    let light = self.lightest_taker(&goal, group)?;
+                    goal.push(light);
+                    (self.loads[light] + group.weight + self.margin < self.loads[heavy]).then_some(goal)
+                });
+                if let Some(goal) = swap.filter(|_| group.weight > 0) {
+                    self.set_goal(position, goal);
+                    changed = true;
+                }
+            }
+        }
+        changed
+    }
+
+    fn lightest_taker(&self, members: &[NodeId], group: &Group) -> Option<NodeId> {
+        let hosts = &self.cluster.hosts;
+        if members.len() == hosts.replication {
+            return None;
+        }
+        let takers = hosts
+            .wanted()
+            .map(|host| host.id)
+            .filter(|&n| hosts.admits(members, n) && self.may_take(n, group));
+        takers.min_by_key(|&node| self.loads[node])
+    }
+
+    fn may_keep(&self, node: NodeId, group: &Group) -> bool {
+        let host = &self.cluster.hosts[node];
+        host.wanted && host.memory().allows(self.bytes[node] + group.bytes(), KEEP_UP_TO_PERCENT)
+    }
+
+    fn may_take(&self, node: NodeId, group: &Group) -> bool {
+        let (host, bytes) = (&self.cluster.hosts[node], self.bytes[node] + group.bytes());
+        host.wanted
+            && host.is_up()
+            && !host.memory().is_nearly_full()
+            && host.memory().allows(bytes, TAKE_UP_TO_PERCENT)
+    }
+
+    /// Returns the goal that it replaces.
+    fn set_goal(&mut self, position: usize, goal: Vec<NodeId>) -> Vec<NodeId> {
+        let group = &self.cluster.groups[position];
+        for &node in &self.goals[position] {
+            self.loads[node] -= group.weight;
+            self.bytes[node] -= group.bytes();
+        }
+        for &node in &goal {
+            self.loads[node] += group.weight;
+            self.bytes[node] += group.bytes();
+        }
+        mem::replace(&mut self.goals[position], goal)
+    }
+}

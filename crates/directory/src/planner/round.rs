@@ -1,0 +1,206 @@
+//! One round of orders: the next step towards each group's goal, as far as the nodes have room for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, NodeId, Order, Step};
+
+use super::Goals;
+use crate::cluster::{Cluster, Group, PerNode};
+
+/// Each handover or split costs its shard a moment, so a leader is asked for only so many at once.
+const ERRANDS_PER_NODE: u32 = 2;
+/// A handover must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
+const MARGIN_PERCENT: u64 = 5;
+
+pub(super) struct Round<'a> {
+    pub cluster: &'a Cluster<'a>,
+    /// Each new order, and the leader to send it to.
+    pub orders: Vec<(NodeId, Order)>,
+    /// What each group has been told to do, in this round or lately.
+    steps: BTreeMap<GroupId, Step>,
+    busy: PerNode<Busy>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Busy {
+    sending: u32,
+    receiving: u32,
+    errands: u32,
+}
+
+impl<'a> Round<'a> {
+    pub fn new<'b>(cluster: &'a Cluster, pending: impl Iterator<Item = &'b Order>) -> Self {
+        let steps = pending.map(|order| (order.group, order.step)).collect();
+        let mut round =
+            Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(Busy::default()) };
+        for group in &cluster.groups {
+            let copying = group
+                .route
+                .membership
+                .learner()
+                .map(|learner| Step::Move { from: None, to: learner.id.node });
+            if let Some((leader, step)) = group.leader.zip(copying.or(round.step_of(group))) {
+                round.count(leader, step);
+            }
+        }
+        round
+    }
+
+    pub fn step_of(&self, group: &Group) -> Option<Step> {
+        self.steps.get(&group.route.group).copied()
+    }
+
+    /// The leader of a group that can take an order: it has none, and its leader's figures are about this route.
+    pub fn free_leader(&self, group: &Group) -> Option<NodeId> {
+        let (route, reported) = (group.route, &group.report?.route);
+        let current =
+            (reported.range, reported.membership.version) == (route.range, route.membership.version);
+        group.leader.filter(|_| current && !route.membership.is_moving() && self.step_of(group).is_none())
+    }
+
+    /// Whether every voter is serving, so that the group can spare one for a moment.
+    pub fn is_healthy(&self, group: &Group) -> bool {
+        group.voters().all(|node| self.cluster.is_serving(group, node))
+    }
+
+    /// Gives the order, unless the group or a node is too busy for it. Returns whether it did.
+    pub fn order(&mut self, group: &Group, step: Step) -> bool {
+        let Some(leader) = self.free_leader(group) else { return false };
+        let limit = self.cluster.settings.moves_per_node;
+        let has_room = match step {
+            Step::Move { to, .. } => self.busy[leader].sending < limit && self.busy[to].receiving < limit,
+            Step::Lead(_) | Step::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
+            Step::Drop(_) => true,
+        };
+        if has_room {
+            let route = group.route;
+            self.count(leader, step);
+            self.steps.insert(route.group, step);
+            let order =
+                Order { group: route.group, range: route.range, version: route.membership.version, step };
+            self.orders.push((leader, order));
+        }
+        has_room
+    }
+
+    fn count(&mut self, leader: NodeId, step: Step) {
+        match step {
+            Step::Move { to, .. } => {
+                self.busy[leader].sending += 1;
+                self.busy[to].receiving += 1;
+            }
+            Step::Lead(_) | Step::Split(_) => self.busy[leader].errands += 1,
+            Step::Drop(_) => {}
+        }
+    }
+
+    /// Repairs go first, then drains, then the groups that have the least way left to go.
+    pub fn move_replicas(&mut self, goals: &Goals) {
+        let cluster = self.cluster;
+        let with_goal = |group: &'a Group| Some((group, goals.get(&group.route.group)?));
+        let mut astray: Vec<_> =
+            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
+        astray.sort_by_cached_key(|(group, goal)| {
+            let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
+            (group.voters().count(), all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
+        });
+        let mut loads = cluster.loads(|group| group.weight);
+        for (group, goal) in astray {
+            let Some(step) = self.next_step(group, goal, &loads) else { continue };
+            if let (true, Step::Lead(heir)) = (self.order(group, step), step) {
+                loads[heir] += group.weight;
+            }
+        }
+    }
+
+    fn next_step(&self, group: &Group, goal: &[NodeId], loads: &PerNode<u64>) -> Option<Step> {
+        let (leader, hosts) = (self.free_leader(group)?, &self.cluster.hosts);
+        let leaving: Vec<NodeId> = group.voters().filter(|node| !goal.contains(node)).collect();
+
+        // A dead voter goes before its successor comes, because a replica that restarts must hear from every voter.
+        if let Some(&lost) = leaving.iter().find(|&&node| hosts[node].lost && node != leader) {
+            reached("directory: dropping a lost replica");
+            return Some(Step::Drop(lost));
+        }
+        if !self.is_healthy(group) {
+            return None;
+        }
+        // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows.
+        let heirs = group.voters().filter(|&node| goal.contains(&node) && hosts[node].steady);
+        if let Some(heir) = heirs.min_by_key(|&node| loads[node]).filter(|_| leaving.contains(&leader)) {
+            return Some(Step::Lead(heir));
+        }
+
+        let short = group.voters().count() < hosts.replication;
+        let arriving = goal.iter().copied().filter(|&node| group.route.membership.on(node).is_none());
+        let moves = arriving.filter(|&to| hosts[to].wanted && hosts[to].steady).map(|to| {
+            let rank =
+                |&&from: &&NodeId| (hosts[from].zone != hosts[to].zone, hosts[from].wanted, from == leader);
+            (leaving.iter().min_by_key(rank).copied().filter(|_| !short), to)
+        });
+        let limit = self.cluster.settings.moves_per_node;
+        let (from, to) = moves.min_by_key(|&(from, to)| {
+            let receiving = self.busy[to].receiving;
+            (
+                receiving >= limit,
+                from.map(|from| hosts[from].wanted),
+                from == Some(leader),
+                receiving,
+                loads[to],
+            )
+        })?;
+        Some(Step::Move { from, to })
+    }
+
+    /// Hands leaderships from heavy nodes to light ones, first where that evens out their lanes as well.
+    pub fn move_leaders(&mut self, goals: &Goals) {
+        let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
+        let mut loads = hosts.each(0);
+        let mut lane_loads = PerNode(hosts.iter().map(|host| vec![0; host.lanes()]).collect());
+        let mut at_goal = Vec::new();
+        for group in &cluster.groups {
+            let Some(goal) = goals.get(&group.route.group) else { continue };
+            let leader =
+                if let Some(Step::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader };
+            for node in goal.iter().copied().chain(leader.filter(|leader| goal.contains(leader))) {
+                loads[node] += group.weight;
+                lane_loads[node][group.lane(hosts[node].lanes())] += group.weight;
+            }
+            at_goal.extend((group.weight > 0 && is_at(group, goal)).then_some(group));
+        }
+
+        // While a node is still taking groups on, it is too early to tell what it will lead.
+        let arriving = |group: &'a Group| {
+            let goal = goals.get(&group.route.group).into_iter().flatten().copied();
+            goal.filter(|&node| hosts[node].is_up() && group.route.membership.on(node).is_none())
+        };
+        let filling: BTreeSet<NodeId> = cluster.groups.iter().flat_map(arriving).collect();
+        let margin = cluster.mean_load() * MARGIN_PERCENT / 100;
+        for lanes_matter in [true, false] {
+            for &group in &at_goal {
+                let Some(leader) = group.leader.filter(|leader| !filling.contains(leader)) else { continue };
+                let lane = |node: NodeId| group.lane(hosts[node].lanes());
+                let heirs = group.voters().filter(|&node| {
+                    loads[node] + group.weight + margin < loads[leader]
+                        && (!lanes_matter
+                            || lane_loads[node][lane(node)] + group.weight < lane_loads[leader][lane(leader)])
+                        && hosts[node].wanted
+                        && hosts[node].steady
+                        && cluster.is_serving(group, node)
+                });
+                let Some(heir) = heirs.min_by_key(|&node| loads[node]) else { continue };
+                if self.order(group, Step::Lead(heir)) {
+                    loads[leader] -= group.weight;
+                    loads[heir] += group.weight;
+                    lane_loads[leader][lane(leader)] -= group.weight;
+                    lane_loads[heir][lane(heir)] += group.weight;
+                }
+            }
+        }
+    }
+}
+
+fn is_at(group: &Group, goal: &[NodeId]) -> bool {
+    group.voters().count() == goal.len() && group.voters().all(|node| goal.contains(&node))
+}

@@ -1,0 +1,91 @@
+//! When to split a shard, and where. Shards never merge, so every rule here has a floor.
+
+use std::collections::BTreeMap;
+
+use tollgate_topology::{GroupId, IdRange, Step};
+
+use super::round::Round;
+use crate::{cluster::Group, watch::width};
+
+const SLOT: u64 = 1 << 16;
+/// From this heat on, halving a shard's range is unlikely to halve its load.
+const HOT: f64 = 1.5;
+/// How far above the mean of its zone a node may stay.
+const TOLERANCE_PERCENT: u64 = 115;
+
+/// Splits the shards that hold too many coins: between slots while they have several, and then inside one.
+pub(super) fn for_size(round: &mut Round) {
+    let cluster = round.cluster;
+    for group in cluster.groups.iter().filter(|group| group.coins() > cluster.settings.split_coins) {
+        let range = group.route.range;
+        let at = group.report.and_then(|report| report.split_by_coins).unwrap_or(middle(range));
+        let inside = || (range.first < range.last).then(|| at.clamp(range.first + 1, range.last));
+        split(round, group, slot_boundary_near(at, range).or_else(inside));
+    }
+}
+
+/// Splits the shards that weigh half as much again as they should in a cluster of this size, because it has
+/// grown or they are hot. Returns whether it split any.
+pub(super) fn for_grain(round: &mut Round) -> bool {
+    let cluster = round.cluster;
+    let (hosts, replication) = (cluster.hosts.wanted().count(), cluster.hosts.replication);
+    let shards = (hosts * cluster.settings.replicas_for(hosts, replication)).div_ceil(replication).max(1);
+    // The slot on top allows for founding ranges, which differ by one.
+    let heaviest = width(IdRange::ALL) / shards as u64 * 3 / 2 + 2 * SLOT;
+    let before = round.orders.len();
+    for group in cluster.groups.iter().filter(|group| group.weight > heaviest) {
+        split(round, group, cut_for_load(group));
+    }
+    round.orders.len() > before
+}
+
+/// For when no move helps any more: splits the heaviest shard of each node that is still too busy.
+pub(super) fn for_balance(round: &mut Round) {
+    let (cluster, hosts) = (round.cluster, &round.cluster.hosts);
+    let loads = cluster.loads(|group| group.weight);
+    let mut zones: BTreeMap<usize, (u64, u64)> = BTreeMap::new();
+    for host in hosts.wanted().filter(|host| host.is_up()) {
+        let (total, size) = zones.entry(host.zone).or_default();
+        (*total, *size) = (*total + loads[host.id], *size + 1);
+    }
+    let mean = cluster.mean_load();
+    let mut heaviest: BTreeMap<_, &Group> = BTreeMap::new();
+    for group in
+        cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
+    {
+        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady) {
+            continue;
+        }
+        for node in group.voters() {
+            let (total, size) = zones[&hosts[node].zone];
+            let too_busy = loads[node] * 100 > mean.max(total / size) * TOLERANCE_PERCENT;
+            if too_busy && heaviest.get(&node).is_none_or(|other| other.weight < group.weight) {
+                heaviest.insert(node, group);
+            }
+        }
+    }
+    heaviest.into_values().for_each(|group| split(round, group, cut_for_load(group)));
+}
+
+fn split(round: &mut Round, group: &Group, at: Option<u32>) {
+    if let Some(at) = at.filter(|_| group.route.group != GroupId::DIRECTORY) {
+        round.order(group, Step::Split(at));
+    }
+}
+
+/// Always between slots, since a slot's chains would break. A shard whose heat is all in one slot has none.
+fn cut_for_load(group: &Group) -> Option<u32> {
+    let range = group.route.range;
+    let at = if group.heat < HOT { middle(range) } else { group.report?.split_by_load? };
+    slot_boundary_near(at, range)
+}
+
+fn middle(range: IdRange) -> u32 {
+    range.first + (width(range) / 2) as u32
+}
+
+/// The nearest that leaves something on both sides.
+fn slot_boundary_near(at: u32, range: IdRange) -> Option<u32> {
+    let (lowest, highest) = (u64::from(range.first) / SLOT + 1, u64::from(range.last) / SLOT);
+    (lowest <= highest).then(|| (((u64::from(at) + SLOT / 2) / SLOT).clamp(lowest, highest) * SLOT) as u32)
+}

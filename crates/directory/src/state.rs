@@ -1,0 +1,81 @@
+//! What the directory group replicates.
+//!
+//! The leader decides, and the log carries only the facts that it decided on. Applying them cannot fail.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::NodeId;
+
+use crate::{
+    Refusal, View,
+    message::RequestId,
+    view::{Fact, Subject},
+};
+
+/// Far more than can be decided in the few seconds during which a copy of a request is still fresh.
+const RECEIPTS_KEPT: usize = 4096;
+const MAX_FACTS_PER_UPDATE: usize = 1024;
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entry {
+    pub facts: Vec<Fact>,
+    /// A joining node's token, and the ID that it gets.
+    pub joined: Option<(u64, NodeId)>,
+    pub receipt: Option<Receipt>,
+}
+
+/// Proof that a request was decided, so that a copy of it is answered alike and changes nothing.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Receipt {
+    pub id: RequestId,
+    pub refusal: Option<Refusal>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct State {
+    pub view: View,
+    pub joined: BTreeMap<u64, NodeId>,
+    /// Each subject that has ever changed, by the version of its last change; and the other way round.
+    changes: BTreeMap<u64, Subject>,
+    changed_at: BTreeMap<Subject, u64>,
+    receipts: VecDeque<Receipt>,
+}
+
+impl State {
+    pub fn new(view: View) -> Self {
+        let (joined, changes, changed_at, receipts) = Default::default();
+        Self { view, joined, changes, changed_at, receipts }
+    }
+
+    pub fn apply(&mut self, entry: Entry) {
+        for fact in entry.facts {
+            self.view.version += 1;
+            if let Some(earlier) = self.changed_at.insert(fact.subject(), self.view.version) {
+                self.changes.remove(&earlier);
+            }
+            self.changes.insert(self.view.version, fact.subject());
+            self.view.learn(fact);
+        }
+        self.joined.extend(entry.joined);
+        self.receipts.extend(entry.receipt);
+        if self.receipts.len() > RECEIPTS_KEPT {
+            self.receipts.pop_front();
+        }
+    }
+
+    pub fn receipt(&self, id: &RequestId) -> Option<&Receipt> {
+        self.receipts.iter().rfind(|receipt| receipt.id == *id)
+    }
+
+    /// The first facts that a view at version `since` lacks, and the version to which they bring it.
+    pub fn facts_since(&self, since: u64) -> (Vec<Fact>, u64) {
+        let (mut facts, mut version) = (Vec::new(), since);
+        for (&changed_at, subject) in self.changes.range(since.saturating_add(1)..).take(MAX_FACTS_PER_UPDATE)
+        {
+            facts.extend(self.view.fact(subject));
+            version = changed_at;
+        }
+        (facts, version)
+    }
+}

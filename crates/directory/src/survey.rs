@@ -1,0 +1,143 @@
+//! Answers [`crate::Command::Status`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_topology::{NodeId, Now};
+
+use crate::{
+    ClusterStatus, MoveStatus, NodeState, NodeStatus, ReplicaState, ShardStatus, Standing, ZoneStatus,
+    alarms::alarms,
+    cluster::{Cluster, Group, Host},
+    planner::Planner,
+    watch::Watch,
+};
+
+pub(crate) fn survey(now: Now, cluster: &Cluster, watch: &Watch, planner: &Planner) -> ClusterStatus {
+    let nodes = nodes(now, cluster, watch);
+    let mut shards: Vec<ShardStatus> = cluster.groups.iter().map(|group| shard(cluster, group)).collect();
+    ClusterStatus {
+        replication: cluster.hosts.replication as u8,
+        settings: cluster.settings,
+        zones: zones(&nodes),
+        directory: shards.pop().expect("the directory is the last group"),
+        shards,
+        balance: balance(cluster),
+        moves: cluster.groups.iter().filter_map(|group| move_under_way(cluster, group)).collect(),
+        moves_left: planner.moves_left(cluster) as u32,
+        settled: planner.is_settled(cluster),
+        alarms: alarms(cluster, &nodes),
+        nodes,
+    }
+}
+
+#[derive(Clone, Default)]
+struct Holdings {
+    replicas: u32,
+    leaders: u32,
+    coins: u64,
+    partners: BTreeSet<NodeId>,
+}
+
+fn nodes(now: Now, cluster: &Cluster, watch: &Watch) -> Vec<NodeStatus> {
+    let mut holdings = cluster.hosts.each(Holdings::default());
+    for group in &cluster.groups {
+        for node in group.route.membership.nodes() {
+            let held = &mut holdings[node];
+            held.replicas += 1;
+            held.leaders += u32::from(group.leader == Some(node));
+            held.coins += group.coins();
+            held.partners.extend(group.route.membership.nodes().filter(|&other| other != node));
+        }
+    }
+    let loads = cluster.loads(|group| group.load().into());
+    let status = |host: &Host| {
+        let (held, profile) = (&holdings[host.id], host.node.profile.clone());
+        let state = match host.node.standing {
+            Standing::Active => NodeState::Active,
+            Standing::Draining if held.replicas == 0 => NodeState::Drained,
+            Standing::Draining => NodeState::Draining,
+            Standing::GivenUp => NodeState::GivenUp,
+            Standing::Replaced | Standing::Removed if held.replicas == 0 => return None,
+            Standing::Replaced => NodeState::Replaced,
+            Standing::Removed => NodeState::Removed,
+        };
+        Some(NodeStatus {
+            id: host.id,
+            name: profile.name,
+            zone: profile.zone,
+            peer_address: profile.peer_address,
+            api_address: profile.api_address,
+            role: profile.role,
+            state,
+            up: host.is_up(),
+            silent_s: watch.silence(now, host.id).as_secs(),
+            replicas: held.replicas,
+            leaders: held.leaders,
+            partners: held.partners.len() as u32,
+            coins: held.coins,
+            load: if host.is_up() { loads[host.id] } else { 0 },
+            memory: host.memory(),
+        })
+    };
+    cluster.hosts.iter().filter_map(status).collect()
+}
+
+fn zones(nodes: &[NodeStatus]) -> Vec<ZoneStatus> {
+    let mut zones = BTreeMap::new();
+    for node in nodes {
+        let empty = || ZoneStatus { name: node.zone.clone(), nodes: 0, up: 0, load: 0 };
+        let zone = zones.entry(&node.zone).or_insert_with(empty);
+        zone.nodes += 1;
+        zone.up += u32::from(node.up);
+        zone.load += node.load;
+    }
+    zones.into_values().collect()
+}
+
+fn shard(cluster: &Cluster, group: &Group) -> ShardStatus {
+    let lag = |node| match cluster.state(group, node) {
+        Some(&ReplicaState::Following { lag }) => lag,
+        _ => 0,
+    };
+    ShardStatus {
+        group: group.route.group,
+        range: group.route.range,
+        leader: group.leader,
+        voters: group.voters().collect(),
+        coins: group.coins(),
+        bytes: group.bytes(),
+        load: group.load(),
+        lag: group.voters().map(lag).max().unwrap_or(0),
+    }
+}
+
+fn balance(cluster: &Cluster) -> f64 {
+    /// With fewer requests a second than this for each shard, chance decides which node is busiest.
+    const IDLE_BELOW: usize = 10;
+    let total: usize = cluster.groups.iter().map(|group| group.load() as usize).sum();
+    let idle = total < IDLE_BELOW * cluster.groups.len();
+    let loads = cluster.loads(|group| if idle { group.weight } else { group.load().into() });
+    let loads: Vec<u64> = cluster.hosts.wanted().map(|host| loads[host.id]).collect();
+    match loads.iter().max() {
+        Some(&busiest @ 1..) => busiest as f64 * loads.len() as f64 / loads.iter().sum::<u64>() as f64,
+        _ => 1.0,
+    }
+}
+
+fn move_under_way(cluster: &Cluster, group: &Group) -> Option<MoveStatus> {
+    let membership = &group.route.membership;
+    let newest =
+        membership.members.iter().max_by_key(|member| member.id.serial).filter(|_| membership.is_moving())?;
+    let copied_bytes = match cluster.state(group, newest.id.node) {
+        Some(&ReplicaState::Receiving { bytes }) => bytes,
+        _ if newest.voter => group.bytes(),
+        _ => 0,
+    };
+    Some(MoveStatus {
+        group: group.route.group,
+        from: membership.leaving.map(|leaving| leaving.node),
+        to: newest.id.node,
+        copied_bytes,
+        total_bytes: group.bytes().max(copied_bytes),
+    })
+}

@@ -1,0 +1,187 @@
+//! What the leader has heard lately. None of it is replicated: a new leader listens afresh, and gives every
+//! node its whole grace period again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
+
+use crate::{Memory, Node, Origin, ReplicaReport, ReplicaState, Standing, View, Vitals};
+
+/// A node that has been silent for this long is down.
+pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
+/// A node that has been up for this long may be given leaderships.
+const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
+const HEAT_SAMPLES: usize = 9;
+const SAMPLE_EVERY: Duration = Duration::from_secs(10);
+/// Requests a second added to both sides of a heat ratio, because so few are mostly chance.
+const LOAD_OF_CHANCE: f64 = 200.0;
+
+pub(crate) struct Watch {
+    began: Now,
+    nodes: BTreeMap<NodeId, Heard>,
+    /// When those nodes joined that did so under this leader.
+    joined: BTreeMap<NodeId, Now>,
+    /// When each node was last seen to be part of an outage. Its grace period runs from then.
+    excused: BTreeMap<NodeId, Now>,
+    groups: BTreeMap<GroupId, Figures>,
+    sample_at: Now,
+}
+
+pub(crate) struct Heard {
+    incarnation: Incarnation,
+    at: Now,
+    up_since: Now,
+    stopping: bool,
+    pub memory: Memory,
+    /// The replicas of each lane.
+    pub lanes: Vec<Vec<ReplicaReport>>,
+}
+
+/// The last word of a group's leader.
+pub(crate) struct Figures {
+    pub report: ReplicaReport,
+    leader: NodeId,
+    at: Now,
+    heats: [f64; HEAT_SAMPLES],
+}
+
+impl Figures {
+    /// The shard's lasting load, over what a range of its width would get by chance.
+    pub fn heat(&self) -> f64 {
+        let mut heats = self.heats;
+        heats.sort_by(f64::total_cmp);
+        heats[HEAT_SAMPLES / 2]
+    }
+
+    /// The group's leader, if it is still heard from and `route` knows of no later one.
+    pub fn leader(&self, now: Now, route: &Route) -> Option<NodeId> {
+        (now < self.at + DOWN_AFTER && self.report.route.term >= route.term).then_some(self.leader)
+    }
+}
+
+impl Watch {
+    pub fn new(now: Now) -> Self {
+        let (nodes, joined, excused, groups) = Default::default();
+        Self { began: now, nodes, joined, excused, groups, sample_at: now + SAMPLE_EVERY }
+    }
+
+    pub fn hear(&mut self, now: Now, origin: Origin, vitals: Vitals) {
+        for report in vitals.replicas.iter().filter(|report| report.state == ReplicaState::Leading) {
+            self.hear_leader(now, origin.node, report);
+        }
+        let Origin { node, incarnation, lane, lanes } = origin;
+        let earlier = self.nodes.remove(&node);
+        let (up_since, mut replicas) = earlier
+            .filter(|heard| heard.incarnation == incarnation && now < heard.at + DOWN_AFTER)
+            .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
+        replicas.resize(lanes.into(), Vec::new());
+        replicas[usize::from(lane)] = vitals.replicas;
+        let Vitals { memory, stopping, .. } = vitals;
+        self.nodes.insert(node, Heard { incarnation, at: now, up_since, stopping, memory, lanes: replicas });
+    }
+
+    fn hear_leader(&mut self, now: Now, leader: NodeId, report: &ReplicaReport) {
+        let group = report.route.group;
+        // The shard just below a new one is its parent, whose past it shares.
+        let nearest = self.groups.range(..=group).next_back().map(|(_, figures)| figures);
+        if nearest.is_some_and(|known| {
+            known.report.route.group == group && known.report.route.term > report.route.term
+        }) {
+            return;
+        }
+        let heats = nearest.map_or([1.0; HEAT_SAMPLES], |figures| figures.heats);
+        self.groups.insert(group, Figures { report: report.clone(), leader, at: now, heats });
+    }
+
+    /// Starts a new node's grace period.
+    pub fn welcome(&mut self, now: Now, node: NodeId) {
+        self.joined.insert(node, now);
+    }
+
+    pub fn tick(&mut self, now: Now, view: &View) {
+        self.excuse_outages(now, view);
+        if now >= self.sample_at {
+            self.sample_at = now + SAMPLE_EVERY;
+            self.sample_heat();
+        }
+    }
+
+    /// Most of a zone, or a third of the cluster, is more likely cut off than broken. Copying all its data would
+    /// swamp the survivors just when they carry its load.
+    fn excuse_outages(&mut self, now: Now, view: &View) {
+        let mut zones: BTreeMap<&str, (usize, Vec<NodeId>)> = BTreeMap::new();
+        for node in &view.nodes {
+            if node.standing == Standing::Active && node.profile.role.hosts_shards() {
+                let (size, down) = zones.entry(&node.profile.zone).or_default();
+                *size += 1;
+                down.extend(self.is_down(now, node.id).then_some(node.id));
+            }
+        }
+        let (hosts, all_down) =
+            zones.values().fold((0, 0), |(a, b), (size, down)| (a + size, b + down.len()));
+        for (size, down) in zones.into_values() {
+            if (down.len() > 1 && 2 * down.len() > size) || (all_down > 1 && 3 * all_down > hosts) {
+                reached("directory: outage holds repairs back");
+                self.excused.extend(down.into_iter().map(|node| (node, now)));
+            }
+        }
+    }
+
+    fn sample_heat(&mut self) {
+        let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
+        for Figures { report, heats, .. } in self.groups.values_mut() {
+            let expected = total * width(report.route.range) as f64 / width(IdRange::ALL) as f64;
+            heats.rotate_left(1);
+            heats[0] = (f64::from(report.load) + LOAD_OF_CHANCE) / (expected + LOAD_OF_CHANCE);
+        }
+    }
+
+    /// Whether it has listened long enough to tell who is down.
+    pub fn is_warm(&self, now: Now, view: &View) -> bool {
+        let has_reported = |node: &Node| self.nodes.contains_key(&node.id) || node.standing.is_retired();
+        now >= self.began + DOWN_AFTER || view.nodes.iter().all(has_reported)
+    }
+
+    /// What the node last said, if it is up.
+    pub fn heard(&self, now: Now, node: NodeId) -> Option<&Heard> {
+        self.nodes.get(&node).filter(|heard| now < heard.at + DOWN_AFTER)
+    }
+
+    pub fn is_steady(&self, now: Now, node: NodeId) -> bool {
+        self.heard(now, node).is_some_and(|heard| !heard.stopping && now >= heard.up_since + STEADY_AFTER)
+    }
+
+    /// A node that has only just joined, or not yet found this leader, is neither up nor down.
+    pub fn is_down(&self, now: Now, node: NodeId) -> bool {
+        self.silence(now, node) >= DOWN_AFTER
+    }
+
+    pub fn silence(&self, now: Now, node: NodeId) -> Duration {
+        let heard_at = self.nodes.get(&node).map(|heard| &heard.at);
+        now.saturating_sub(*heard_at.or(self.joined.get(&node)).unwrap_or(&self.began))
+    }
+
+    /// Whether its grace period has run out.
+    pub fn is_overdue(&self, now: Now, node: NodeId, view: &View) -> bool {
+        let grace = Duration::from_secs(view.settings.grace_s.into()).max(DOWN_AFTER);
+        self.silence(now, node) >= grace && self.excused.get(&node).is_none_or(|&at| now >= at + grace)
+    }
+
+    pub fn figures(&self, group: GroupId) -> Option<&Figures> {
+        self.groups.get(&group)
+    }
+}
+
+impl Heard {
+    pub fn replica(&self, group: GroupId) -> Option<&ReplicaReport> {
+        let lane = &self.lanes[usize::from(group.lane_key()) % self.lanes.len()];
+        lane.iter().find(|report| report.route.group == group)
+    }
+}
+
+/// How many prefixes it holds.
+pub(crate) fn width(range: IdRange) -> u64 {
+    u64::from(range.last - range.first) + 1
+}
