@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Sender};
 use tollgate_payment::PaymentId;
 use tollgate_replica::disk::{Cursor, Done, Job, Piece};
 use tollgate_topology::GroupId;
@@ -11,7 +11,7 @@ use crate::{
     OnDone, Shared,
     checkpoints::{Checkpoint, Draft},
     failure::Result,
-    history::{Frozen, HistoryWriter, Row, lowest_id},
+    history::{Frozen, Row, lowest_id, merge},
 };
 
 const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
@@ -24,12 +24,14 @@ pub enum Task {
 }
 
 pub fn serve(shared: Arc<Shared>, tasks: Receiver<Task>) -> Result<()> {
-    let history = HistoryWriter::start(&shared);
-    let mut files = Files { shared, history, drafts: HashMap::new() };
+    let (history_changed, changes) = crossbeam_channel::bounded(1);
+    let for_merger = shared.clone();
+    let _merger = shared.alarm.spawn("history-merge", move || merge::serve(&for_merger, &changes));
+    let mut files = Files { shared, history_changed, drafts: HashMap::new() };
     for task in tasks {
         match task {
             Task::Job(job, on_done) => files.run(job, &*on_done)?,
-            Task::Flush(frozen) => frozen.flush_oldest(|rows| files.history.add(rows))?,
+            Task::Flush(frozen) => frozen.flush_oldest(|rows| files.add_history(rows))?,
         }
     }
     Ok(())
@@ -37,7 +39,8 @@ pub fn serve(shared: Arc<Shared>, tasks: Receiver<Task>) -> Result<()> {
 
 struct Files {
     shared: Arc<Shared>,
-    history: HistoryWriter,
+    /// Wakes the merger, and ends it when dropped.
+    history_changed: Sender<()>,
     drafts: HashMap<GroupId, Draft>,
 }
 
@@ -66,7 +69,10 @@ impl Files {
             }
             Job::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
             Job::DeleteCheckpoint(group) => checkpoints.delete(group)?,
-            Job::ForgetHistory(range) => self.history.forget(range)?,
+            Job::ForgetHistory(range) => {
+                self.shared.history.forget(range)?;
+                self.wake_merger();
+            }
             Job::ReadPiece { group, index, cursor, token } => {
                 let checkpoint =
                     checkpoints.get(group).filter(|found| found.header().position.index == index);
@@ -81,12 +87,23 @@ impl Files {
         Ok(())
     }
 
+    fn add_history(&self, rows: &[Row]) -> Result<()> {
+        self.shared.history.add(rows)?;
+        self.shared.stats.lock().history_written_bytes += (rows.len() * Row::BYTES) as u64;
+        self.wake_merger();
+        Ok(())
+    }
+
+    fn wake_merger(&self) {
+        // If the channel is full, it will wake anyway.
+        let _ = self.history_changed.try_send(());
+    }
+
     fn read_history(&self, checkpoint: &Checkpoint, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
-        let range = checkpoint.header().range;
-        let mut rows =
-            self.shared.history.scan(from.max(lowest_id(range.first)), range.last, ROWS_PER_PIECE + 1)?;
-        let next = rows.drain(ROWS_PER_PIECE.min(rows.len())..).next().map(|row| Cursor::History(row.id));
-        Ok((Piece::History(rows.iter().map(|row| (row.id, row.record())).collect()), next))
+        let rows = self.shared.history.scan(checkpoint.header().range, from, ROWS_PER_PIECE + 1)?;
+        let next = rows.get(ROWS_PER_PIECE).map(|row| Cursor::History(row.id()));
+        let rows = rows.iter().take(ROWS_PER_PIECE).map(|row| (row.id(), row.record()));
+        Ok((Piece::History(rows.collect()), next))
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{
     OnDone, Shared, Storage,
     failure::FailureKind,
     files::Task,
-    history::{Recent, Row},
+    history::{Recent, Row, key},
     log::LogJob,
 };
 
@@ -101,13 +101,14 @@ impl Disk for LaneDisk {
 impl History for LaneDisk {
     fn get(&self, payment: &PaymentId) -> Option<Record> {
         let Shared { history, alarm, .. } = self.shared();
+        let key = key(payment);
         // In the order in which a row travels, so that it cannot slip past.
-        let row = self.0.recent.borrow().get(payment).or_else(|| alarm.unwrap(history.get(payment)));
+        let row = self.0.recent.borrow().get(key).or_else(|| alarm.unwrap(history.get(key)));
         row.map(|row| row.record())
     }
 
     fn insert(&self, payment: PaymentId, record: Record) {
-        let full = self.0.recent.borrow_mut().insert(Row::new(payment, record));
+        let full = self.0.recent.borrow_mut().insert(Row::new(&payment, record));
         if full {
             self.flush_history();
         }

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! Lanes only read, and queue jobs. One thread writes the log, with one sync for all the jobs that wait.
-//! Another writes checkpoints and history, in steps small enough not to hold up those syncs.
+//! Another writes checkpoints and history, in steps small enough not to hold up those syncs, and a
+//! third merges history.
 //!
 //! Nothing is repaired here and nothing is retried. A torn tail of the log is dropped; any other damage, a
 //! full disk or a failed sync stops the node, and the other replicas carry on.
@@ -160,12 +161,11 @@ fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, 
     let is_new = small_file::load(&dir.join(FORMAT), FORMAT_VERSION)?.is_none();
     if is_new {
         [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
-        HistoryStore::create(&dir.join(HISTORY))?;
     }
     let (log, log_writer) = Log::open(&dir.join(LOG), options.log_file_bytes, is_new)?;
     let checkpoints =
         Checkpoints::open(&dir.join(CHECKPOINTS), log.stored()?.iter().map(|stored| stored.group))?;
-    let history = HistoryStore::open(&dir.join(HISTORY))?;
+    let history = HistoryStore::open(&dir.join(HISTORY), is_new)?;
     if is_new {
         small_file::save(&dir.join(FORMAT), FORMAT_VERSION, &[])?;
     }

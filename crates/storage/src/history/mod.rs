@@ -1,111 +1,159 @@
-//! The history of accepted payments: recent rows in each lane's memory, and the rest in one `fjall` tree.
+//! The history of accepted payments: recent rows in each lane's memory, and the rest in sorted runs on disk.
+//!
+//! It is a log-structured store with nothing but what history needs. Rows have one size and never change,
+//! so there are no versions, tombstones or order of precedence. There is no journal either, since replaying
+//! the Raft log inserts again whatever a crash loses. A look-up never waits for a sync.
+//!
+//! The *manifest* names the runs and the forgotten ranges. A run is synced before the manifest names it, and
+//! deleted only after the manifest has stopped naming it.
 
+mod filter;
+pub mod merge;
 mod recent;
 mod row;
+mod run;
+mod runs;
 
-use std::{path::Path, sync::Arc};
-
-use fjall::{
-    AbstractTree, Database, Keyspace, KeyspaceCreateOptions,
-    compaction::Leveled,
-    config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PartitioningPolicy, PinningPolicy},
+use std::{
+    cmp::Reverse,
+    fs, mem,
+    ops::ControlFlow,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
-pub use recent::{Frozen, Recent};
-pub use row::{Row, lowest_id};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
 use tollgate_payment::PaymentId;
 use tollgate_topology::IdRange;
 
+pub use self::{
+    recent::{Frozen, Recent},
+    row::{Row, key, lowest_id},
+};
+use self::{
+    row::{Key, prefix},
+    run::{Run, RunWriter},
+    runs::{Forgotten, Runs},
+};
 use crate::{
-    Shared,
-    failure::{At, Failure, FailureKind, Result},
+    FORMAT_VERSION, dir,
+    failure::{At, Result},
+    sealed::{SealedFile, Writer},
 };
 
-/// Runs that gather before they are merged. More of them means less rewriting, and dearer look-ups.
-const FRESH_RUNS: u8 = 32;
-const CACHE_BYTES: u64 = 256 << 20;
+const MANIFEST: &str = "manifest";
 
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Manifest {
+    next_number: u64,
+    runs: Vec<u64>,
+    forgotten: Vec<Forgotten>,
+}
+
+impl Manifest {
+    fn save(&self, dir: &Path) -> Result<()> {
+        Writer::create(&dir.join(MANIFEST), FORMAT_VERSION)?.seal(self).map(drop)
+    }
+}
+
+/// The rows that are on disk, of all lanes.
 pub struct HistoryStore {
-    rows: Keyspace,
-    _database: Database,
+    dir: PathBuf,
+    /// Locked for writing only to swap in what is on disk already.
+    runs: RwLock<Runs>,
+    /// The next run's number. Whoever changes `runs` holds this throughout.
+    next_number: Mutex<u64>,
 }
 
 impl HistoryStore {
-    pub fn create(dir: &Path) -> Result<()> {
-        Self::open(dir).map(drop)
+    pub fn open(dir: &Path, is_new: bool) -> Result<Self> {
+        let manifest_path = dir.join(MANIFEST);
+        if is_new && !manifest_path.exists() {
+            Manifest::default().save(dir)?;
+        }
+        let (_, Manifest { next_number, runs, forgotten }) =
+            SealedFile::open(&manifest_path, FORMAT_VERSION)?;
+        // A killed process may have left the manifest in place but not durably so.
+        dir::sync_parent(&manifest_path)?;
+        for path in dir::list(dir)? {
+            if path != manifest_path && !runs.iter().any(|&number| run::path_of(dir, number) == path) {
+                fs::remove_file(&path).at(&path)?;
+            }
+        }
+        let runs = runs.iter().map(|&number| Run::open(dir, number).map(Arc::new)).collect::<Result<_>>()?;
+        Ok(Self {
+            dir: dir.to_owned(),
+            runs: Runs { runs, forgotten }.into(),
+            next_number: next_number.into(),
+        })
     }
 
-    pub fn open(dir: &Path) -> Result<Self> {
-        let database = Database::builder(dir).worker_threads(1).cache_size(CACHE_BYTES).open().at(dir)?;
-        let options = KeyspaceCreateOptions::default()
-            .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(
-                16.0,
-            ))))
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_pinning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-            .index_block_partitioning_policy(PartitioningPolicy::all(false))
-            .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(FRESH_RUNS)));
-        Ok(Self { rows: database.keyspace("history", || options).at(dir)?, _database: database })
+    pub fn get(&self, key: Key) -> Result<Option<Row>> {
+        self.runs.read().get(key)
     }
 
-    pub fn get(&self, id: &PaymentId) -> Result<Option<Row>> {
-        self.rows.get(id.0)?.map(|record| parse(&id.0, &record)).transpose()
-    }
-
-    /// Up to `limit` rows, ascending, from the ID `from` to the prefix `last`.
-    pub fn scan(&self, from: PaymentId, last: u32, limit: usize) -> Result<Vec<Row>> {
-        let mut end = [u8::MAX; 32];
-        end[..4].copy_from_slice(&last.to_be_bytes());
-        let pairs = self.rows.range(from.0..=end).take(limit).map(|pair| pair.into_inner());
-        pairs.map(|pair| pair.map_err(Failure::from).and_then(|(id, record)| parse(&id, &record))).collect()
+    /// The first `limit` rows of `range` from the ID `from` on, ascending.
+    pub fn scan(&self, range: IdRange, from: PaymentId, limit: usize) -> Result<Vec<Row>> {
+        let (runs, mut rows) = (self.runs.read().clone(), Vec::new());
+        runs.scan(key(&from.max(lowest_id(range.first))), |row| {
+            if prefix(row.key) > range.last || rows.len() == limit {
+                return Ok(ControlFlow::Break(()));
+            }
+            rows.push(row);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(rows)
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.rows.tree.filter_size() + self.rows.tree.pinned_block_index_size() as u64
+        self.runs.read().runs.iter().map(|run| run.memory_bytes()).sum()
+    }
+
+    /// Stores distinct, ascending rows, durably.
+    pub fn add(&self, rows: &[Row]) -> Result<()> {
+        let number = take_number(&mut self.next_number.lock());
+        let mut writer = RunWriter::create(&self.dir, number, rows.len() as u64)?;
+        rows.iter().try_for_each(|&row| writer.push(row))?;
+        self.replace(&[], writer.finish()?)
+    }
+
+    /// Hides the range's rows at once. Merging frees them.
+    pub fn forget(&self, range: IdRange) -> Result<()> {
+        self.change(|runs, next_number| {
+            runs.forgotten.retain(|earlier| earlier.range.without(&range).next().is_some());
+            runs.forgotten.push(Forgotten { range, before: next_number });
+        })
+    }
+
+    /// The number of the merged run, and the inputs that `choose` picked.
+    fn begin_merge(&self, choose: impl FnOnce(&Runs) -> Option<Runs>) -> Option<(u64, Runs)> {
+        let mut next_number = self.next_number.lock();
+        let inputs = choose(&self.runs.read())?;
+        Some((take_number(&mut next_number), inputs))
+    }
+
+    fn replace(&self, old: &[Arc<Run>], new: Option<Run>) -> Result<()> {
+        self.change(|Runs { runs, .. }, _| {
+            runs.retain(|run| !old.iter().any(|old| Arc::ptr_eq(old, run)));
+            runs.extend(new.map(Arc::new));
+            runs.sort_by_key(|run| Reverse(run.number()));
+        })?;
+        old.iter().try_for_each(|run| run.delete())
+    }
+
+    fn change(&self, edit: impl FnOnce(&mut Runs, u64)) -> Result<()> {
+        let next_number = self.next_number.lock();
+        let mut new = self.runs.read().clone();
+        edit(&mut new, *next_number);
+        let runs: Vec<_> = new.runs.iter().map(|run| run.number()).collect();
+        new.forgotten.retain(|forgotten| runs.iter().any(|&number| number < forgotten.before));
+        Manifest { next_number: *next_number, runs, forgotten: new.forgotten.clone() }.save(&self.dir)?;
+        *self.runs.write() = new;
+        Ok(())
     }
 }
 
-fn parse(id: &[u8], record: &[u8]) -> Result<Row> {
-    let bytes = [id, record].concat().try_into().map_err(|_| Failure::corrupt("a row has the wrong size"))?;
-    Ok(Row::from_bytes(&bytes))
-}
-
-pub struct HistoryWriter(Arc<Shared>);
-
-impl HistoryWriter {
-    pub fn start(shared: &Arc<Shared>) -> Self {
-        Self(shared.clone())
-    }
-
-    /// Stores ascending rows, durably.
-    pub fn add(&mut self, rows: &[Row]) -> Result<()> {
-        let mut ingestion = self.0.history.rows.start_ingestion()?;
-        for row in rows.iter().map(|row| row.to_bytes()) {
-            ingestion.write(&row[..32], &row[32..])?;
-        }
-        self.0.stats.lock().history_written_bytes += (rows.len() * Row::BYTES) as u64;
-        Ok(ingestion.finish()?)
-    }
-
-    pub fn forget(&mut self, range: IdRange) -> Result<()> {
-        loop {
-            let rows = self.0.history.scan(lowest_id(range.first), range.last, 1 << 20)?;
-            if rows.is_empty() {
-                return Ok(());
-            }
-            let mut ingestion = self.0.history.rows.start_ingestion()?;
-            rows.iter().try_for_each(|row| ingestion.write_tombstone(row.id.0))?;
-            ingestion.finish()?;
-        }
-    }
-}
-
-impl From<fjall::Error> for Failure {
-    fn from(error: fjall::Error) -> Self {
-        match error {
-            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error.into(),
-            fjall::Error::Poisoned | fjall::Error::Locked => Self::new(FailureKind::Io, error),
-            _ => Self::corrupt(error),
-        }
-    }
+fn take_number(next_number: &mut u64) -> u64 {
+    mem::replace(next_number, *next_number + 1)
 }

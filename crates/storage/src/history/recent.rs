@@ -7,9 +7,8 @@ use std::{collections::VecDeque, hash::BuildHasher, mem, sync::Arc};
 
 use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
 use parking_lot::Mutex;
-use tollgate_payment::PaymentId;
 
-use super::Row;
+use super::row::{Key, Row};
 use crate::failure::Result;
 
 /// Buffers start this small and grow by this factor, so that a quiet lane takes little memory.
@@ -27,8 +26,8 @@ impl Buffer {
         Self { rows: Vec::with_capacity(rows), index: HashTable::with_capacity(rows) }
     }
 
-    fn get(&self, hash: u64, id: &PaymentId) -> Option<Row> {
-        self.index.find(hash, |&at| self.rows[at as usize].id == *id).map(|&at| self.rows[at as usize])
+    fn get(&self, hash: u64, key: Key) -> Option<Row> {
+        self.index.find(hash, |&at| self.rows[at as usize].key == key).map(|&at| self.rows[at as usize])
     }
 }
 
@@ -41,7 +40,7 @@ impl Frozen {
     pub fn flush_oldest(&self, store: impl FnOnce(&[Row]) -> Result<()>) -> Result<()> {
         let buffer = self.0.lock().front().cloned().expect("there is one flush for each freeze");
         let mut rows = buffer.rows.clone();
-        rows.sort_unstable_by_key(Row::key);
+        rows.sort_unstable();
         store(&rows)?;
         self.0.lock().pop_front();
         Ok(())
@@ -62,19 +61,19 @@ impl Recent {
         Self { hasher: DefaultHashBuilder::default(), active, frozen: Arc::default(), max_rows }
     }
 
-    pub fn get(&self, id: &PaymentId) -> Option<Row> {
-        let hash = self.hasher.hash_one(id);
+    pub fn get(&self, key: Key) -> Option<Row> {
+        let hash = self.hasher.hash_one(key);
         self.active
-            .get(hash, id)
-            .or_else(|| self.frozen.0.lock().iter().find_map(|buffer| buffer.get(hash, id)))
+            .get(hash, key)
+            .or_else(|| self.frozen.0.lock().iter().find_map(|buffer| buffer.get(hash, key)))
     }
 
     /// Returns whether the buffer is now full, and must be frozen.
     pub fn insert(&mut self, row: Row) -> bool {
         let Buffer { rows, index } = &mut self.active;
-        let hash_at = |&at: &u32| self.hasher.hash_one(rows[at as usize].id);
-        let is_same = |&at: &u32| rows[at as usize].id == row.id;
-        if let Entry::Vacant(entry) = index.entry(self.hasher.hash_one(row.id), is_same, hash_at) {
+        let hash_at = |&at: &u32| self.hasher.hash_one(rows[at as usize].key);
+        let is_same = |&at: &u32| rows[at as usize].key == row.key;
+        if let Entry::Vacant(entry) = index.entry(self.hasher.hash_one(row.key), is_same, hash_at) {
             entry.insert(rows.len() as u32);
             rows.push(row);
         }

@@ -3,46 +3,17 @@
 use tollgate_payment::PaymentId;
 use tollgate_replica::disk::Record;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Row {
-    pub id: PaymentId,
-    /// The serial in the upper 48 bits, and the number of outputs in the rest.
-    record: u64,
-}
-
-impl Row {
-    pub const BYTES: usize = 40;
-
-    pub fn new(id: PaymentId, Record { serial, outputs }: Record) -> Self {
-        assert!(serial >> 48 == 0, "serial {serial} does not fit in a row");
-        Self { id, record: serial << 16 | u64::from(outputs) }
-    }
-
-    pub fn record(&self) -> Record {
-        Record { serial: self.record >> 16, outputs: self.record as u16 }
-    }
-
-    pub fn key(&self) -> Key {
-        key(&self.id)
-    }
-
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        bytes[..32].copy_from_slice(&self.id.0);
-        bytes[32..].copy_from_slice(&self.record.to_le_bytes());
-        bytes
-    }
-
-    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
-        Self { id: PaymentId(array(&bytes[..32])), record: u64::from_le_bytes(array(&bytes[32..])) }
-    }
-}
-
-/// An ID as two numbers, which sort as its bytes do, only faster.
-pub type Key = (u128, u128);
+/// A payment ID as four numbers, which sort as its bytes do, only faster.
+pub type Key = [u64; 4];
 
 pub fn key(id: &PaymentId) -> Key {
-    (u128::from_be_bytes(array(&id.0[..16])), u128::from_be_bytes(array(&id.0[16..])))
+    let (words, _) = id.0.as_chunks();
+    std::array::from_fn(|at| u64::from_be_bytes(words[at]))
+}
+
+/// As [`PaymentId::prefix`].
+pub fn prefix(key: Key) -> u32 {
+    (key[0] >> 32) as u32
 }
 
 pub fn lowest_id(prefix: u32) -> PaymentId {
@@ -51,6 +22,38 @@ pub fn lowest_id(prefix: u32) -> PaymentId {
     id
 }
 
-fn array<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    bytes.try_into().expect("the slice has that length")
+/// Rows sort by ID.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Row {
+    pub key: Key,
+    /// The serial in the upper 48 bits, and the number of outputs in the rest.
+    record: u64,
+}
+
+impl Row {
+    pub const BYTES: usize = 40;
+
+    pub fn new(id: &PaymentId, Record { serial, outputs }: Record) -> Self {
+        assert!(serial >> 48 == 0, "serial {serial} does not fit in a row");
+        Self { key: key(id), record: serial << 16 | u64::from(outputs) }
+    }
+
+    pub fn id(&self) -> PaymentId {
+        PaymentId(*self.to_bytes().first_chunk().expect("a row starts with its ID"))
+    }
+
+    pub fn record(&self) -> Record {
+        Record { serial: self.record >> 16, outputs: self.record as u16 }
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let [a, b, c, d] = self.key;
+        [a, b, c, d, self.record].map(u64::to_be_bytes).as_flattened().try_into().expect("five words")
+    }
+
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        let (words, _) = bytes.as_chunks();
+        let [key @ .., record]: [u64; 5] = std::array::from_fn(|at| u64::from_be_bytes(words[at]));
+        Self { key, record }
+    }
 }

@@ -65,3 +65,21 @@ fn forgetting_spares_other_ranges_and_later_rows() {
         assert_eq!((node.count_held(&kept), node.count_held(&forgotten)), (kept.len(), 0));
     }
 }
+
+#[test]
+fn runs_are_merged_and_forgotten_rows_freed() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    let all = rows(0, 30_000);
+    node.insert(&all);
+    make_durable(&node);
+    eventually("runs are merged", || files(&dir.path().join("history")).len() < 50);
+
+    node.disk.submit(Job::ForgetHistory(IdRange { first: 1 << 29, last: u32::MAX }));
+    eventually("most rows are freed", || node.storage.stats().history_disk_bytes < 30_000 * 40 / 4);
+    assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 29).count());
+
+    node.disk.submit(Job::ForgetHistory(IdRange::ALL));
+    eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
+    assert_eq!(node.storage.stats().history_memory_bytes, 0);
+}

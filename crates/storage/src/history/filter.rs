@@ -1,0 +1,65 @@
+//! A Bloom filter that answers from one cache line, and says "maybe" to about one absent ID in a thousand.
+//!
+//! An ID is a digest already, so its second half serves as the hash. A client that grinds IDs to fool the
+//! filter gains one wasted read for each.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::row::Key;
+
+const BITS_PER_ROW: u64 = 16;
+
+/// An ID sets one bit in each word of one line.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
+struct Line([u64; 8]);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Filter(Vec<Line>);
+
+impl Filter {
+    pub fn new(rows: u64) -> Self {
+        Self(vec![Line::default(); (rows * BITS_PER_ROW / 512 + 1) as usize])
+    }
+
+    pub fn add(&mut self, key: Key) {
+        let line = self.line_of(key);
+        self.0[line].0.iter_mut().zip(bits_of(key)).for_each(|(word, bit)| *word |= bit);
+    }
+
+    pub fn may_have(&self, key: Key) -> bool {
+        let words = self.0[self.line_of(key)].0.iter();
+        words.zip(bits_of(key)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
+    fn line_of(&self, key: Key) -> usize {
+        ((u128::from(key[2]) * self.0.len() as u128) >> 64) as usize
+    }
+}
+
+fn bits_of(key: Key) -> [u64; 8] {
+    key[3].to_le_bytes().map(|byte| 1 << (byte % 64))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn it_knows_what_was_added_and_little_else() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let keys: Vec<Key> = (0..200_000).map(|_| random.random()).collect();
+        let (added, absent) = keys.split_at(100_000);
+        let mut filter = Filter::new(added.len() as u64);
+        added.iter().for_each(|&key| filter.add(key));
+
+        assert!(added.iter().all(|&key| filter.may_have(key)));
+        assert!(absent.iter().filter(|&&key| filter.may_have(key)).count() < 150);
+    }
+}

@@ -1,0 +1,91 @@
+//! The thread that merges runs, so that look-ups stay cheap and forgotten rows are freed.
+//!
+//! Disk bandwidth is the scarce thing, and a filter costs a look-up only one cache miss. So runs are merged
+//! late and many at a time: a row is written once more for each 32-fold growth of its run.
+
+use std::{
+    collections::BTreeMap,
+    ops::ControlFlow,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+
+use super::{
+    HistoryStore,
+    row::{Key, Row},
+    run::RunWriter,
+    runs::Runs,
+};
+use crate::{Shared, failure::Result};
+
+/// Runs are of one tier if their sizes lie between the same two powers of this. So many are merged.
+const FAN_IN: u64 = 32;
+/// Larger runs are left alone: memory for filters runs out before there can be many.
+const MAX_INPUT_ROWS: u64 = 1 << 25;
+/// A run is rewritten by itself once one row in this many is forgotten.
+const FORGOTTEN_SHARE: u64 = 4;
+
+/// A merge at full speed would take the disk from the log. This is 40 MB/s, unless runs are piling up.
+const STEP_ROWS: u64 = 50_000;
+const STEP_TIME: Duration = Duration::from_millis(50);
+const TOO_MANY_RUNS: usize = 160;
+
+/// Looks for work at the start and at each message. Ends when `changes` closes, even in mid-merge.
+pub fn serve(shared: &Shared, changes: &Receiver<()>) -> Result<()> {
+    loop {
+        let flow = match shared.history.begin_merge(choose) {
+            Some((number, inputs)) => merge(shared, number, inputs, changes)?,
+            None => changes.recv().map_or(ControlFlow::Break(()), ControlFlow::Continue),
+        };
+        if flow.is_break() {
+            return Ok(());
+        }
+    }
+}
+
+fn choose(all: &Runs) -> Option<Runs> {
+    let mut tiers = BTreeMap::<_, Vec<_>>::new();
+    for run in all.runs.iter().filter(|run| run.rows() < MAX_INPUT_ROWS) {
+        tiers.entry(run.rows().ilog(FAN_IN)).or_default().push(run.clone());
+    }
+    let full_tier = tiers.into_values().find(|tier| tier.len() as u64 >= FAN_IN);
+    let stale =
+        || all.runs.iter().find(|run| (run.rows() - all.rows_left(run)) * FORGOTTEN_SHARE >= run.rows());
+    let runs = full_tier.or_else(|| stale().map(|run| vec![Arc::clone(run)]))?;
+    Some(Runs { runs, forgotten: all.forgotten.clone() })
+}
+
+fn merge(shared: &Shared, number: u64, inputs: Runs, changes: &Receiver<()>) -> Result<ControlFlow<()>> {
+    let history = &shared.history;
+    let expected_rows = inputs.runs.iter().map(|run| inputs.rows_left(run)).sum();
+    let mut writer = RunWriter::create(&history.dir, number, expected_rows)?;
+    let (mut rows, mut step_start, mut flow) = (0, Instant::now(), ControlFlow::Continue(()));
+    inputs.scan(Key::default(), |row| {
+        writer.push(row)?;
+        rows += 1;
+        if rows % STEP_ROWS == 0 {
+            flow = pause(history, step_start + STEP_TIME, changes);
+            step_start = Instant::now();
+        }
+        Ok(flow)
+    })?;
+    shared.stats.lock().history_written_bytes += rows * Row::BYTES as u64;
+    if flow.is_continue() {
+        history.replace(&inputs.runs, writer.finish()?)?;
+    }
+    Ok(flow)
+}
+
+/// Waits until `deadline`, and breaks if the node is closing.
+fn pause(history: &HistoryStore, deadline: Instant, changes: &Receiver<()>) -> ControlFlow<()> {
+    let deadline = if history.runs.read().runs.len() > TOO_MANY_RUNS { Instant::now() } else { deadline };
+    loop {
+        match changes.recv_deadline(deadline) {
+            Ok(()) => {}
+            Err(RecvTimeoutError::Timeout) => return ControlFlow::Continue(()),
+            Err(RecvTimeoutError::Disconnected) => return ControlFlow::Break(()),
+        }
+    }
+}
