@@ -47,6 +47,14 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
     }
 
+    pub(crate) fn too_large(limit: usize, unit: &str) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", format_args!("the limit is {limit} {unit}"))
+    }
+
+    pub(crate) fn is_retry(&self) -> bool {
+        self.retry
+    }
+
     pub fn at_field(self, field: impl Display) -> Self {
         Self { field: Some(field.to_string()), ..self }
     }

@@ -7,6 +7,7 @@
 mod auth;
 mod error;
 mod grpc;
+mod http;
 mod quota;
 mod server;
 mod service;

@@ -1,9 +1,9 @@
 //! Connections: accepting them, bounding what they may hold, and closing them gently.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::http::{Request, StatusCode};
-use axum::{Extension, Router, response::IntoResponse};
+use axum::{Extension, Router, body::Body, response::IntoResponse};
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -16,7 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::{ApiError, Service, grpc, quota::Quota};
+use crate::{ApiError, Service, grpc, http, quota::Quota, quota::Share};
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
@@ -43,7 +43,7 @@ pub struct Limits {
     pub idle_timeout: Duration,
     /// From a request's headers to its response's, so it covers reading the body.
     pub request_timeout: Duration,
-    /// How long work in flight may take to finish when the server stops.
+    /// How long work in flight may take to finish once a connection is to be closed.
     pub stop_timeout: Duration,
 }
 
@@ -80,7 +80,7 @@ impl Server {
         Self { routes: self.routes.merge(routes), ..self }
     }
 
-    /// To replace the certificate while serving, give the configuration a resolver that does so.
+    /// The certificate can be replaced while serving, through the configuration's resolver.
     pub fn tls(self, config: impl Into<Arc<rustls::ServerConfig>>) -> Self {
         let mut config = Arc::unwrap_or_clone(config.into());
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
@@ -96,8 +96,12 @@ impl Server {
         let Self { service, routes, tls, limits } = self;
         let stopping = CancellationToken::new();
         let _stop_if_dropped = stopping.drop_guard_ref();
-        let routes =
-            routes.merge(grpc::routes(service.clone(), limits, stopping.clone())).layer(Extension(service));
+        let routes = routes
+            .merge(http::routes(service.clone(), limits))
+            .method_not_allowed_fallback(http::wrong_method)
+            .merge(grpc::routes(service.clone(), limits, stopping.clone()))
+            .fallback(http::no_such_route)
+            .layer(Extension(service));
         let door = Door { routes, tls, limits, stopping: stopping.clone() };
 
         let addresses = Quota::new(limits.connections_per_address);
@@ -109,8 +113,7 @@ impl Server {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
                     Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1) {
-                        let door = door.clone();
-                        connections.spawn(async move { (door.serve(socket).await, drop(share)) });
+                        connections.spawn(door.clone().serve(socket, share));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client's connection");
@@ -135,7 +138,7 @@ struct Door {
 }
 
 impl Door {
-    async fn serve(self, socket: TcpStream) {
+    async fn serve(self, socket: TcpStream, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.serve_http(socket).await };
         let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
@@ -151,19 +154,18 @@ impl Door {
             let response = timeout(self.limits.request_timeout, self.routes.clone().oneshot(request));
             async move {
                 let response = response.await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok);
-                // The body carries the marker, since a stream is under way until its last answer.
-                Ok::<_, Infallible>(response.map(|body| body.map_err(move |error| (error, &under_way).0)))
+                Ok::<_, Infallible>(response.map(|body| under_way.until_end_of(body)))
             }
         });
         let http = http_settings();
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), respond));
-        let grace = tokio::select! {
+        tokio::select! {
             _ = &mut connection => return,
-            () = activity.idle_for(self.limits.idle_timeout) => self.limits.idle_timeout.min(self.limits.stop_timeout),
-            () = self.stopping.cancelled() => self.limits.stop_timeout,
-        };
+            () = activity.idle_for(self.limits.idle_timeout) => {}
+            () = self.stopping.cancelled() => {}
+        }
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(grace, connection).await;
+        let _ = timeout(self.limits.stop_timeout, connection).await;
     }
 }
 
@@ -207,6 +209,16 @@ impl Activity {
                 return;
             }
         }
+    }
+}
+
+impl UnderWay {
+    /// A stream is under way until its last answer, so the response's body keeps this alive.
+    fn until_end_of(self, body: Body) -> Body {
+        Body::new(body.map_err(move |error| {
+            let _kept = &self;
+            error
+        }))
     }
 }
 

@@ -1,0 +1,69 @@
+//! Reading requests, with errors that name the field at fault.
+
+use std::{fmt::Display, str::FromStr, time::Duration};
+
+use axum::RequestExt;
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::http::{StatusCode, request::Parts};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::de::DeserializeOwned;
+use tollgate_proto::MAX_BATCH_BYTES;
+
+use super::Shared;
+use crate::{ApiError, Caller};
+
+/// The `{id}` of a route.
+pub struct Id<T>(pub T);
+
+impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let id = match Path::<String>::from_request_parts(parts, state).await {
+            Ok(Path(text)) => text.parse().map_err(ApiError::bad_request),
+            Err(rejection) => Err(ApiError::bad_request(rejection)),
+        };
+        id.map(Self).map_err(|error| error.at_field("id"))
+    }
+}
+
+/// A JSON body. The content type is not checked, so that a bare `curl -d` works.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
+        let caller: Caller = request.extract_parts().await?;
+        let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
+        let size = request.body().size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
+        if size > MAX_BATCH_BYTES {
+            return Err(too_large());
+        }
+        let _share = shared.body_bytes.take(caller.client, size).ok_or_else(|| {
+            ApiError::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "rate_limited",
+                "this client is sending too much at once",
+            )
+            .retry_after(Duration::from_millis(100))
+        })?;
+        match Limited::new(request.into_body(), size).collect().await {
+            Ok(body) => parse(&body.to_bytes()).map(Self),
+            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
+            Err(error) => Err(ApiError::bad_request(error)),
+        }
+    }
+}
+
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
+    let mut reader = serde_json::Deserializer::from_slice(json);
+    let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
+        let bad = ApiError::bad_request(error.inner());
+        let in_a_field = error.inner().is_data() && error.path().iter().len() > 0;
+        if in_a_field { bad.at_field(error.path()) } else { bad }
+    })?;
+    reader.end().map_err(ApiError::bad_request)?;
+    Ok(value)
+}

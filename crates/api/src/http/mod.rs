@@ -1,0 +1,177 @@
+//! The HTTP/JSON API. Its OpenAPI description is generated from these handlers, and served beside them.
+
+mod extract;
+mod replies;
+mod submission;
+mod text;
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use axum::{Json, Router, extract::State, routing::get};
+use tollgate_payment::{Answer, CoinId, CoinStatus, PaymentId, Question, Status};
+use tollgate_proto::MAX_BATCH_QUESTIONS;
+use tollgate_topology::ClientId;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoResponses, OpenApi};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::extract::{Body, Id};
+use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply};
+use self::submission::{Batch, Submission};
+use crate::{ApiError, Caller, Limits, Service, quota::Quota};
+
+#[derive(Clone)]
+struct Shared {
+    service: Arc<dyn Service>,
+    body_bytes: Quota<ClientId>,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tollgate", description = "Submit signed payments, and look up payments and coins."),
+    components(schemas(text::Id32, text::CoinId)),
+    // A cluster on loopback may ask for no credential.
+    security(("token" = []), ()),
+)]
+struct Description;
+
+pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
+    let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(get_ledger))
+        .routes(routes!(submit))
+        .routes(routes!(submit_batch))
+        .routes(routes!(get_payment))
+        .routes(routes!(get_coin))
+        .with_state(Shared { service, body_bytes: Quota::new(limits.body_bytes_per_client) })
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    routes.route("/v1/openapi.json", get(Json(serde_json::json!(description))))
+}
+
+pub(crate) async fn no_such_route() -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, "no_such_route", "there is no such route: see /v1/openapi.json")
+}
+
+pub(crate) async fn wrong_method() -> ApiError {
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", "this route takes another method")
+}
+
+/// What may go wrong with any question.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "it only describes")]
+enum Failures {
+    /// The request is misshapen. `field` says where.
+    #[response(status = 400)]
+    BadRequest(ApiError),
+    /// The credential is missing, unknown, expired or revoked.
+    #[response(status = 401)]
+    Denied(ApiError),
+    /// The request took too long. Send it again.
+    #[response(status = 408)]
+    Timeout(ApiError),
+    /// This client is over its rate limit. Send the request again after the delay.
+    #[response(status = 429, headers(("Retry-After" = u32, description = "In seconds")))]
+    RateLimited(ApiError),
+    /// Not now. The outcome is open: send the same request again after the delay.
+    #[response(status = 503, headers(("Retry-After" = u32, description = "In seconds")))]
+    Retry(ApiError),
+}
+
+/// What one must know to sign for this ledger
+#[utoipa::path(get, path = "/v1/ledger", tag = "ledger", responses(
+    (status = 200, body = LedgerReply, description = "It never changes."),
+    (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
+))]
+async fn get_ledger(_: Caller, State(shared): State<Shared>) -> Json<LedgerReply> {
+    Json(shared.service.ledger().into())
+}
+
+/// Submit a payment, and wait for the verdict
+///
+/// Sending the same payment again is always safe, and is the thing to do when no answer comes.
+#[utoipa::path(post, path = "/v1/payments", tag = "payments", request_body = Submission, responses(
+    (status = 200, body = PaymentReply, description = "Accepted. This is final."),
+    (status = 413, body = ApiError, description = "The body is too large."),
+    (status = 422, body = ApiError, description = "Rejected. This is final."),
+    Failures,
+))]
+async fn submit(
+    caller: Caller,
+    State(shared): State<Shared>,
+    Body(submission): Body<Submission>,
+) -> Result<Json<PaymentReply>, ApiError> {
+    let payment = submission.into_payment()?;
+    let answer = shared.service.ask_one(caller, Question::Submit(payment.bytes().clone())).await;
+    replies::accepted(answer)?;
+    Ok(Json(PaymentReply::accepted(payment.id())))
+}
+
+/// Submit many payments, and wait for all their verdicts
+///
+/// Each is decided by itself. A payment may spend the outputs of another in the batch.
+#[utoipa::path(post, path = "/v1/batches", tag = "payments", request_body = Batch, responses(
+    (status = 200, body = BatchReply, description = "One outcome for each payment, in order."),
+    (status = 413, body = ApiError, description = "The body is too large, or holds too many payments."),
+    Failures,
+))]
+async fn submit_batch(
+    caller: Caller,
+    State(shared): State<Shared>,
+    Body(batch): Body<Batch>,
+) -> Result<Json<BatchReply>, ApiError> {
+    if batch.payments.len() > MAX_BATCH_QUESTIONS {
+        return Err(ApiError::too_large(MAX_BATCH_QUESTIONS, "payments").at_field("payments"));
+    }
+    let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
+    let questions = payments.iter().flatten().map(|payment| Question::Submit(payment.bytes().clone()));
+    let mut answers = shared.service.ask_all(caller, questions.collect()).await.into_iter();
+    let outcomes = payments.into_iter().map(|payment| match payment {
+        Ok(payment) => {
+            let answer = answers.next().expect("each question has an answer");
+            Outcome::new(Some(payment.id()), replies::accepted(answer))
+        }
+        Err(invalid) => Outcome::new(None, Err(invalid)),
+    });
+    Ok(Json(BatchReply { outcomes: outcomes.collect() }))
+}
+
+/// Has this payment been accepted?
+#[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = text::Id32, Path)), responses(
+    (status = 200, body = PaymentReply, description = "`accepted` is final. `not_found` holds only so far."),
+    Failures,
+))]
+async fn get_payment(
+    caller: Caller,
+    State(shared): State<Shared>,
+    Id(id): Id<PaymentId>,
+) -> Result<Json<PaymentReply>, ApiError> {
+    match shared.service.ask_one(caller, Question::Status(id)).await {
+        Answer::Status(Status::Accepted) => Ok(Json(PaymentReply::accepted(id))),
+        Answer::Status(Status::NotFound) => Ok(Json(PaymentReply::not_found(id))),
+        Answer::Status(Status::Unavailable(retry)) => Err(retry.into()),
+        other => unreachable!("{other:?} answers another question"),
+    }
+}
+
+/// Is this coin unspent?
+#[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(("id" = text::CoinId, Path)), responses(
+    (status = 200, body = CoinReply, description = "`spent` is final. The others hold only so far."),
+    Failures,
+))]
+async fn get_coin(
+    caller: Caller,
+    State(shared): State<Shared>,
+    Id(id): Id<CoinId>,
+) -> Result<Json<CoinReply>, ApiError> {
+    match shared.service.ask_one(caller, Question::Coin(id)).await {
+        Answer::Coin(CoinStatus::Unspent(output)) => {
+            Ok(Json(CoinReply::Unspent { id, owner: output.owner, amount: output.amount }))
+        }
+        Answer::Coin(CoinStatus::Spent) => Ok(Json(CoinReply::Spent { id })),
+        Answer::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
+        Answer::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
+        other => unreachable!("{other:?} answers another question"),
+    }
+}

@@ -1,0 +1,141 @@
+//! The JSON of successful responses.
+
+use serde::Serialize;
+use tollgate_payment::{
+    Amount, Answer, CoinId, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PaymentId,
+    PublicKey, Verdict,
+};
+use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS};
+use utoipa::ToSchema;
+
+use super::text;
+use crate::ApiError;
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Ledger)]
+pub struct LedgerReply {
+    /// Part of every signed message.
+    #[schema(value_type = String, pattern = "^[0-9a-f]{32}$")]
+    id: LedgerId,
+    /// The key that signs mints and redemptions.
+    #[schema(value_type = text::Id32)]
+    issuer: PublicKey,
+    max_inputs: usize,
+    max_outputs: usize,
+    max_reference_bytes: usize,
+    max_batch_questions: usize,
+    max_batch_bytes: usize,
+}
+
+impl From<Ledger> for LedgerReply {
+    fn from(Ledger { id, issuer }: Ledger) -> Self {
+        Self {
+            id,
+            issuer,
+            max_inputs: MAX_INPUTS,
+            max_outputs: MAX_OUTPUTS,
+            max_reference_bytes: MAX_REFERENCE_BYTES,
+            max_batch_questions: MAX_BATCH_QUESTIONS,
+            max_batch_bytes: MAX_BATCH_BYTES,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Payment)]
+pub struct PaymentReply {
+    #[schema(value_type = text::Id32)]
+    id: PaymentId,
+    #[schema(inline)]
+    status: PaymentStatus,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum PaymentStatus {
+    Accepted,
+    NotFound,
+}
+
+impl PaymentReply {
+    pub fn accepted(id: PaymentId) -> Self {
+        Self { id, status: PaymentStatus::Accepted }
+    }
+
+    pub fn not_found(id: PaymentId) -> Self {
+        Self { id, status: PaymentStatus::NotFound }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+#[schema(as = Coin)]
+pub enum CoinReply {
+    Unspent {
+        #[schema(value_type = text::CoinId)]
+        id: CoinId,
+        #[schema(value_type = text::Id32)]
+        owner: PublicKey,
+        #[schema(value_type = text::Decimal)]
+        amount: Amount,
+    },
+    Spent {
+        #[schema(value_type = text::CoinId)]
+        id: CoinId,
+    },
+    /// Its parent is not accepted so far, or has no such output.
+    NotFound {
+        #[schema(value_type = text::CoinId)]
+        id: CoinId,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Outcomes)]
+pub struct BatchReply {
+    pub outcomes: Vec<Outcome>,
+}
+
+/// The verdict on one payment of a batch.
+#[derive(Serialize, ToSchema)]
+pub struct Outcome {
+    /// Absent if the payment breaks a rule, and so has no ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<text::Id32>, nullable = false)]
+    id: Option<PaymentId>,
+    #[schema(inline)]
+    status: OutcomeStatus,
+    /// Present unless the payment was accepted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    error: Option<ApiError>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum OutcomeStatus {
+    Accepted,
+    Rejected,
+    Retry,
+}
+
+impl Outcome {
+    pub fn new(id: Option<PaymentId>, result: Result<(), ApiError>) -> Self {
+        let status = match &result {
+            Ok(()) => OutcomeStatus::Accepted,
+            Err(error) if error.is_retry() => OutcomeStatus::Retry,
+            Err(_) => OutcomeStatus::Rejected,
+        };
+        Self { id, status, error: result.err() }
+    }
+}
+
+/// Over HTTP, any verdict but "accepted" is an error.
+pub fn accepted(answer: Answer) -> Result<(), ApiError> {
+    match answer {
+        Answer::Submit(Verdict::Accepted) => Ok(()),
+        Answer::Submit(Verdict::Rejected(rejection)) => Err(rejection.into()),
+        Answer::Submit(Verdict::Retry(retry)) => Err(retry.into()),
+        other => unreachable!("{other:?} answers another question"),
+    }
+}

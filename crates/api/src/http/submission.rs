@@ -1,0 +1,211 @@
+//! A payment as JSON: either its encoded bytes, or its fields one by one.
+
+use serde::Deserialize;
+use tollgate_payment::{
+    Amount, CoinId, Draft, Input, InvalidPayment, Kind, Output, Placement, PublicKey, RejectReason,
+    Rejection, SignedPayment,
+};
+use utoipa::ToSchema;
+use utoipa::openapi::schema::{AdditionalProperties, ObjectBuilder, OneOfBuilder, Schema};
+use utoipa::openapi::{Ref, RefOr};
+
+use super::text::{self, Decimal, Hex, Signature};
+use crate::ApiError;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    #[schema(max_items = 16384)]
+    pub payments: Vec<Submission>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Submission {
+    Encoded(Hex),
+    Fields(Fields),
+}
+
+/// A payment and its signatures. The node encodes it, and the signatures must be over that encoding.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Fields {
+    #[schema(value_type = String, pattern = "^(transfer|mint|redeem)$", example = "transfer")]
+    #[serde(deserialize_with = "from_name")]
+    kind: Kind,
+    #[schema(value_type = String, pattern = "^(scatter|follow)$", example = "follow")]
+    #[serde(deserialize_with = "from_name")]
+    placement: Placement,
+    #[serde(default)]
+    nonce: Decimal,
+    #[serde(default)]
+    inputs: Vec<InputFields>,
+    #[serde(default)]
+    outputs: Vec<OutputFields>,
+    #[serde(default)]
+    reference: Hex,
+    /// One from each distinct owner, in the order of their first inputs. Then the issuer's, unless it is a transfer.
+    signatures: Vec<Signature>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = Input)]
+struct InputFields {
+    #[schema(value_type = text::CoinId)]
+    coin: CoinId,
+    #[schema(value_type = text::Id32)]
+    owner: PublicKey,
+    amount: Decimal,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = Output)]
+struct OutputFields {
+    #[schema(value_type = text::Id32)]
+    owner: PublicKey,
+    amount: Decimal,
+}
+
+impl Submission {
+    /// Checks every rule but the signatures.
+    pub fn into_payment(self) -> Result<SignedPayment, ApiError> {
+        match self {
+            Self::Encoded(Hex(bytes)) => Ok(SignedPayment::decode(bytes.into())?),
+            Self::Fields(fields) => fields.into_payment(),
+        }
+    }
+}
+
+impl Fields {
+    fn into_payment(self) -> Result<SignedPayment, ApiError> {
+        let inputs =
+            (0..=u16::MAX).zip(self.inputs).map(|(position, InputFields { coin, owner, amount })| {
+                let at_fault =
+                    |error: ApiError| error.at_field(format_args!("fields.inputs[{position}].amount"));
+                let amount = checked(amount, InvalidPayment::ZeroInput(position)).map_err(at_fault)?;
+                Ok(Input { coin, owner, amount })
+            });
+        let outputs = (0..=u16::MAX).zip(self.outputs).map(|(index, OutputFields { owner, amount })| {
+            let at_fault = |error: ApiError| error.at_field(format_args!("fields.outputs[{index}].amount"));
+            Ok(Output {
+                owner,
+                amount: checked(amount, InvalidPayment::ZeroOutput(index)).map_err(at_fault)?,
+            })
+        });
+        let malformed = || ApiError::from(Rejection { reason: RejectReason::Malformed, input: None });
+        let draft = Draft {
+            kind: self.kind,
+            placement: self.placement,
+            nonce: self.nonce.0.try_into().map_err(|_| malformed().at_field("fields.nonce"))?,
+            inputs: inputs.collect::<Result<_, ApiError>>()?,
+            outputs: outputs.collect::<Result<_, ApiError>>()?,
+            reference: self.reference.0,
+        };
+        let signatures: Vec<_> = self.signatures.into_iter().map(|signature| signature.0).collect();
+        Ok(draft.seal()?.with_signatures(&signatures)?)
+    }
+}
+
+fn checked(amount: Decimal, if_zero: InvalidPayment) -> Result<Amount, ApiError> {
+    let amount = amount.0.try_into().map_err(|_| InvalidPayment::Overflow)?;
+    Ok(Amount::new(amount).ok_or(if_zero)?)
+}
+
+/// Takes only `"mint"`, where serde would also take `{"mint": null}`.
+fn from_name<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    T::deserialize(serde::de::IntoDeserializer::into_deserializer(String::deserialize(deserializer)?))
+}
+
+/// By hand, since the derived schema would allow other properties beside the one.
+impl utoipa::PartialSchema for Submission {
+    fn schema() -> RefOr<Schema> {
+        let only = |property, schema, description| {
+            ObjectBuilder::new()
+                .description(Some(description))
+                .property(property, Ref::from_schema_name(schema))
+                .required(property)
+                .additional_properties(Some(AdditionalProperties::FreeForm(false)))
+        };
+        OneOfBuilder::new()
+            .item(only("encoded", Hex::name(), "The payment's body, then its signatures."))
+            .item(only("fields", Fields::name(), "The same, spelled out."))
+            .into()
+    }
+}
+
+impl ToSchema for Submission {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        schemas.push((Fields::name().into(), <Fields as utoipa::PartialSchema>::schema()));
+        Fields::schemas(schemas);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::http::extract::parse;
+
+    fn transfer() -> Value {
+        let (key, coin) = ("11".repeat(32), format!("{}:0", "22".repeat(32)));
+        json!({ "fields": {
+            "kind": "transfer",
+            "placement": "follow",
+            "inputs": [{ "coin": coin, "owner": key, "amount": "18446744073709551615" }],
+            "outputs": [{ "owner": key, "amount": "18446744073709551614" }, { "owner": key, "amount": "1" }],
+            "signatures": ["33".repeat(64)],
+        }})
+    }
+
+    fn read(json: &[u8]) -> Result<SignedPayment, ApiError> {
+        parse::<Submission>(json)?.into_payment()
+    }
+
+    #[test]
+    fn fields_and_encoded_bytes_are_the_same_payment() {
+        let payment = read(transfer().to_string().as_bytes()).unwrap();
+        assert_eq!(payment.payment().input_sum(), u64::MAX);
+        let encoded = json!({ "encoded": hex::encode(payment.bytes()) });
+        assert_eq!(read(encoded.to_string().as_bytes()).unwrap(), payment);
+    }
+
+    #[test]
+    fn errors_name_the_field_at_fault() {
+        for (pointer, value, code, field) in [
+            ("/fields/outputs/1/amount", json!(1), "bad_request", "fields.outputs[1].amount"),
+            ("/fields/outputs/1/amount", json!("+1"), "bad_request", "fields.outputs[1].amount"),
+            ("/fields/outputs/1/amount", json!("0"), "zero_amount", "fields.outputs[1].amount"),
+            ("/fields/inputs/0/amount", json!("18446744073709551616"), "overflow", "fields.inputs[0].amount"),
+            ("/fields/inputs/0/coin", json!("22"), "bad_request", "fields.inputs[0].coin"),
+            ("/fields/signatures/0", json!("33"), "bad_request", "fields.signatures[0]"),
+            ("/fields/kind", json!("gift"), "bad_request", "fields.kind"),
+        ] {
+            let mut json = transfer();
+            *json.pointer_mut(pointer).unwrap() = value;
+            let error = json!(read(json.to_string().as_bytes()).unwrap_err());
+            assert_eq!((&error["code"], &error["field"]), (&json!(code), &json!(field)), "{error}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn damaged_json_is_an_error_or_a_payment(
+            edits in prop::collection::vec((any::<prop::sample::Index>(), 0..3usize, r#"[0-9a-f"{}\[\],:\\-]{0,3}|."#), 1..4),
+        ) {
+            let mut json = transfer().to_string().into_bytes();
+            for (at, removed, inserted) in edits {
+                let at = at.index(json.len() - removed);
+                json.splice(at..at + removed, inserted.bytes());
+            }
+            if let Ok(payment) = read(&json) {
+                prop_assert_eq!(SignedPayment::decode(payment.bytes().clone()), Ok(payment));
+            }
+        }
+    }
+}

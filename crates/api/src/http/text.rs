@@ -1,0 +1,41 @@
+//! Values that JSON carries as strings, and how the OpenAPI description shows them.
+
+use serde::{Deserialize, Deserializer, de};
+use utoipa::ToSchema;
+
+/// 32 bytes in hexadecimal: a payment ID or a public key.
+#[derive(ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+pub struct Id32(());
+
+/// The ID of the payment that created the coin, a colon, and the index of the output.
+#[derive(ToSchema)]
+#[schema(
+    value_type = String,
+    pattern = "^[0-9a-fA-F]{64}:0*([0-9]{1,4}|[1-5][0-9]{4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])$"
+)]
+pub struct CoinId(());
+
+/// Bytes in hexadecimal.
+#[derive(Default, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]
+pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
+
+/// An Ed25519 signature in hexadecimal.
+#[derive(Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+pub struct Signature(#[serde(with = "hex")] pub tollgate_payment::Signature);
+
+/// A whole number below 2^64, written as a string so that JavaScript cannot round it.
+#[derive(Default, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$", example = "2500")]
+pub struct Decimal(pub u128);
+
+impl<'de> Deserialize<'de> for Decimal {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let plain = text.len() <= 20 && text.bytes().all(|byte| byte.is_ascii_digit());
+        let number = text.parse().ok().filter(|_| plain);
+        number.map(Self).ok_or_else(|| de::Error::custom("expected a string of 1 to 20 decimal digits"))
+    }
+}
