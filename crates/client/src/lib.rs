@@ -3,6 +3,7 @@
 //! - A [`Connection`] streams batches of tagged questions to one node, and never retries.
 //! - A [`Client`] has plain calls. It batches them, retries with the same bytes, fails over between
 //!   endpoints, and gives up at a deadline. [`Client::sweep`] runs a chain of payments at full speed.
+//! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod client;
 mod connection;
@@ -10,6 +11,7 @@ mod endpoint;
 mod error;
 mod link;
 mod sweep;
+pub mod wallet;
 
 pub use client::{Client, Coin, Timeouts};
 pub use connection::{Answers, Connection, Questions};
