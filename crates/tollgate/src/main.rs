@@ -12,6 +12,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "tollgate", version)]
 enum Command {
+    /// Make a key, mint, pay, receive and look up
+    Wallet(tollgate_client::wallet::Args),
     /// Print a script that completes these commands in your shell
     Completions { shell: clap_complete::Shell },
 }
@@ -29,6 +31,7 @@ fn main() -> ExitCode {
 #[tokio::main]
 async fn run(command: Command) -> Result<()> {
     match command {
+        Command::Wallet(args) => tollgate_client::wallet::run(args).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "tollgate", &mut std::io::stdout());
             Ok(())
