@@ -140,6 +140,12 @@ impl Client {
         self.persist(look_up, Error::Unavailable).await
     }
 
+    /// One question to the endpoint in use, with no retry and no failover.
+    pub async fn ask_once(&self, question: Question<Bytes>) -> Result<Answer, ConnectionError> {
+        let answer = timeout(self.timeouts.patience, self.link(self.turn()).ask(question)).await;
+        answer.unwrap_or_else(|_| Err(ConnectionError::silent()))
+    }
+
     /// One try. `read` picks out the answers that end the call.
     async fn ask<T>(
         &self,

@@ -43,8 +43,13 @@ impl Network {
         self.cuts.send_modify(|cuts| _ = cuts.insert((from, to)));
     }
 
-    pub fn heal(&self) {
-        self.cuts.send_modify(BTreeSet::clear);
+    /// Ends the cuts that have both ends among `hosts`.
+    pub fn heal(&self, hosts: &[IpAddr]) {
+        self.cuts.send_modify(|cuts| cuts.retain(|(from, to)| !(hosts.contains(from) && hosts.contains(to))));
+    }
+
+    pub fn is_cut(&self) -> bool {
+        !self.cuts.borrow().is_empty()
     }
 }
 
@@ -98,7 +103,7 @@ mod tests {
         callee.write_u8(2).await.unwrap();
         assert_eq!(caller.read_u8().await.unwrap(), 2);
         assert!(timeout(Duration::from_millis(100), callee.read_u8()).await.is_err());
-        network.heal();
+        network.heal(&[a, b]);
         assert_eq!(callee.read_u8().await.unwrap(), 1);
     }
 }

@@ -147,6 +147,11 @@ impl Latencies {
     pub fn record(&mut self, latency: Duration) {
         self.0 += latency.as_micros() as u64;
     }
+
+    pub fn slower_than(&self, limit: Duration) -> u64 {
+        let slow = self.0.iter_recorded().filter(|step| step.value_iterated_to() > limit.as_micros() as u64);
+        slow.map(|step| step.count_at_value()).sum()
+    }
 }
 
 impl Default for Latencies {

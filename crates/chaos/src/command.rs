@@ -1,0 +1,123 @@
+//! `tollgate chaos`
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValue, PossibleValuesParser};
+use serde_json::json;
+use tollgate_client::ConnectArgs;
+use tollgate_payment::SecretKey;
+
+use crate::record::Entry;
+use crate::report::Report;
+use crate::traffic::{Settings, Traffic};
+use crate::{check, scenarios, stage};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What to do to a local cluster that is made for the purpose
+    #[arg(long, value_parser = scenario_names(), required_unless_present = "issuer")]
+    scenario: Option<String>,
+    /// Chooses the payments, and the victims and times of faults
+    #[arg(long, default_value_t = 1)]
+    pub(crate) seed: u64,
+    #[command(flatten)]
+    pub(crate) load: Settings,
+    /// How long to go on starting rounds of faults. A scenario always finishes its first
+    #[arg(long, default_value_t = 20)]
+    pub(crate) seconds: u64,
+    /// Keep the record in this file, for `tollgate check`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) record: Option<PathBuf>,
+    /// A key of node.toml and its value, for every node of the local cluster
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = key_and_value)]
+    pub(crate) node_settings: Vec<(String, String)>,
+    /// Print a JSON object for each scenario, and one for their sum if there are several
+    #[arg(long)]
+    json: bool,
+
+    /// Instead of a scenario, load the cluster at --endpoints while somebody else causes the faults. This is
+    /// its issuer's key: each run mints coins of its own, so several can share a cluster. Never use a ledger
+    /// that holds real money
+    #[arg(long, value_name = "FILE", conflicts_with = "scenario", requires = "record")]
+    #[arg(help_heading = "An outside cluster")]
+    issuer: Option<PathBuf>,
+    /// Start the load at this Unix time, in seconds
+    #[arg(long, requires = "issuer", help_heading = "An outside cluster")]
+    start_at: Option<u64>,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+fn scenario_names() -> PossibleValuesParser {
+    let each = scenarios::ALL.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.about));
+    each.chain([PossibleValue::new("all").help("Every scenario in turn")]).into()
+}
+
+fn key_and_value(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
+}
+
+/// Fails if a promise was broken.
+pub async fn run(args: &Args) -> Result<()> {
+    let mut reports = Vec::new();
+    let mut publish = |report: Report| {
+        println!("{}", if args.json { json!(report).to_string() } else { report.to_string() });
+        reports.push(report);
+    };
+    match &args.scenario {
+        Some(name) => {
+            if !args.connect.endpoints.is_empty() {
+                eprintln!("a scenario makes a cluster of its own, and leaves the given endpoints alone");
+            }
+            for scenario in scenarios::ALL.iter().filter(|scenario| name == "all" || name == scenario.name) {
+                publish(stage::perform(scenario, args).await.context(scenario.name)?);
+            }
+        }
+        None => publish(watch_outside_cluster(args).await?),
+    }
+
+    let sum = |figure: fn(&Report) -> u64| reports.iter().map(figure).sum::<u64>();
+    let violations = sum(|report| report.judgement.violations);
+    if args.json && reports.len() > 1 {
+        let claims = reports.iter().map(|report| report.judgement.longest_claim_s);
+        let all = json!({
+            "scenario": "all",
+            "accepted": sum(|report| report.judgement.accepted),
+            "faults": sum(|report| report.faults),
+            "longest_claim_s": claims.fold(0.0, f64::max),
+            "violations": violations,
+        });
+        println!("{all}");
+    }
+    ensure!(violations == 0, "{violations} violations");
+    Ok(())
+}
+
+async fn watch_outside_cluster(args: &Args) -> Result<Report> {
+    let (issuer, record) = args.issuer.as_ref().zip(args.record.as_ref()).expect("clap requires them");
+    let text = std::fs::read_to_string(issuer).with_context(|| format!("reading {}", issuer.display()))?;
+    let mut secret = [0; 32];
+    hex::decode_to_slice(text.trim(), &mut secret).context("the issuer's file holds no key")?;
+    // Any seed that was used on this ledger before would name coins that are spent.
+    let (issuer, seed) = (SecretKey::from_seed(&secret), rand::random::<u32>().into());
+
+    let mut traffic = Traffic::prepare(args.connect.endpoints()?, issuer, &args.load, seed, record).await?;
+    traffic.witness.record.write(&Entry::FaultsUnknown);
+    let start_at = args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+    traffic.start(args.load.rate, start_at).await?;
+    eprintln!("the load is running for {} s", args.seconds);
+    tokio::time::sleep(Duration::from_secs(args.seconds)).await;
+
+    let Settings { rate, coins, .. } = args.load;
+    let mut report = Report { scenario: "outside", seed, rate, coins, ..Report::default() };
+    report.load(&traffic.stop().await?);
+    eprintln!("asking the closing questions");
+    traffic.witness.close().await;
+    traffic.witness.record.finish()?;
+    drop(traffic);
+    report.judgement = check::judge(std::slice::from_ref(record))?;
+    Ok(report)
+}

@@ -1,0 +1,83 @@
+//! What an operator can see and do, through whichever node answers.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_admin::{Admin, Audit, ClusterStatus, Error, NodeStats, Settings};
+use tollgate_client::Endpoint;
+use tollgate_topology::NodeId;
+
+const GLANCE: Duration = Duration::from_secs(1);
+const ONE_TRY: Duration = Duration::from_secs(10);
+const INSIST_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct Operator {
+    /// By the nodes' numbers.
+    pub nodes: Vec<Admin>,
+}
+
+impl Operator {
+    pub fn new(endpoints: &[Endpoint]) -> Result<Self> {
+        Ok(Self { nodes: endpoints.iter().cloned().map(Admin::new).collect::<Result<_, _>>()? })
+    }
+
+    /// `None` unless the node answers promptly.
+    pub async fn stats(&self, node: usize) -> Option<NodeStats> {
+        timeout(GLANCE, self.nodes[node].stats()).await.ok()?.ok()
+    }
+
+    /// Of the nodes that answer promptly.
+    pub async fn all_stats(&self) -> Vec<NodeStats> {
+        join_all((0..self.nodes.len()).map(|node| self.stats(node))).await.into_iter().flatten().collect()
+    }
+
+    pub async fn is_ready(&self, node: usize) -> bool {
+        timeout(GLANCE, self.nodes[node].is_ready()).await.unwrap_or(false)
+    }
+
+    pub async fn status(&self) -> Result<ClusterStatus> {
+        self.insist(Admin::status).await.context("asking for the status")
+    }
+
+    pub async fn audit(&self) -> Result<Audit> {
+        self.insist(Admin::audit).await.context("auditing")
+    }
+
+    pub async fn drain(&self, name: &str) -> Result<()> {
+        self.insist(async |admin| admin.drain(name).await).await.with_context(|| format!("draining {name}"))
+    }
+
+    pub async fn configure(&self, change: impl FnOnce(&mut Settings)) -> Result<()> {
+        let mut settings = self.status().await?.settings;
+        change(&mut settings);
+        self.insist(async |admin| admin.configure(&settings).await).await.context("changing the settings")
+    }
+
+    async fn insist<T>(&self, call: impl AsyncFn(&Admin) -> Result<T, Error>) -> Result<T> {
+        let (deadline, mut last) = (Instant::now() + INSIST_FOR, "no node answers".to_owned());
+        for node in (0..self.nodes.len()).cycle().take_while(|_| Instant::now() < deadline) {
+            if self.stats(node).await.is_some() {
+                match timeout(ONE_TRY, call(&self.nodes[node])).await {
+                    Ok(Ok(done)) => return Ok(done),
+                    Ok(Err(refusal @ Error::Refused { retry: false, .. })) => return Err(refusal.into()),
+                    Ok(Err(error)) => last = error.to_string(),
+                    Err(_) => {}
+                }
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        bail!("{last}")
+    }
+}
+
+/// The numbers in the local cluster of nodes that `status` knows by their IDs.
+pub fn numbers(status: &ClusterStatus, ids: impl IntoIterator<Item = NodeId>) -> Vec<usize> {
+    let number = |id| {
+        let name = &status.nodes.iter().find(|node| node.id == id)?.name;
+        Some(name.strip_prefix("node-")?.parse::<usize>().ok()? - 1)
+    };
+    ids.into_iter().filter_map(number).collect()
+}

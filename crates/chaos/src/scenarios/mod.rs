@@ -1,0 +1,70 @@
+//! What can be done to a cluster. To add a scenario, write a file like these and list it in [`ALL`].
+//!
+//! When a scenario begins the load is running. When it returns, the stage ends any fault that is left, waits
+//! for the cluster to recover, asks the closing questions and audits. So a scenario only does its harm, and
+//! says when the harm took a majority away: that pauses the time that claims are allowed.
+
+mod corrupt_disk;
+mod full_disk;
+mod heal;
+mod kill_all;
+mod leader_kill;
+mod lost_disk;
+mod mixed;
+mod no_majority;
+mod partition;
+mod pause;
+mod relays;
+mod reshard_faults;
+mod rolling_restart;
+mod scale_in;
+mod scale_out;
+mod validator_crash;
+mod zone_loss;
+
+use anyhow::Result;
+use futures::future::LocalBoxFuture;
+use tollgate_local::Spec;
+
+use crate::stage::Stage;
+
+pub const ALL: &[Scenario] = &[
+    validator_crash::SCENARIO,
+    leader_kill::SCENARIO,
+    pause::SCENARIO,
+    partition::SCENARIO,
+    no_majority::SCENARIO,
+    zone_loss::SCENARIO,
+    kill_all::SCENARIO,
+    lost_disk::OLD,
+    lost_disk::EMPTY,
+    corrupt_disk::SCENARIO,
+    full_disk::SCENARIO,
+    mixed::SCENARIO,
+    rolling_restart::SCENARIO,
+    relays::SCENARIO,
+    scale_out::SCENARIO,
+    scale_in::SCENARIO,
+    heal::SCENARIO,
+    reshard_faults::SCENARIO,
+];
+
+type Play = fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>;
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub about: &'static str,
+    pub play: Play,
+    /// Those that form the cluster.
+    pub nodes: usize,
+    /// Further nodes, which the scenario may start. Clients know their addresses from the first.
+    pub spare_nodes: usize,
+    pub adjust: fn(&mut Spec),
+}
+
+impl Scenario {
+    /// On six nodes in three zones.
+    const fn new(name: &'static str, about: &'static str, play: Play) -> Self {
+        Self { name, about, play, nodes: 6, spare_nodes: 0, adjust: |_| {} }
+    }
+}

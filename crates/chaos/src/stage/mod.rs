@@ -1,0 +1,182 @@
+//! Where a scenario plays: a local cluster under recorded load.
+//!
+//! Nodes are numbered from zero, in the cluster and among the endpoints alike. Time passes through
+//! [`Stage::wait`], which also notices nodes that stop by themselves.
+
+mod harm;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use tollgate_client::{Endpoint, Timeouts};
+use tollgate_lab::Tally;
+use tollgate_local::{LocalCluster, Spec};
+use tollgate_topology::IdRange;
+
+use self::watch::ClaimWatch;
+use crate::Args;
+use crate::check::{self, Promise};
+use crate::faults::network::Network;
+use crate::operator::Operator;
+use crate::record::{Entry, Micros, Outage};
+use crate::report::Report;
+use crate::scenarios::Scenario;
+use crate::traffic::Traffic;
+use crate::witness::Witness;
+
+const WARM_UP_S: f64 = 2.0;
+
+pub struct Stage {
+    pub cluster: LocalCluster,
+    pub operator: Operator,
+    pub traffic: Traffic,
+    pub witness: Arc<Witness>,
+    pub report: Report,
+    pub random: Xoshiro256PlusPlus,
+    /// Nodes that have reason to stop by themselves. They are started again, as a supervisor would.
+    pub may_stop: BTreeSet<usize>,
+    network: Network,
+    claims: ClaimWatch,
+    /// Nodes that were killed or paused and should come back.
+    absent: BTreeSet<usize>,
+    last_round_starts: Instant,
+}
+
+/// Plays one scenario on a cluster of its own, and judges the record.
+pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
+    let machine = std::thread::available_parallelism()?.get();
+    let mut spec = Spec {
+        proxied: true,
+        settings: args.node_settings.clone(),
+        cores_per_node: Some((machine / (scenario.nodes + scenario.spare_nodes)).max(1)),
+        ..Spec::new(scenario.nodes)
+    };
+    (scenario.adjust)(&mut spec);
+    let mut cluster = LocalCluster::temporary(spec)?;
+    let record = args.record.clone().unwrap_or_else(|| cluster.dir().join("record"));
+    let founders = cluster.nodes().len();
+    for _ in 0..scenario.spare_nodes {
+        cluster.add_node()?;
+    }
+    let mut network = Network::default();
+    for node in cluster.nodes() {
+        network.proxy(node.peer_address, node.peer_listen).await?;
+    }
+    cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
+    cluster.wait_until_ready().await?;
+
+    let endpoints =
+        cluster.endpoints().iter().map(|url| Endpoint::new(url)).collect::<Result<Vec<_>, _>>()?;
+    let operator = Operator::new(&endpoints)?;
+    let traffic = Traffic::prepare(endpoints, cluster.issuer()?, &args.load, args.seed, &record).await?;
+    let (rate, coins) = (args.load.rate, args.load.coins);
+    let mut stage = Stage {
+        claims: ClaimWatch::start(&operator, &traffic.witness),
+        witness: traffic.witness.clone(),
+        report: Report { scenario: scenario.name, seed: args.seed, rate, coins, ..Report::default() },
+        random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
+        may_stop: BTreeSet::new(),
+        absent: BTreeSet::new(),
+        last_round_starts: Instant::now(),
+        cluster,
+        operator,
+        traffic,
+        network,
+    };
+    stage.traffic.start(rate, None).await?;
+    stage.wait(WARM_UP_S).await;
+    stage.last_round_starts = Instant::now() + Duration::from_secs(args.seconds);
+    if let Err(error) = (scenario.play)(&mut stage).await {
+        stage.fail(Promise::Scenario, format_args!("{error:#}"));
+    }
+    if let Err(error) = stage.close().await {
+        stage.fail(Promise::Recovers, format_args!("{error:#}"));
+    }
+
+    let Stage { mut cluster, witness, mut report, .. } = stage;
+    cluster.kill_all();
+    witness.record.finish()?;
+    report.judgement = check::judge(&[record])?;
+    if report.judgement.violations > 0 {
+        cluster.keep_files();
+        report.kept = Some(cluster.dir().to_owned());
+    }
+    Ok(report)
+}
+
+impl Stage {
+    /// Whether there is time for another round of faults.
+    pub fn goes_on(&self) -> bool {
+        Instant::now() < self.last_round_starts
+    }
+
+    pub fn now(&self) -> Micros {
+        self.witness.record.now()
+    }
+
+    pub fn seconds_since(&self, time: Micros) -> f64 {
+        (self.now() - time) as f64 / 1e6
+    }
+
+    /// Adds a line to the timeline.
+    pub fn note(&mut self, what: impl Display) {
+        let line = format!("{:.1} s: {what}", self.seconds_since(0));
+        eprintln!("{} {line}", self.report.scenario);
+        self.report.timeline.push(line);
+    }
+
+    /// Counts a fault, and adds it to the timeline.
+    pub fn fault(&mut self, what: impl Display) {
+        self.report.faults += 1;
+        self.note(what);
+    }
+
+    /// Records a violation, and goes on. An error from a scenario is one too, and ends it.
+    pub fn fail(&mut self, promise: Promise, what: impl Display) {
+        self.note(format_args!("VIOLATION: {what}"));
+        self.witness.fail(promise, what.to_string());
+    }
+
+    /// Says that since `from` some shards may have had no majority, and `ranges` certainly had none.
+    pub fn outage_since(&self, from: Micros, ranges: &[IdRange]) {
+        self.witness.record.write(&Entry::Outage(Outage {
+            from,
+            until: self.now(),
+            ranges: ranges.to_vec(),
+        }));
+    }
+
+    /// Ends the load, and reports its figures. A scenario that has no use for them need not call it.
+    pub async fn stop_load(&mut self) -> Result<Tally> {
+        let tally = self.traffic.stop().await?;
+        self.report.load(&tally);
+        Ok(tally)
+    }
+
+    /// An honest payment fails if it has no final answer within a client's usual deadline.
+    pub fn demand_no_failed_payments(&mut self, tally: &Tally) {
+        let (window, deadline) = (tally.window(), Timeouts::default().deadline);
+        let failed = window.unanswered() + window.latencies.slower_than(deadline);
+        self.report.figure("failed_payments", failed as f64);
+        if failed > 0 {
+            self.fail(Promise::Scenario, format_args!("{failed} payments took longer than {deadline:?}"));
+        }
+    }
+
+    async fn close(&mut self) -> Result<()> {
+        let recovered = self.recover().await;
+        if self.traffic.run().is_some() {
+            self.stop_load().await?;
+        }
+        self.note("the closing questions");
+        self.witness.close().await;
+        self.audit().await;
+        self.wait(0.0).await;
+        recovered.map(drop)
+    }
+}

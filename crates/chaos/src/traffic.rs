@@ -1,0 +1,105 @@
+//! All that clients send during a run: the workload, and the witness's own questions beside it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use tokio::task::JoinSet;
+use tollgate_client::{Client, Endpoint};
+use tollgate_lab::{Load, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, mint_stock};
+use tollgate_payment::SecretKey;
+
+use crate::check::Promise;
+use crate::record::Recorder;
+use crate::witness::Witness;
+
+const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
+/// The load runs until it is stopped.
+const FOR_EVER_S: u64 = 1_000_000;
+const DESERTERS: usize = 32;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Settings {
+    /// `retail`, `pairs` or a workload file
+    #[arg(long, default_value = "retail")]
+    pub workload: String,
+    /// Payments a second
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// Coins to mint for the load
+    #[arg(long, default_value_t = 1_000_000)]
+    pub coins: u64,
+}
+
+pub struct Traffic {
+    pub witness: Arc<Witness>,
+    pub endpoints: Vec<Endpoint>,
+    /// The load is either resting or running.
+    resting: Option<Load>,
+    running: Option<Run>,
+    side_traffic: JoinSet<()>,
+}
+
+impl Traffic {
+    /// Mints the coins that `seed` stands for, and begins the record.
+    pub async fn prepare(
+        endpoints: Vec<Endpoint>,
+        issuer: SecretKey,
+        settings: &Settings,
+        seed: u64,
+        record: &Path,
+    ) -> Result<Self> {
+        let (workload, record) = (Workload::find(&settings.workload)?, Recorder::create(record)?);
+        let ledger = Client::new(endpoints.clone())?.ledger().await?;
+        let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
+        mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+        let threads = settings.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize;
+        Ok(Self {
+            resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
+            witness: Arc::new(Witness::new(record, &endpoints, stock, issuer)?),
+            endpoints,
+            running: None,
+            side_traffic: JoinSet::new(),
+        })
+    }
+
+    /// Sends `rate` payments a second until [`Traffic::stop`].
+    pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
+        let witness = self.witness.clone();
+        let observer = Arc::new(move |exchange: &tollgate_lab::Exchange| _ = witness.observe(exchange));
+        let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
+        let load = self.resting.take().context("the load is already running")?;
+        let run = load.start(&self.endpoints, plan).await?;
+        tokio::time::sleep_until(run.window_starts().into()).await;
+        self.running = Some(run);
+
+        // The side traffic keeps in proportion to a light load, so that a small machine can bear it.
+        let period = Duration::from_secs_f64((400.0 / rate as f64).clamp(0.02, 0.2));
+        self.side_traffic.spawn(self.witness.clone().probe_acks(period));
+        for _ in 0..DESERTERS {
+            self.side_traffic.spawn(self.witness.clone().desert(2 * period));
+        }
+        Ok(())
+    }
+
+    pub fn run(&self) -> Option<&Run> {
+        self.running.as_ref()
+    }
+
+    /// Waits up to a minute for the last answers.
+    pub async fn stop(&mut self) -> Result<Tally> {
+        let (load, tally) = self.running.take().context("the load is not running")?.stop().await?;
+        self.resting = Some(load);
+        self.side_traffic.shutdown().await;
+        if tally.left_open > 0 {
+            let description =
+                format!("{} questions had no final answer a minute after the load", tally.left_open);
+            self.witness.fail(Promise::Recovers, description);
+        }
+        for example in &tally.examples {
+            self.witness.fail(Promise::Scenario, format!("the load says that {example}"));
+        }
+        Ok(tally)
+    }
+}

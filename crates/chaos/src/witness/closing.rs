@@ -1,0 +1,87 @@
+//! The closing questions, asked once the faults are over. The checker judges the answers.
+//!
+//! Replies alone can look right while the ledger is wrong: a loser's release may have freed the winner's
+//! coins. So the witness tries to spend.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use tokio::task::JoinSet;
+use tollgate_payment::{CoinId, Input, Payment, Question};
+
+use super::{Witness, at_once, memory::Memory, outputs, submit};
+use crate::check::Promise;
+use crate::record::{Entry, Reply};
+
+/// Of a sampled payment's inputs, and of its outputs. A payment in doubt has all of them tried.
+const MOST_SAMPLED_COINS: usize = 4;
+const TASKS: usize = 4;
+
+struct Closing {
+    witness: Arc<Witness>,
+    /// After one question has gone unanswered for a minute, the rest are not asked.
+    stuck: AtomicBool,
+}
+
+impl Witness {
+    /// Looks for every ack. Then tries to spend the inputs and outputs of every payment in doubt, and of a
+    /// sample of the others.
+    pub async fn close(self: &Arc<Self>) {
+        self.record.write(&Entry::Closing(self.record.now()));
+        let Memory { acked, in_doubt, troubled, calm, .. } = mem::take(&mut *self.memory.lock());
+        let mut coins = HashMap::new();
+        coins.extend(in_doubt.values().flat_map(|payment| coins_of(payment, usize::MAX)));
+        let sampled = troubled.payments.iter().chain(&calm.payments);
+        coins.extend(sampled.flat_map(|payment| coins_of(payment, MOST_SAMPLED_COINS)));
+
+        let closing = Arc::new(Closing { witness: self.clone(), stuck: false.into() });
+        let doubts: Vec<_> = in_doubt.into_keys().collect();
+        let look_for = |closing: Arc<Closing>, id| async move { _ = closing.ask(Question::Status(id)).await };
+        closing.for_each(acked, look_for).await;
+        closing.for_each(doubts.clone(), look_for).await;
+        closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
+        // Only now that their inputs are taken is "not found" the last word.
+        closing.for_each(doubts, look_for).await;
+    }
+}
+
+fn coins_of(payment: &Payment, most: usize) -> impl Iterator<Item = (CoinId, Input)> {
+    payment.inputs().take(most).chain(outputs(payment).take(most)).map(|input| (input.coin, input))
+}
+
+impl Closing {
+    async fn try_to_spend(self: Arc<Self>, input: Input) {
+        if matches!(self.ask(Question::Coin(input.coin)).await, Reply::Spent | Reply::Unspent) {
+            self.ask(submit(&self.witness.take([input]))).await;
+        }
+    }
+
+    async fn ask(&self, question: Question<Bytes>) -> Reply {
+        if self.stuck.load(Relaxed) {
+            return Reply::Lost;
+        }
+        let reply = self.witness.insist(question).await;
+        if reply.is_open() && !self.stuck.swap(true, Relaxed) {
+            let description = format!("a closing question was still answered {reply:?} after a minute");
+            self.witness.fail(Promise::Recovers, description);
+        }
+        reply
+    }
+
+    async fn for_each<T, F>(self: &Arc<Self>, items: Vec<T>, work: fn(Arc<Self>, T) -> F)
+    where
+        T: Copy + Send + Sync + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (items, mut tasks) = (Arc::new(items), JoinSet::new());
+        for task in 0..TASKS {
+            let (closing, items) = (self.clone(), items.clone());
+            let share = (task..items.len()).step_by(TASKS);
+            tasks.spawn(at_once(share, move |place| work(closing.clone(), items[place])));
+        }
+        tasks.join_all().await;
+    }
+}
