@@ -14,6 +14,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
+    /// Make nodes fail under load, and check what clients saw against every promise
+    Chaos(tollgate_chaos::Args),
+    /// Judge the records that `tollgate chaos` left on one or more machines
+    Check(tollgate_chaos::check::Args),
     /// Print a script that completes these commands in your shell
     Completions { shell: clap_complete::Shell },
 }
@@ -32,6 +36,8 @@ fn main() -> ExitCode {
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Wallet(args) => tollgate_client::wallet::run(args).await,
+        Command::Chaos(args) => tollgate_chaos::run(&args).await,
+        Command::Check(args) => tollgate_chaos::check::run(&args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "tollgate", &mut std::io::stdout());
             Ok(())
