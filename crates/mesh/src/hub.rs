@@ -1,6 +1,6 @@
-//! What the mesh's tasks share, and the tasks themselves: one flusher, and one for each dial and link.
+//! What the mesh's tasks share, and the flusher: the one task that writes outboxes to links.
 
-use std::{convert::Infallible, io, net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -8,7 +8,7 @@ use tokio::{
     runtime::Handle,
     sync::Notify,
     task::{AbortHandle, coop},
-    time::{Instant, MissedTickBehavior, interval_at, sleep, timeout_at},
+    time::{Instant, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 use tollgate_pki::Identity;
@@ -16,13 +16,10 @@ use tollgate_topology::{NodeId, Now};
 
 use crate::{
     Config, Grid, Handler, Stats,
-    frame::{Header, Kind},
-    handshake::{Hello, Session, invalid},
     link::Link,
     pacer::{Class, Pacer},
     peer::{Flush, Peer},
-    pulse::{Finding, TICK},
-    receive::{Inbox, receive},
+    receive::Inbox,
     relay::Chooser,
 };
 
@@ -33,11 +30,11 @@ pub struct Hub {
     pub inbox: Inbox,
     pub chooser: Chooser,
     pub stats: Mutex<Stats>,
-    own_ip: IpAddr,
+    pub own_ip: IpAddr,
+    pub started: Instant,
     book: Mutex<Arc<Book>>,
     pacer: Mutex<Pacer>,
     wake_flusher: Notify,
-    started: Instant,
     runtime: Handle,
     stopped: CancellationToken,
 }
@@ -131,7 +128,7 @@ impl Hub {
     }
 
     /// Has the flusher look again at an outbox that was waiting for its link.
-    fn resume(&self, peer: &Peer) {
+    pub fn resume(&self, peer: &Peer) {
         self.list(self.now(), &[(peer.node, Class::Replication)]);
     }
 
@@ -166,92 +163,10 @@ impl Hub {
         self.chooser.review(now, &book.grid);
     }
 
-    fn write(&self, link: &Link, frames: &[u8]) {
+    pub fn write(&self, link: &Link, frames: &[u8]) {
         link.write(frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;
         stats.bytes_sent += frames.len() as u64;
-    }
-
-    async fn dial(self: Arc<Self>, peer: Arc<Peer>, address: String) {
-        let Config { ledger, node, .. } = self.config;
-        let greeted = async {
-            let mut session = Session::dial(&self.identity, self.own_ip, &address).await?;
-            session
-                .greet(Hello { ledger, from: node, to: peer.node, address: self.config.address.clone() })
-                .await?;
-            io::Result::Ok(session)
-        };
-        match greeted.await {
-            Ok(session) => self.run_link(&peer, session, node).await,
-            Err(error) => {
-                let (dropped, backoff) = peer.dial_failed(error.to_string());
-                self.stats.lock().messages_dropped += dropped;
-                sleep(backoff).await;
-                peer.dial_ended();
-                self.resume(&peer);
-            }
-        }
-    }
-
-    /// Returns when the link has closed.
-    pub async fn run_link(&self, peer: &Peer, session: Session, dialler: NodeId) {
-        let (link, socket) = Link::new(session.stream);
-        let link = Arc::new(link);
-        self.stats.lock().links_up += 1;
-        peer.link_up(self.now(), &link, dialler);
-        if dialler == self.config.node {
-            peer.dial_ended();
-        }
-        self.resume(peer);
-
-        let error = tokio::select! {
-            Err(error) = receive(self, peer.node, &link, socket) => error,
-            Err(error) = self.relieve(peer, &link) => error,
-            error = self.watch(peer, &link) => error,
-            refusal = self.identity.until_refused(&session.peer) => invalid(refusal),
-        };
-        match error.kind() {
-            io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => {
-                tracing::warn!(peer = %peer.node, %error, "closed a link");
-            }
-            _ => tracing::debug!(peer = %peer.node, %error, "a link ended"),
-        }
-
-        peer.link_down(&link);
-        self.stats.lock().links_up -= 1;
-        self.resume(peer);
-    }
-
-    async fn relieve(&self, peer: &Peer, link: &Link) -> io::Result<Infallible> {
-        loop {
-            link.relieve().await?;
-            self.resume(peer);
-        }
-    }
-
-    /// Returns why the link should close.
-    async fn watch(&self, peer: &Peer, link: &Arc<Link>) -> io::Error {
-        // All links tick together, in one wake-up of the runtime.
-        let mut ticks = interval_at(self.started, TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        loop {
-            ticks.tick().await;
-            if link.is_congested() {
-                link.pulse.lock().still_writing();
-            }
-            let spare = !peer.has_chosen(link);
-            let finding = link.pulse.lock().tick(spare);
-            match finding {
-                Finding::Fine => {}
-                Finding::Answer => {
-                    let mut frame = Vec::new();
-                    Header::signal(Kind::Heard, self.config.node, peer.node).append(&mut frame, |_| {});
-                    self.write(link, &frame);
-                }
-                Finding::Silent => return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"),
-                Finding::Idle => return io::Error::other("it was idle"),
-            }
-        }
     }
 }

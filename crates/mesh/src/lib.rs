@@ -17,6 +17,7 @@ mod frame;
 mod grid;
 mod handshake;
 mod hub;
+mod lifecycle;
 mod link;
 mod pacer;
 mod peer;
