@@ -1,6 +1,27 @@
-//! Raft groups.
+//! Many Raft groups on one thread, with no socket, clock or disk of their own.
+//!
+//! The `raft` crate elects leaders and copies logs. This crate adds what it leaves to its user:
+//!
+//! - `greeting`, `rejoin`: a start is safe even when the disk has silently gone back in time;
+//! - `serve`: batched proposals, and reads that a quorum confirms;
+//! - `checkpoint`, `snapshot`: state is copied out piece by piece while entries go on being applied;
+//! - `moves`, and splits in `apply`: a group changes its members and its range through its own log.
+//!
+//! A [`Host`] takes messages, disk completions and the time, and gives messages back. It knows nothing of
+//! what the entries mean: that is up to each group's [`Machine`].
 
 pub mod disk;
+mod greeting;
+mod host;
+mod io;
+mod log;
 mod machine;
+mod message;
+mod replica;
+mod tuning;
 
+pub use host::{Founding, Host};
 pub use machine::Machine;
+pub use message::Message;
+pub use replica::{Phase, Status};
+pub use tuning::Tuning;

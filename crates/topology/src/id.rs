@@ -116,6 +116,10 @@ impl IdRange {
         (self.first..=self.last).contains(&prefix)
     }
 
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
     /// The parts below `at` and from `at` on, if neither is empty.
     pub fn split(&self, at: u32) -> Option<(Self, Self)> {
         (self.first < at && at <= self.last)

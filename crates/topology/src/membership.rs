@@ -35,6 +35,10 @@ impl Membership {
         self.members.iter().find(|member| member.id.node == node)
     }
 
+    pub fn includes(&self, replica: ReplicaId) -> bool {
+        self.members.iter().any(|member| member.id == replica)
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().map(|member| member.id.node)
     }
@@ -54,8 +58,6 @@ impl Membership {
     /// Whether this proves that `replica` was removed, which is for good. Version zero proves nothing: it may
     /// be a range map's guess.
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
-        self.version > 0
-            && replica.serial <= self.version
-            && self.members.iter().all(|member| member.id != replica)
+        self.version > 0 && replica.serial <= self.version && !self.includes(replica)
     }
 }

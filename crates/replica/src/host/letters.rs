@@ -1,0 +1,138 @@
+//! Taking in messages: checking who wrote, and finding or creating the replica that is meant.
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, NodeId, Now};
+
+use super::Host;
+use crate::disk::{Disk, Job, LogWrite, Position};
+use crate::log::Log;
+use crate::message::{Body, Content, Letter, Raft, Testimony};
+use crate::replica::{Replica, Vitals};
+use crate::{Machine, Message};
+
+const MAX_EARLY_LETTERS: usize = 16;
+/// Each snapshot on its way in holds a second copy of at most one shard.
+const MAX_FETCHES: usize = 2;
+const MAX_PIECES_BEING_READ: usize = 16;
+
+impl<M: Machine, D: Disk> Host<M, D> {
+    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        self.io.now = now;
+        let Message { group, sender, body } = message;
+        let known = self.io.greetings.current(from) == Some(sender);
+        match body {
+            Body::Hello { nonce } => {
+                self.io.send(from, group, Body::HelloBack { nonce });
+                if !known {
+                    self.io.greet(from, group);
+                }
+            }
+            Body::HelloBack { nonce } => {
+                if self.io.greetings.hello_back(now, from, sender, nonce) {
+                    self.replicas.values_mut().for_each(|replica| replica.forget(from));
+                }
+            }
+            Body::Letter(letter) if !known || letter.recipient != self.io.incarnation => {
+                reached("greeting: a letter of another start dropped");
+                self.io.greet(from, group);
+            }
+            Body::Letter(letter) if self.is_unborn(group) => {
+                if let Content::Question { round } = letter.content {
+                    self.io.reply(group, &letter, Content::Answer { round, testimony: Testimony::default() });
+                    return;
+                }
+                if self.early.len() == MAX_EARLY_LETTERS {
+                    self.early.pop_front();
+                }
+                self.early.push_back((from, Message { group, sender, body: Body::Letter(letter) }));
+            }
+            Body::Letter(letter) => self.deliver(group, letter),
+        }
+    }
+
+    /// Whether a replica here has yet to apply the split that creates `group`.
+    fn is_unborn(&self, group: GroupId) -> bool {
+        group != GroupId::DIRECTORY
+            && !self.replicas.contains_key(&group)
+            && !self.tombstones.contains_key(&group)
+            && self.shard_covering(group.first()).is_some()
+    }
+
+    fn deliver(&mut self, group: GroupId, letter: Letter) {
+        let here = self.replicas.get(&group).map(|it| it.id).or(self.tombstones.get(&group).map(|it| it.id));
+        if here.is_none_or(|here| here.serial < letter.to.serial) {
+            if self.is_pinned(group) || !matches!(letter.content, Content::Raft(_) | Content::Question { .. })
+            {
+                return;
+            }
+            self.create_blank(group, &letter);
+        }
+
+        let fetches = self.replicas.values().filter(|replica| replica.fetch.is_some()).count();
+        let io = &mut self.io;
+        let Some(replica) =
+            self.replicas.get_mut(&group).filter(|it| it.id == letter.to && it.removed.is_none())
+        else {
+            return self.answer_for_the_removed(group, &letter);
+        };
+        if let Some(membership) = replica.membership().filter(|it| it.has_removed(letter.from)) {
+            // Its answers are still worth hearing, since it may be the only one to know of a later term.
+            if !matches!(
+                letter.content,
+                Content::Answer { .. } | Content::Piece { .. } | Content::Farewell(_)
+            ) {
+                return io.reply(group, &letter, Content::Farewell(membership.clone()));
+            }
+        }
+        replica.note_sender(letter.from);
+        match letter.content {
+            Content::Raft(Raft(message)) => {
+                let may_fetch = |range| (fetches < MAX_FETCHES).then(|| (self.blank)(group, range));
+                replica.step(io, *message, &may_fetch);
+            }
+            Content::Question { round } => {
+                io.reply(group, &letter, Content::Answer { round, testimony: replica.testimony() });
+            }
+            Content::Answer { round, testimony } => replica.take_answer(io, letter.from, round, testimony),
+            Content::Farewell(membership) => replica.heed_removal(io, &membership),
+            Content::Fetch { index, cursor } if self.lending.len() < MAX_PIECES_BEING_READ => {
+                replica.lend(io);
+                let token = io.token();
+                io.disk.submit(Job::ReadPiece { group, index, cursor, token });
+                self.lending.insert(token, (letter, index, cursor));
+            }
+            Content::Fetch { .. } => {}
+            Content::Piece { index, cursor, read } => {
+                replica.take_piece(io, (letter.from, index, cursor), read)
+            }
+        }
+    }
+
+    /// Tells a replica that still counts on a removed one what has become of the group.
+    fn answer_for_the_removed(&mut self, group: GroupId, letter: &Letter) {
+        let Content::Question { round } = letter.content else { return };
+        let tombstone = || Some(self.tombstones.get(&group)?.testimony.clone());
+        let testimony = self.replicas.get(&group).map(Replica::testimony).or_else(tombstone);
+        if let Some(testimony) = testimony.filter(|it| it.membership.has_removed(letter.to)) {
+            reached("rejoin: a removed replica answered");
+            self.io.reply(group, letter, Content::Answer { round, testimony });
+        }
+    }
+
+    /// For a new learner, or a child whose birth this node missed. It takes the place of an older replica.
+    fn create_blank(&mut self, group: GroupId, letter: &Letter) {
+        self.delete(group);
+        self.tombstones.remove(&group);
+        let log = Log::new(group, self.io.disk.clone(), Position::default());
+        let mut replica =
+            Replica::new(&mut self.io, group, &Vitals::at(letter.to, Position::default()), log, None);
+        if letter.newborn {
+            replica.skip_rejoin();
+        } else {
+            reached("rejoin: a blank replica");
+        }
+        self.io.writes.push(LogWrite::Clear(group));
+        replica.save(&mut self.io);
+        self.replicas.insert(group, replica);
+    }
+}

@@ -1,0 +1,270 @@
+//! The replicas of one lane, and what has to be decided among them.
+//!
+//! Invariants:
+//! 1. A lane holds at most one replica or tombstone of a group.
+//! 2. A child without a checkpoint comes back by replay of its parent's log. So until it has one, the parent
+//!    is *pinned*: it keeps its old checkpoint and its log.
+//! 3. History stays while any replica here needs it, now or after a restart.
+
+mod letters;
+mod recover;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{GroupId, IdRange, NodeId, Now, Order, Route};
+
+pub use self::recover::Founding;
+use crate::disk::{Cursor, Disk, Done, Job, LogWrite};
+use crate::io::{Io, encode};
+use crate::log::Log;
+use crate::message::{Content, Letter};
+use crate::replica::{Birth, Replica, Saved, Tombstone, Vitals};
+use crate::{Machine, Message, Status};
+
+pub struct Host<M, D: Disk> {
+    io: Io<D>,
+    /// Makes the empty machine of a group, for a checkpoint to be loaded into.
+    blank: Box<dyn Fn(GroupId, IdRange) -> M>,
+    replicas: BTreeMap<GroupId, Replica<M, D>>,
+    tombstones: BTreeMap<GroupId, Tombstone>,
+    next_tick: Now,
+    /// Letters for children that a replica here is about to give birth to.
+    early: VecDeque<(NodeId, Message)>,
+    /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
+    lending: BTreeMap<u64, (Letter, u64, Cursor)>,
+    /// Groups whose checkpoint can go once this log job is synced.
+    burials: VecDeque<(u64, GroupId, Option<IdRange>)>,
+    /// Ranges whose history a replica has stopped needing.
+    unneeded: Vec<IdRange>,
+}
+
+impl<M: Machine, D: Disk> Host<M, D> {
+    pub fn disk_done(&mut self, now: Now, done: Done) {
+        let io = &mut self.io;
+        io.now = now;
+        match done {
+            Done::Logged { sequence } => self.logged(sequence),
+            Done::PieceWritten { group, token } => {
+                if let Some(replica) = self.replicas.get_mut(&group) {
+                    replica.piece_written(io, token);
+                }
+            }
+            Done::CheckpointFinished { group, token } => {
+                let Some(replica) = self.replicas.get_mut(&group) else { return };
+                // A snapshot may have leapt over a split, leaving the child's history here without the child.
+                let replaced =
+                    replica.state.as_ref().filter(|_| replica.fetch.is_some() && group != GroupId::DIRECTORY);
+                self.unneeded.extend(replaced.map(|state| state.range));
+                replica.checkpoint_finished(io, token);
+            }
+            Done::PieceRead { group, token, read } => {
+                if let Some((letter, index, cursor)) = self.lending.remove(&token) {
+                    io.reply(group, &letter, Content::Piece { index, cursor, read });
+                }
+            }
+        }
+    }
+
+    /// Void unless this host leads the group.
+    pub fn order(&mut self, now: Now, order: Order) {
+        self.io.now = now;
+        if let Some(replica) = self.replicas.get_mut(&order.group) {
+            replica.take_order(&mut self.io, order);
+        }
+    }
+
+    /// Deletes this host's replica if the route proves that it was removed.
+    pub fn heed(&mut self, route: &Route) {
+        if let Some(replica) = self.replicas.get_mut(&route.group) {
+            replica.heed_removal(&mut self.io, &route.membership);
+        }
+    }
+
+    /// For this long, a replica that is rejoining does not wait for voters that stay silent. If this disk
+    /// is in truth an old one, that can lose acknowledged payments.
+    pub fn vouch(&mut self, now: Now, duration: Duration) {
+        self.io.vouched_until = self.io.vouched_until.max(now + duration);
+    }
+
+    /// Gives away every leadership, and takes none from now on.
+    pub fn hand_over(&mut self) {
+        self.io.stopping = true;
+    }
+
+    /// Does all that can be done now: timers, Raft, applying, disk jobs. Returns the messages to send.
+    pub fn poll(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Message)> {
+        self.io.now = now;
+        // Ticks that were missed are not made up: after a pause, a follower first listens for its leader.
+        if now >= self.next_tick {
+            self.next_tick = now + self.io.tuning.tick;
+            self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.io));
+            self.schedule_checkpoints();
+            self.bury_removed();
+            self.forget_history();
+        }
+        let mut births = Vec::new();
+        for replica in self.replicas.values_mut() {
+            replica.poll(&mut self.io);
+            births.append(&mut replica.births);
+        }
+        births.into_iter().for_each(|birth| self.give_birth(birth));
+        self.submit_writes();
+        self.io.outbox.drain(..)
+    }
+
+    /// When to poll again if nothing arrives.
+    pub fn deadline(&self) -> Now {
+        let deadlines = self.replicas.values().filter_map(|replica| replica.deadline(&self.io.tuning));
+        deadlines.fold(self.next_tick, Now::min)
+    }
+
+    pub fn machine_mut(&mut self, group: GroupId) -> Option<&mut M> {
+        Some(&mut self.replicas.get_mut(&group)?.state.as_mut()?.machine)
+    }
+
+    pub fn machines_mut(&mut self) -> impl Iterator<Item = (GroupId, &mut M)> {
+        self.replicas.iter_mut().filter_map(|(group, it)| Some((*group, &mut it.state.as_mut()?.machine)))
+    }
+
+    pub fn machine(&self, group: GroupId) -> Option<&M> {
+        Some(&self.replicas.get(&group)?.state.as_ref()?.machine)
+    }
+
+    /// What the replica here knows of its group.
+    pub fn route(&self, group: GroupId) -> Option<Route> {
+        self.replicas.get(&group)?.route()
+    }
+
+    /// The shard here that starts closest below `prefix` and has not split it off.
+    pub fn shard_covering(&self, prefix: u32) -> Option<GroupId> {
+        let below = self.replicas.range(..=GroupId::shard(prefix, u8::MAX)).rev();
+        let mut with_state = below
+            .filter(|(_, it)| it.removed.is_none())
+            .filter_map(|(group, it)| Some((group, it.state.as_ref()?)));
+        with_state.find(|(_, state)| state.range.contains_prefix(prefix)).map(|(group, _)| *group)
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.replicas.values().filter(|replica| replica.removed.is_none()).map(Replica::status)
+    }
+
+    pub fn leads(&self, group: GroupId) -> bool {
+        self.replicas.get(&group).is_some_and(Replica::is_serving)
+    }
+
+    pub fn leads_any(&self) -> bool {
+        self.replicas.values().any(Replica::is_serving)
+    }
+
+    fn submit_writes(&mut self) {
+        if self.io.writes.is_empty() {
+            return;
+        }
+        let sequence = self.io.sequence;
+        self.io.disk.submit(Job::Log { sequence, writes: std::mem::take(&mut self.io.writes) });
+        self.io.sequence += 1;
+        if planted(Bug::AckBeforeSync) {
+            self.logged(sequence);
+        }
+    }
+
+    fn logged(&mut self, sequence: u64) {
+        self.io.logged = self.io.logged.max(sequence);
+        while let Some((_, group, range)) = self.burials.pop_front_if(|burial| burial.0 <= sequence) {
+            self.io.disk.submit(Job::DeleteCheckpoint(group));
+            self.unneeded.extend(range);
+        }
+        self.replicas.values_mut().for_each(|replica| replica.logged(&mut self.io));
+    }
+
+    fn is_pinned(&self, group: GroupId) -> bool {
+        self.replicas.values().any(|replica| replica.parent == Some(group))
+    }
+
+    /// One checkpoint at a time, the most urgent first.
+    fn schedule_checkpoints(&mut self) {
+        let free: Vec<GroupId> =
+            self.replicas.keys().copied().filter(|&group| !self.is_pinned(group)).collect();
+        let mut most_urgent = None;
+        for group in free {
+            let replica = self.replicas.get_mut(&group).expect("it was just listed");
+            replica.finish_fetch(&self.io);
+            let urgency = replica.checkpoint_urgency(&self.io);
+            if urgency >= most_urgent.map_or(1.0, |(_, urgency)| urgency) {
+                most_urgent = Some((group, urgency));
+            }
+        }
+        if let Some((group, _)) = most_urgent
+            && self.replicas.values().all(|replica| replica.capture.is_none())
+        {
+            self.replicas.get_mut(&group).expect("it was just listed").begin_capture(&mut self.io);
+        }
+    }
+
+    fn give_birth(&mut self, birth: Birth<M>) {
+        let group = birth.group;
+        if self.replicas.contains_key(&group) || self.tombstones.contains_key(&group) {
+            return reached("split: the child was already here");
+        }
+        let id = birth.state.membership.on(self.io.node).expect("a child has its parent's members").id;
+        let (is_first, base) = (birth.is_first, birth.state.applied);
+        let log = Log::new(group, self.io.disk.clone(), base);
+        let mut replica = Replica::new(&mut self.io, group, &Vitals::at(id, base), log, Some(birth.state));
+        replica.parent = birth.parent;
+        replica.save(&mut self.io);
+        if birth.should_lead {
+            replica.stand_eagerly(&self.io);
+        }
+        if is_first {
+            replica.skip_rejoin();
+            replica.stand_if_eager();
+        } else if birth.parent.is_some() {
+            reached("split: the child must rejoin");
+        }
+        self.replicas.insert(group, replica);
+        for (from, message) in std::mem::take(&mut self.early) {
+            self.receive(self.io.now, from, message);
+        }
+    }
+
+    fn bury_removed(&mut self) {
+        let due = |replica: &&Replica<M, D>| replica.removed.is_some() && !self.is_pinned(replica.group);
+        let Some(replica) = self.replicas.values().find(due) else { return };
+        let (group, tombstone) =
+            (replica.group, Tombstone { id: replica.id, testimony: replica.testimony() });
+        tracing::info!(%group, "deleting a replica that was removed");
+        reached("move: a replica buried");
+        self.delete(group);
+        self.io.writes.push(LogWrite::State(group, encode(&Saved::Removed(tombstone.clone()))));
+        self.tombstones.insert(group, tombstone);
+    }
+
+    /// Deletes an unpinned replica. The caller saves what takes its place, in the same log job.
+    fn delete(&mut self, group: GroupId) {
+        let Some(mut replica) = self.replicas.remove(&group) else { return };
+        replica.retire(&mut self.io);
+        self.io.writes.push(LogWrite::Clear(group));
+        let range = replica.state.as_ref().filter(|_| group != GroupId::DIRECTORY).map(|it| it.restart_range);
+        self.burials.push_back((self.io.sequence, group, range));
+    }
+
+    fn forget_history(&mut self) {
+        if self.unneeded.is_empty() || !self.burials.is_empty() {
+            return;
+        }
+        let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
+        let held = shards().filter_map(|replica| Some(replica.state.as_ref()?.range));
+        let incoming = shards().filter_map(|replica| Some(replica.fetch.as_ref()?.header.range));
+        for needed in held.chain(incoming) {
+            self.unneeded = self.unneeded.iter().flat_map(|range| range.without(&needed)).collect();
+        }
+        let replayed: Vec<IdRange> =
+            shards().filter_map(|it| Some(it.state.as_ref()?.restart_range)).collect();
+        for range in self.unneeded.extract_if(.., |range| !replayed.iter().any(|it| it.overlaps(range))) {
+            reached("move: history forgotten");
+            self.io.disk.submit(Job::ForgetHistory(range));
+        }
+    }
+}

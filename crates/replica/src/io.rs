@@ -1,0 +1,84 @@
+//! What the replicas of one host share: the time, the outbox and the next write to the log.
+
+use rand::rngs::StdRng;
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now, ReplicaId};
+
+use crate::disk::LogWrite;
+use crate::greeting::Greetings;
+use crate::message::{Body, Content, Letter};
+use crate::{Message, Tuning};
+
+pub(crate) struct Io<D> {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub tuning: Tuning,
+    pub now: Now,
+    pub random: StdRng,
+    pub disk: D,
+    pub greetings: Greetings,
+    pub outbox: Vec<(NodeId, Message)>,
+    /// These will be log job number `sequence`.
+    pub writes: Vec<LogWrite>,
+    pub sequence: u64,
+    /// The last log job that is synced.
+    pub logged: u64,
+    pub last_token: u64,
+    /// The operator says that this node's disk is current.
+    pub vouched_until: Now,
+    /// The node is about to stop, and wants to lead nothing.
+    pub stopping: bool,
+}
+
+impl<D> Io<D> {
+    /// A number that this start of the lane has not used before.
+    pub fn token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
+    }
+
+    pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
+        self.outbox.push((to, Message { group, sender: self.incarnation, body }));
+    }
+
+    pub fn greet(&mut self, node: NodeId, group: GroupId) {
+        if let Some(nonce) = self.greetings.hello(self.now, node, &mut self.random) {
+            self.send(node, group, Body::Hello { nonce });
+        }
+    }
+
+    /// Addresses a letter to the current start of the recipient's node. If that is unknown, it asks, and
+    /// the letter is lost.
+    pub fn address(
+        &mut self,
+        group: GroupId,
+        from: ReplicaId,
+        to: ReplicaId,
+        content: Content,
+    ) -> Option<Letter> {
+        let recipient = self.greetings.current(to.node);
+        if recipient.is_none() {
+            self.greet(to.node, group);
+        }
+        Some(Letter { recipient: recipient?, from, to, newborn: false, content })
+    }
+
+    pub fn post(&mut self, group: GroupId, letter: Letter) {
+        self.send(letter.to.node, group, Body::Letter(letter));
+    }
+
+    pub fn reply(&mut self, group: GroupId, letter: &Letter, content: Content) {
+        if let Some(reply) = self.address(group, letter.to, letter.from, content) {
+            self.post(group, reply);
+        }
+    }
+}
+
+/// The borsh form of a value.
+pub(crate) fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// Reads what a replica wrote and a checksum or TLS has guarded since.
+pub(crate) fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> T {
+    borsh::from_slice(bytes).expect("replicas read only what replicas wrote")
+}

@@ -1,0 +1,163 @@
+//! One group's log as `raft` sees it: the newest entries in memory, the rest on disk.
+
+use std::{cell::Cell, collections::VecDeque};
+
+use raft::eraftpb::{ConfState, HardState, Snapshot};
+use raft::{Error, GetEntriesContext, RaftState, StorageError};
+use tollgate_topology::{GroupId, Membership, ReplicaId};
+
+use crate::disk::{Disk, Entry, Header, Position};
+use crate::io::encode;
+
+pub(crate) struct Log<D> {
+    group: GroupId,
+    disk: D,
+    /// The entry before the first. Zero in a blank replica, and only there.
+    base: Position,
+    last_index: u64,
+    /// The first entry of each term after the base.
+    terms: Vec<Position>,
+    /// The newest entries. It always holds those that are unapplied or unsynced.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+    /// What `raft` reads when it starts.
+    initial: RaftState,
+    /// The checkpoint on disk.
+    pub checkpoint: Option<Header>,
+    /// A new checkpoint is needed, whatever the size of the log.
+    pub checkpoint_wanted: Cell<bool>,
+}
+
+impl<D> Log<D> {
+    pub fn new(group: GroupId, disk: D, base: Position) -> Self {
+        Self {
+            group,
+            disk,
+            base,
+            last_index: base.index,
+            terms: Vec::new(),
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            initial: RaftState::default(),
+            checkpoint: None,
+            checkpoint_wanted: Cell::new(false),
+        }
+    }
+
+    pub fn starting_with(self, hard_state: HardState, membership: &Membership) -> Self {
+        Self { initial: RaftState::new(hard_state, conf_state(membership)), ..self }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        let term = self.terms.iter().rfind(|first| first.index <= index).unwrap_or(&self.base).term;
+        (self.base.index..=self.last_index).contains(&index).then_some(Position { term, index })
+    }
+
+    /// Replaces whatever the log holds from the first entry's index on.
+    pub fn append(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            assert!(self.base.index < entry.index && entry.index <= self.last_index + 1, "a gap in the log");
+            while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
+                self.cache_bytes -= replaced.data.len();
+            }
+            while self.terms.pop_if(|first| first.index >= entry.index).is_some() {}
+            if self.terms.last().unwrap_or(&self.base).term != entry.term {
+                self.terms.push(Position { term: entry.term, index: entry.index });
+            }
+            self.cache_bytes += entry.data.len();
+            self.cache.push_back(entry.clone());
+            self.last_index = entry.index;
+        }
+    }
+
+    /// Frees entries that are on disk and applied (up to `settled`), but keeps up to `max_bytes` of those
+    /// that a follower still needs (after `copied`).
+    pub fn evict(&mut self, settled: u64, copied: u64, max_bytes: usize) {
+        while let Some(first) = self.cache.front()
+            && first.index <= settled
+            && (first.index <= copied || self.cache_bytes > max_bytes)
+        {
+            self.cache_bytes -= first.data.len();
+            self.cache.pop_front();
+        }
+    }
+
+    /// Makes the entry at `index`, which is applied, the new base.
+    pub fn truncate(&mut self, index: u64) {
+        self.base = self.position(index).expect("only applied entries are truncated");
+        self.terms.retain(|first| first.index > index);
+        self.evict(index, index, 0);
+    }
+}
+
+impl<D: Disk> raft::Storage for Log<D> {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        first: u64,
+        end: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if first <= self.base.index {
+            return Err(Error::Store(StorageError::Compacted));
+        }
+        let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let first_cached = self.last_index + 1 - self.cache.len() as u64;
+        if first < first_cached {
+            // Only a follower that is catching up asks for these, and a short answer will do for it.
+            return Ok(self.disk.entries(self.group, first, end.min(first_cached), max_bytes));
+        }
+        let mut bytes = 0;
+        let wanted = self.cache.range((first - first_cached) as usize..(end - first_cached) as usize);
+        let mut entries = Vec::new();
+        for entry in wanted {
+            bytes += entry.data.len();
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let missing =
+            if index < self.base.index { StorageError::Compacted } else { StorageError::Unavailable };
+        self.position(index).map(|position| position.term).ok_or(Error::Store(missing))
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last_index)
+    }
+
+    /// Only an offer: it describes the checkpoint, and the follower fetches the pieces.
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
+        let to = ReplicaId::from_raft(to);
+        let Some(header) = self.checkpoint.as_ref().filter(|header| header.membership.includes(to)) else {
+            self.checkpoint_wanted.set(true);
+            return Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable));
+        };
+        let mut snapshot = Snapshot { data: encode(header).into(), ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (header.position.term, header.position.index);
+        metadata.set_conf_state(conf_state(&header.membership));
+        Ok(snapshot)
+    }
+}
+
+fn conf_state(membership: &Membership) -> ConfState {
+    let learners = membership.learner().map(|learner| learner.id.to_raft());
+    ConfState::from((membership.voters().map(ReplicaId::to_raft), learners))
+}

@@ -1,0 +1,105 @@
+//! What hosts say to each other.
+
+use std::io::{Error, ErrorKind, Read, Result, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use protobuf::Message as _;
+use raft::eraftpb::{self, MessageType};
+use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
+
+use crate::disk::{Cursor, Piece, Position};
+
+/// It may be lost, copied, reordered or very late.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    pub(crate) group: GroupId,
+    pub(crate) sender: Incarnation,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Whether somebody waits for it. A plain heartbeat can ride along with other traffic.
+    pub fn is_urgent(&self) -> bool {
+        let Body::Letter(Letter { content: Content::Raft(Raft(raft)), .. }) = &self.body else { return true };
+        let heartbeat =
+            matches!(raft.msg_type, MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse);
+        !heartbeat || !raft.context.is_empty()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    Hello { nonce: u64 },
+    HelloBack { nonce: u64 },
+    Letter(Letter),
+}
+
+/// From one replica to another, between one start of each of their nodes.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Letter {
+    pub recipient: Incarnation,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    /// The recipient was added to the group during this very start of its node.
+    pub newborn: bool,
+    pub content: Content,
+}
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Content {
+    Raft(Raft),
+    /// A starting replica asks what it may have forgotten.
+    Question {
+        round: u64,
+    },
+    Answer {
+        round: u64,
+        testimony: Testimony,
+    },
+    /// To a replica that does not know that it was removed.
+    Farewell(Membership),
+    /// Asks for a piece of the checkpoint at this log index.
+    Fetch {
+        index: u64,
+        cursor: Cursor,
+    },
+    /// `None` if that checkpoint has been replaced.
+    Piece {
+        index: u64,
+        cursor: Cursor,
+        read: Option<(Piece, Option<Cursor>)>,
+    },
+}
+
+/// What one replica, or the tombstone of one, knows of its group.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Testimony {
+    pub term: u64,
+    pub last: Position,
+    pub committed: Position,
+    /// Empty if the replica is blank.
+    pub membership: Membership,
+    /// Learners that entries not yet applied would make voters.
+    pub promoted: Vec<ReplicaId>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Raft(pub Box<eraftpb::Message>);
+
+impl BorshSerialize for Raft {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.0.write_to_bytes()?.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Raft {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let bytes = Vec::<u8>::deserialize_reader(reader)?.into();
+        let message = eraftpb::Message::parse_from_carllerche_bytes(&bytes);
+        Ok(Self(Box::new(message.map_err(|error| Error::new(ErrorKind::InvalidData, error))?)))
+    }
+}

@@ -1,0 +1,140 @@
+//! Applying committed entries: the machine's own, splits, and changes of membership.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, ReplicaId};
+
+use super::{Replica, State};
+use crate::Machine;
+use crate::disk::{Disk, Entry, Position};
+use crate::io::{Io, decode, encode};
+
+/// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum Change {
+    Split { at: u32 },
+    AddLearner { node: NodeId, during: Incarnation, replaces: Option<ReplicaId> },
+    Promote(ReplicaId),
+    Remove(ReplicaId),
+}
+
+impl Change {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        (!entry.context.is_empty()).then(|| decode(&entry.context))
+    }
+}
+
+/// A group that comes into being with its state whole: a founding one, or the child of a split.
+pub(crate) struct Birth<M> {
+    pub group: GroupId,
+    pub parent: Option<GroupId>,
+    pub state: State<M>,
+    /// No earlier start of this node can have known the group, so there is nothing to rejoin.
+    pub is_first: bool,
+    pub should_lead: bool,
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    pub(super) fn propose_change(&mut self, change: Change) {
+        tracing::info!(group = %self.group, ?change, "proposing");
+        // A refusal is like a lost order: the planner or the next tick tries again.
+        let _ = match change {
+            Change::Split { .. } => self.raft.propose(encode(&change), Vec::new()),
+            _ => self.raft.propose_conf_change(encode(&change), ConfChange::default()),
+        };
+    }
+
+    pub(super) fn apply(&mut self, io: &mut Io<D>, entries: &[Entry]) {
+        for entry in entries {
+            if self.removed.is_some() {
+                return;
+            }
+            let state = self.state.as_mut().expect("a blank replica commits nothing");
+            assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
+            state.applied = Position { term: entry.term, index: entry.index };
+            state.log_bytes += entry.data.len() as u64;
+            match Change::of(entry) {
+                Some(Change::Split { at }) => self.split(io, at),
+                Some(change) => self.change_membership(io, change),
+                None if entry.data.is_empty() => {}
+                None => state.machine.apply(io.now, &entry.data, self.serving.is_some()),
+            }
+            self.raft.advance_apply_to(entry.index);
+        }
+        let applied = self.raft.raft.raft_log.applied;
+        let copied = self.slowest_live_follower(io).unwrap_or(applied);
+        self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
+    }
+
+    /// Applies all that the disk knows to be committed, so that children are born before anything else happens.
+    pub fn replay(&mut self, io: &mut Io<D>) {
+        while self.removed.is_none() && self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            let (committed, number) = (ready.take_committed_entries(), ready.number());
+            self.raft.advance_append_async(ready);
+            self.raft.on_persist_ready(number);
+            self.apply(io, &committed);
+        }
+    }
+
+    fn split(&mut self, io: &mut Io<D>, at: u32) {
+        let state = self.state.as_ref().expect("it applies entries");
+        let Some((lower, upper)) = state.range.split(at).filter(|_| !state.membership.is_moving()) else {
+            return reached("split: void");
+        };
+        reached("split: applied");
+        self.abandon_capture(io);
+        let state = self.state.as_mut().expect("it applies entries");
+        state.range = lower;
+        self.births.push(Birth {
+            group: self.group.child(at),
+            parent: Some(self.group),
+            state: State::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
+            is_first: self.standing.is_news(state.applied.index),
+            should_lead: self.serving.is_some(),
+        });
+        self.raft.store().checkpoint_wanted.set(true);
+        // A restart finds the child by replaying this entry, so the disk must know that it is committed.
+        self.save(io);
+        if self.serving.is_some() {
+            // The child can elect no leader until the followers have split too.
+            self.raft.raft.bcast_append();
+        }
+    }
+
+    fn change_membership(&mut self, io: &mut Io<D>, change: Change) {
+        let state = self.state.as_mut().expect("it applies entries");
+        let (change_type, replica) = changed(&mut state.membership, change);
+        state.changed_at = state.applied.index;
+        let membership = state.membership.clone();
+        self.heed_removal(io, &membership);
+        if self.removed.is_none() {
+            let change = ConfChange { change_type, node_id: replica.to_raft(), ..ConfChange::default() };
+            self.raft.apply_conf_change(&change).expect("the leader checked the change");
+        }
+    }
+}
+
+fn changed(membership: &mut Membership, change: Change) -> (ConfChangeType, ReplicaId) {
+    membership.version += 1;
+    match change {
+        Change::AddLearner { node, during, replaces } => {
+            let id = ReplicaId { serial: membership.version, node };
+            membership.members.push(Member { id, voter: false, added_during: Some(during) });
+            membership.leaving = replaces;
+            (ConfChangeType::AddLearnerNode, id)
+        }
+        Change::Promote(id) => {
+            membership.members.iter_mut().for_each(|member| member.voter |= member.id == id);
+            (ConfChangeType::AddNode, id)
+        }
+        Change::Remove(id) => {
+            membership.members.retain(|member| member.id != id);
+            // Whoever went, the move is over: the group cannot spare another member.
+            membership.leaving = None;
+            (ConfChangeType::RemoveNode, id)
+        }
+        Change::Split { .. } => unreachable!("a split keeps the members"),
+    }
+}

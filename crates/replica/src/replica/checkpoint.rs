@@ -1,0 +1,126 @@
+//! Writing the state to disk, one piece at a time between entries, so that the log can be cut.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tollgate_probe::reached;
+use tollgate_topology::Now;
+
+use super::Replica;
+use crate::Machine;
+use crate::disk::{Disk, Header, Job, LogWrite, Piece};
+use crate::io::Io;
+
+pub(crate) struct Capture {
+    header: Header,
+    token: u64,
+    stage: Stage,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    /// The next piece is due at this time.
+    Resting(Now),
+    /// A piece is with the disk, and the next is due at this time.
+    Writing(Now),
+    Finishing,
+}
+
+impl Capture {
+    pub fn deadline(&self) -> Option<Now> {
+        match self.stage {
+            Stage::Resting(due) => Some(due),
+            Stage::Writing(_) | Stage::Finishing => None,
+        }
+    }
+}
+
+/// How long `bytes` may take at the given rate.
+pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    /// How badly a checkpoint is needed: 1 or more means that it is due.
+    pub fn checkpoint_urgency(&self, io: &Io<D>) -> f64 {
+        let idle = self.removed.is_none() && self.fetch.is_none() && self.created <= io.logged;
+        let Some(state) = self.state.as_ref().filter(|_| idle && io.now >= self.lent_until) else {
+            return 0.0;
+        };
+        let log = self.raft.store();
+        if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
+            return f64::MAX;
+        }
+        let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
+        state.log_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
+    }
+
+    pub fn begin_capture(&mut self, io: &mut Io<D>) {
+        let state = self.state.as_mut().expect("a blank replica needs no checkpoint");
+        let header =
+            Header { position: state.applied, range: state.range, membership: state.membership.clone() };
+        io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
+        state.machine.begin_capture();
+        // A random head start keeps replicas that grow alike from all writing at once.
+        state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
+        self.capture = Some(Capture { header, token: io.token(), stage: Stage::Resting(io.now) });
+    }
+
+    pub(super) fn poll_capture(&mut self, io: &mut Io<D>) {
+        let (Some(capture), Some(state)) = (&mut self.capture, &mut self.state) else { return };
+        if capture.deadline().is_none_or(|due| due > io.now) {
+            return;
+        }
+        let (group, token) = (self.group, capture.token);
+        match state.machine.capture_piece(io.tuning.piece_bytes) {
+            Some(piece) => {
+                capture.stage = Stage::Writing(io.now + pace(piece.len(), io.tuning.checkpoint_bytes_per_s));
+                io.disk.submit(Job::WritePiece { group, piece: Piece::State(piece.into()), token });
+            }
+            None => {
+                capture.stage = Stage::Finishing;
+                io.disk.submit(Job::FinishCheckpoint { group, token });
+            }
+        }
+    }
+
+    pub fn piece_written(&mut self, io: &mut Io<D>, token: u64) {
+        if let Some(capture) = self.capture.as_mut().filter(|capture| capture.token == token)
+            && let Stage::Writing(due) = capture.stage
+        {
+            capture.stage = Stage::Resting(due);
+        }
+        self.fetched_piece_written(io, token);
+    }
+
+    pub fn checkpoint_finished(&mut self, io: &mut Io<D>, token: u64) {
+        let Some(Capture { header, .. }) = self.capture.take_if(|capture| capture.token == token) else {
+            return self.install(io, token);
+        };
+        reached("checkpoint: finished");
+        let state = self.state.as_mut().expect("it was captured");
+        state.restart_range = header.range;
+        let outdated = header.range != state.range;
+        self.parent = None;
+
+        // A live follower keeps the entries that it lacks, though not for longer than one more checkpoint.
+        let needed = self.slowest_live_follower(io).unwrap_or(u64::MAX);
+        let log = self.raft.mut_store();
+        let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);
+        let cut = needed.clamp(previous.index, header.position.index);
+        log.truncate(cut);
+        log.checkpoint = Some(header);
+        log.checkpoint_wanted.set(outdated);
+        io.writes.push(LogWrite::Truncate(self.group, cut));
+        self.save(io);
+    }
+
+    /// Gives up a capture, unless the disk is already putting it in place.
+    pub(super) fn abandon_capture(&mut self, io: &Io<D>) {
+        if self.capture.take_if(|capture| capture.stage != Stage::Finishing).is_some() {
+            reached("checkpoint: abandoned");
+            self.state.as_mut().expect("it was captured").machine.abandon_capture();
+            io.disk.submit(Job::AbandonCheckpoint(self.group));
+        }
+    }
+}

@@ -1,0 +1,410 @@
+//! One node's member of one Raft group.
+//!
+//! This file holds the replica's state and its turn of the Raft wheel: step messages in, then send, write
+//! and apply what comes out. The other files each add one ability to the same struct.
+
+mod apply;
+mod checkpoint;
+mod moves;
+mod rejoin;
+mod saved;
+mod serve;
+mod snapshot;
+
+use std::{collections::VecDeque, time::Duration};
+
+use raft::eraftpb::{self, HardState, MessageType};
+use raft::{RawNode, SnapshotStatus, StateRole};
+use rand::RngExt;
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, ReplicaId, Route};
+
+pub(crate) use self::apply::Birth;
+pub(crate) use self::saved::{Saved, Tombstone, Vitals};
+use self::{checkpoint::Capture, rejoin::Standing, serve::Serving, snapshot::Fetch};
+use crate::disk::{Disk, LogWrite, Position};
+use crate::io::{Io, decode, encode};
+use crate::log::Log;
+use crate::message::{Content, Letter, Raft};
+use crate::{Machine, Tuning};
+
+/// How long the replica that is meant to lead a new group keeps standing without waiting for a timeout.
+const EAGER_FOR: Duration = Duration::from_secs(2);
+
+pub(crate) struct Replica<M, D: Disk> {
+    pub group: GroupId,
+    pub id: ReplicaId,
+    raft: RawNode<Log<D>>,
+    /// `None` while the replica is blank: it can vote, but needs a snapshot before it can follow.
+    pub state: Option<State<M>>,
+    standing: Standing,
+    /// Proof that this replica was removed. It does nothing more, and the host will bury it.
+    pub removed: Option<Membership>,
+    /// The shard whose log must be replayed to bring this one back, until it has a checkpoint of its own.
+    pub parent: Option<GroupId>,
+    /// Children that the host has yet to take in.
+    pub births: Vec<Birth<M>>,
+    /// The log job that first recorded this replica.
+    created: u64,
+    unsynced: VecDeque<Unsynced>,
+    election_ticks: usize,
+    /// Stands at once for this many more ticks.
+    eager_ticks: u32,
+    serving: Option<Serving>,
+    /// A move that waits for its receiver to say hello, and since when.
+    order: Option<(Order, Now)>,
+    pub capture: Option<Capture>,
+    pub fetch: Option<Fetch<M>>,
+    /// Another replica is fetching the checkpoint, so it must stay.
+    lent_until: Now,
+}
+
+/// What the applied entries have made.
+pub(crate) struct State<M> {
+    pub machine: M,
+    pub range: IdRange,
+    pub membership: Membership,
+    pub applied: Position,
+    /// The index of the last membership change, or a later one.
+    changed_at: u64,
+    /// The range with which a restart would begin. It is wider until a split is checkpointed.
+    pub restart_range: IdRange,
+    /// Applied since the last checkpoint began.
+    log_bytes: u64,
+}
+
+impl<M> State<M> {
+    pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
+        Self {
+            machine,
+            range,
+            membership,
+            applied,
+            changed_at: applied.index,
+            restart_range: range,
+            log_bytes: 0,
+        }
+    }
+}
+
+/// A write under way, and the letters that may not leave before it is synced.
+struct Unsynced {
+    sequence: u64,
+    ready: u64,
+    letters: Vec<Letter>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Phase {
+    /// Waits for these nodes to say what it may have forgotten.
+    Rejoining {
+        waiting_for: Vec<NodeId>,
+    },
+    /// Has no state yet, or is replacing it; this much of a snapshot has arrived.
+    Receiving {
+        bytes: u64,
+    },
+    Following,
+    Leading,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    pub group: GroupId,
+    /// `None` while the replica is blank.
+    pub route: Option<Route>,
+    pub phase: Phase,
+    pub applied: u64,
+    /// A leader's entries that its slowest voter lacks; a follower's that it has not applied.
+    pub lag: u64,
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    /// A replica that has yet to rejoin.
+    pub fn new(
+        io: &mut Io<D>,
+        group: GroupId,
+        vitals: &Vitals,
+        log: Log<D>,
+        state: Option<State<M>>,
+    ) -> Self {
+        Self {
+            group,
+            id: vitals.id,
+            raft: start_raft(&io.tuning, vitals, log, state.as_ref()),
+            state,
+            standing: Standing::starting(io),
+            removed: None,
+            parent: None,
+            births: Vec::new(),
+            created: io.sequence,
+            unsynced: VecDeque::new(),
+            election_ticks: draw_election_ticks(io),
+            eager_ticks: 0,
+            serving: None,
+            order: None,
+            capture: None,
+            fetch: None,
+            lent_until: Now::ZERO,
+        }
+    }
+
+    pub fn stand_eagerly(&mut self, io: &Io<D>) {
+        self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
+    }
+
+    /// Whether it takes part in Raft just now.
+    fn is_active(&self) -> bool {
+        self.standing.has_joined() && self.removed.is_none() && !self.is_installing()
+    }
+
+    pub fn step(
+        &mut self,
+        io: &mut Io<D>,
+        message: eraftpb::Message,
+        may_fetch: &dyn Fn(IdRange) -> Option<M>,
+    ) {
+        if !self.is_active() || self.standing.forbids(&message) {
+            return;
+        }
+        let from = ReplicaId::from_raft(message.from);
+        if let Some(serving) = &mut self.serving {
+            serving.heard.insert(from, io.now);
+        }
+        match message.msg_type {
+            MessageType::MsgTimeoutNow if io.stopping => return,
+            MessageType::MsgSnapshot => {
+                let header = decode(&message.get_snapshot().data);
+                if self.needs(&header) {
+                    return self.begin_fetch(io, from, header, may_fetch);
+                }
+            }
+            _ => {}
+        }
+        // The only errors are for messages that Raft has no use for, which is the same as losing them.
+        let _ = self.raft.step(message);
+    }
+
+    pub fn tick(&mut self, io: &mut Io<D>) {
+        if self.removed.is_some() {
+            return;
+        }
+        self.tick_rejoin(io);
+        self.tick_fetch(io);
+        if !self.is_active() {
+            return;
+        }
+        let raft = &mut self.raft.raft;
+        if raft.state != StateRole::Leader && (self.standing.is_fenced() || io.stopping) {
+            // It may not stand, but must still notice that its leader has gone, or it would refuse to vote.
+            raft.election_elapsed += 1;
+            return;
+        }
+        // `raft` draws its timeout from the thread's generator. Ours replaces it before it is used.
+        raft.set_randomized_election_timeout(self.election_ticks);
+        if self.raft.tick() {
+            self.election_ticks = draw_election_ticks(io);
+        }
+        self.eager_ticks = self.eager_ticks.saturating_sub(1);
+        self.stand_if_eager();
+        self.tick_moves(io);
+    }
+
+    pub fn stand_if_eager(&mut self) {
+        let raft = &self.raft.raft;
+        if raft.leader_id != raft::INVALID_ID {
+            self.eager_ticks = 0;
+        } else if self.eager_ticks > 0 && raft.state != StateRole::Candidate && raft.promotable() {
+            let _ = self.raft.campaign();
+        }
+    }
+
+    /// Does all that can be done now.
+    pub fn poll(&mut self, io: &mut Io<D>) {
+        self.turn(io);
+        if self.is_active() {
+            self.serve(io);
+            self.turn(io);
+            self.lift_fence();
+        }
+        self.poll_capture(io);
+        self.poll_fetch(io);
+    }
+
+    /// When `poll` next has work, ticks aside.
+    pub fn deadline(&self, tuning: &Tuning) -> Option<Now> {
+        let ready = (self.is_active() && self.raft.has_ready()).then_some(Now::ZERO);
+        let capture = self.capture.as_ref().and_then(Capture::deadline);
+        let fetch = self.fetch.as_ref().and_then(Fetch::deadline);
+        [ready, self.proposal_due(tuning), capture, fetch].into_iter().flatten().min()
+    }
+
+    fn turn(&mut self, io: &mut Io<D>) {
+        if !self.is_active() || !self.raft.has_ready() {
+            return;
+        }
+        self.stop_serving_if_deposed(io);
+        let mut ready = self.raft.ready();
+        assert!(ready.snapshot().is_empty(), "snapshots are installed without raft's help");
+
+        let entries = ready.take_entries();
+        if !entries.is_empty() {
+            self.raft.mut_store().append(&entries);
+            io.writes.push(LogWrite::Append(self.group, entries));
+        }
+        let must_sync = ready.must_sync();
+        let (early, late) = (ready.take_messages(), ready.take_persisted_messages());
+        let (committed, reads, number) =
+            (ready.take_committed_entries(), ready.take_read_states(), ready.number());
+        self.raft.advance_append_async(ready);
+        if must_sync {
+            self.save(io);
+            self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
+        }
+        match self.unsynced.back_mut() {
+            Some(write) => write.ready = number,
+            None => self.raft.on_persist_ready(number),
+        }
+        early.into_iter().for_each(|message| self.send_raft(io, message, false));
+        late.into_iter().for_each(|message| self.send_raft(io, message, true));
+
+        if let Some(serving) = &mut self.serving {
+            reads.iter().for_each(|read| serving.confirm(read));
+        }
+        self.apply(io, &committed);
+    }
+
+    fn send_raft(&mut self, io: &mut Io<D>, message: eraftpb::Message, after_sync: bool) {
+        if message.msg_type == MessageType::MsgSnapshot {
+            // The offer is repeated after each heartbeat until the follower has it, so we keep no state.
+            self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
+        }
+        // A heartbeat's reply promises nothing about the disk, so a slow sync need not cost the leader its seat.
+        let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
+        let to = ReplicaId::from_raft(message.to);
+        let Some(letter) = self.address(io, to, Content::Raft(Raft(Box::new(message)))) else { return };
+        match self.unsynced.back_mut() {
+            Some(write) if after_sync => write.letters.push(letter),
+            _ => io.post(self.group, letter),
+        }
+    }
+
+    fn address(&self, io: &mut Io<D>, to: ReplicaId, content: Content) -> Option<Letter> {
+        let letter = io.address(self.group, self.id, to, content)?;
+        let member = self.membership().and_then(|membership| membership.on(to.node));
+        let newborn = member.is_some_and(|it| it.id == to && it.added_during == Some(letter.recipient));
+        Some(Letter { newborn, ..letter })
+    }
+
+    fn send(&self, io: &mut Io<D>, to: ReplicaId, content: Content) {
+        if let Some(letter) = self.address(io, to, content) {
+            io.post(self.group, letter);
+        }
+    }
+
+    /// Releases what waited for the log jobs that are now synced.
+    pub fn logged(&mut self, io: &mut Io<D>) {
+        while let Some(write) = self.unsynced.pop_front_if(|write| write.sequence <= io.logged) {
+            if self.removed.is_none() {
+                self.raft.on_persist_ready(write.ready);
+            }
+            write.letters.into_iter().for_each(|letter| io.post(self.group, letter));
+        }
+    }
+
+    fn vitals(&self) -> Vitals {
+        let HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
+        // Commit can run ahead of the entries handed to the disk, and a restart must find all that it covers.
+        let stored = self.raft.raft.raft_log.unstable.offset - 1;
+        Vitals { id: self.id, term, vote, commit: commit.min(stored), base: self.raft.store().base() }
+    }
+
+    pub fn save(&self, io: &mut Io<D>) {
+        io.writes.push(LogWrite::State(self.group, encode(&Saved::Alive(self.vitals()))));
+    }
+
+    /// Stops for good, if `membership` proves that this replica was removed.
+    pub fn heed_removal(&mut self, io: &mut Io<D>, membership: &Membership) {
+        if self.removed.is_none() && membership.has_removed(self.id) {
+            self.retire(io);
+            self.removed = Some(membership.clone());
+        }
+    }
+
+    pub fn retire(&mut self, io: &mut Io<D>) {
+        self.stop_serving(io);
+        self.abandon_capture(io);
+        self.abandon_fetch(io);
+    }
+
+    pub fn membership(&self) -> Option<&Membership> {
+        self.state.as_ref().map(|state| &state.membership)
+    }
+
+    pub fn route(&self) -> Option<Route> {
+        let (state, raft) = (self.state.as_ref()?, &self.raft.raft);
+        Some(Route {
+            group: self.group,
+            range: state.range,
+            membership: self.removed.as_ref().unwrap_or(&state.membership).clone(),
+            term: raft.term,
+            leader: (raft.leader_id != raft::INVALID_ID).then(|| ReplicaId::from_raft(raft.leader_id).node),
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        let log = &self.raft.raft.raft_log;
+        let phase = match (self.waiting_for(), &self.fetch) {
+            (Some(waiting_for), _) => Phase::Rejoining { waiting_for },
+            (_, Some(fetch)) => Phase::Receiving { bytes: fetch.bytes },
+            _ if self.state.is_none() => Phase::Receiving { bytes: 0 },
+            _ if self.serving.is_some() => Phase::Leading,
+            _ => Phase::Following,
+        };
+        let voters = self.membership().into_iter().flat_map(Membership::voters);
+        let reached = match self.serving {
+            Some(_) => voters.map(|voter| self.matched(voter)).min().unwrap_or(0),
+            None => log.applied,
+        };
+        let lag = log.last_index().saturating_sub(reached);
+        Status { group: self.group, route: self.route(), phase, applied: log.applied, lag }
+    }
+
+    /// How much of the log a leader believes that `member` has stored.
+    fn matched(&self, member: ReplicaId) -> u64 {
+        self.raft.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
+    }
+}
+
+fn draw_election_ticks<D>(io: &mut Io<D>) -> usize {
+    io.random.random_range(io.tuning.election_ticks..=io.tuning.election_ticks * 3 / 2)
+}
+
+fn start_raft<M, D: Disk>(
+    tuning: &Tuning,
+    vitals: &Vitals,
+    log: Log<D>,
+    state: Option<&State<M>>,
+) -> RawNode<Log<D>> {
+    let applied = state.map_or(Position::default(), |state| state.applied);
+    let config = raft::Config {
+        id: vitals.id.to_raft(),
+        applied: applied.index,
+        election_tick: tuning.election_ticks,
+        heartbeat_tick: tuning.heartbeat_ticks,
+        pre_vote: true,
+        check_quorum: true,
+        // Followers learn of a commit with the next entry or heartbeat, which halves the packets.
+        skip_bcast_commit: true,
+        max_size_per_msg: 256 << 10,
+        max_inflight_msgs: 64,
+        max_committed_size_per_ready: 2 << 20,
+        ..raft::Config::default()
+    };
+    // A checkpoint can be ahead of the saved vitals, since the two are written apart.
+    let (term, vote) =
+        if applied.term > vitals.term { (applied.term, 0) } else { (vitals.term, vitals.vote) };
+    let hard_state =
+        HardState { term, vote, commit: vitals.commit.max(applied.index), ..HardState::default() };
+    let log = log.starting_with(hard_state, state.map_or(&Membership::default(), |state| &state.membership));
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the tuning is valid")
+}

@@ -1,0 +1,133 @@
+//! A leader's part in changing its group: taking the directory's orders, and seeing a move through.
+//!
+//! A move is three entries: add a learner, promote it, remove the voter that it replaces. The membership
+//! shows how far it has got, so each tick whoever leads takes the next step, or undoes the move.
+
+use std::time::Duration;
+
+use tollgate_probe::reached;
+use tollgate_topology::{Member, Membership, Order, ReplicaId, Step};
+
+use super::Replica;
+use super::apply::Change;
+use super::serve::ALIVE_FOR;
+use crate::Machine;
+use crate::disk::Disk;
+use crate::io::Io;
+
+/// A learner that is silent for this long is removed.
+const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+/// A member this few entries behind the commit index counts as caught up.
+const CAUGHT_UP_ENTRIES: u64 = 64;
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    pub fn take_order(&mut self, io: &mut Io<D>, order: Order) {
+        self.stop_serving_if_deposed(io);
+        self.order = Some((order, io.now));
+        self.tick_moves(io);
+    }
+
+    pub(super) fn tick_moves(&mut self, io: &mut Io<D>) {
+        self.stop_serving_if_deposed(io);
+        let (Some(_), Some(state), raft) = (&self.serving, &self.state, &self.raft.raft) else {
+            self.order = None;
+            return;
+        };
+        if raft.has_pending_conf() || raft.lead_transferee.is_some() {
+            return;
+        }
+        let (range, membership) = (state.range, state.membership.clone());
+        let current = |order: &Order| order.range == range && order.version == membership.version;
+        if io.stopping {
+            self.hand_over(io, &membership);
+        } else if let Some((order, since)) = self.order.take().filter(|(order, _)| current(order)) {
+            if !self.obey(io, order.step, &membership) && io.now < since + ALIVE_FOR {
+                self.order = Some((order, since));
+            }
+        } else if let Some(learner) = membership.learner() {
+            self.advance_learner(io, learner);
+        } else if membership.leaving == Some(self.id) {
+            self.hand_over(io, &membership);
+        } else if let Some(leaving) = membership.leaving {
+            self.remove_if_spare(io, leaving, &membership);
+        }
+    }
+
+    /// Returns false if the step has to wait for a greeting.
+    fn obey(&mut self, io: &mut Io<D>, step: Step, membership: &Membership) -> bool {
+        let replica_on = |node| membership.on(node).map(|member| member.id);
+        match step {
+            Step::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
+                let Some(during) = io.greetings.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR)) else {
+                    io.greet(to, self.group);
+                    return false;
+                };
+                self.propose_change(Change::AddLearner {
+                    node: to,
+                    during,
+                    replaces: from.and_then(replica_on),
+                });
+            }
+            Step::Drop(node) => {
+                if let Some(dead) = replica_on(node).filter(|&id| id != self.id) {
+                    self.remove_if_spare(io, dead, membership);
+                }
+            }
+            Step::Lead(node) => {
+                if let Some(heir) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
+                    self.raft.transfer_leader(heir.to_raft());
+                }
+            }
+            Step::Split(at) if !membership.is_moving() => self.propose_change(Change::Split { at }),
+            Step::Move { .. } | Step::Split(_) => {}
+        }
+        true
+    }
+
+    fn advance_learner(&mut self, io: &Io<D>, learner: &Member) {
+        let Some(serving) = &mut self.serving else { return };
+        serving.heard.entry(learner.id).or_insert(io.now);
+        // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
+        let restarted =
+            io.greetings.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
+        if restarted || !serving.heard_within(learner.id, io.now, LEARNER_PATIENCE) {
+            reached("move: undone");
+            self.propose_change(Change::Remove(learner.id));
+        } else if self.is_caught_up(io, learner.id) {
+            self.propose_change(Change::Promote(learner.id));
+        }
+    }
+
+    /// Removes `leaving` once the voters that stay can do without it.
+    fn remove_if_spare(&mut self, io: &Io<D>, leaving: ReplicaId, membership: &Membership) {
+        let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
+        let ready = staying.iter().filter(|&&id| id == self.id || self.is_caught_up(io, id)).count();
+        // While it lives, it waits for all of them, so that each knows the others. A dead one helps nobody.
+        let needed = if self.is_alive(io, leaving) { staying.len() } else { staying.len() / 2 + 1 };
+        if ready >= needed {
+            reached("move: a member removed");
+            self.propose_change(Change::Remove(leaving));
+        }
+    }
+
+    fn hand_over(&mut self, io: &Io<D>, membership: &Membership) {
+        let heirs =
+            membership.voters().filter(|&id| self.is_caught_up(io, id) && Some(id) != membership.leaving);
+        if let Some(heir) = heirs.max_by_key(|&id| self.matched(id)) {
+            reached("move: leadership handed over");
+            self.raft.transfer_leader(heir.to_raft());
+        }
+    }
+
+    fn is_alive(&self, io: &Io<D>, member: ReplicaId) -> bool {
+        self.serving.as_ref().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
+    }
+
+    /// Whether another member is alive, has the last membership change, and is close behind.
+    fn is_caught_up(&self, io: &Io<D>, member: ReplicaId) -> bool {
+        let matched = self.matched(member);
+        self.is_alive(io, member)
+            && self.state.as_ref().is_some_and(|state| matched >= state.changed_at)
+            && matched + CAUGHT_UP_ENTRIES >= self.raft.raft.raft_log.committed
+    }
+}

@@ -1,0 +1,217 @@
+//! Coming back safely on a disk that may be old.
+//!
+//! An old disk passes its own checksums, so every start is suspect: the replica may have voted in terms
+//! and acknowledged entries that it no longer knows of. Whatever it promised, another voter witnessed. So
+//! it stays out of Raft until **every** other voter has answered a fresh question. Then it
+//!
+//! 1. takes the highest term reported, and casts no vote in it;
+//! 2. neither stands nor votes for a log behind the highest position reported, its *fence*.
+//!
+//! The fence may be an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use raft::GetEntriesContext;
+use raft::eraftpb::{self, MessageType};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{NodeId, Now, ReplicaId};
+
+use super::Replica;
+use super::apply::Change;
+use crate::Machine;
+use crate::disk::{Disk, Position};
+use crate::io::Io;
+use crate::message::{Content, Testimony};
+
+/// Even a replica whose disk is vouched for listens this long to those who can answer.
+const VOUCHED_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Standing {
+    /// Set on joining: no earlier start of this node saw an entry beyond this index committed.
+    horizon: Option<u64>,
+    fence: Option<Position>,
+    inquiry: Option<Inquiry>,
+}
+
+struct Inquiry {
+    round: u64,
+    began: Now,
+    /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
+    answers: BTreeMap<ReplicaId, Option<Testimony>>,
+}
+
+impl Inquiry {
+    fn new<D>(io: &mut Io<D>) -> Self {
+        Self { round: io.token(), began: io.now, answers: BTreeMap::new() }
+    }
+}
+
+impl Standing {
+    const TRUSTED: Self = Self { horizon: Some(0), fence: None, inquiry: None };
+
+    pub fn starting<D>(io: &mut Io<D>) -> Self {
+        if planted(Bug::SkipRejoin) {
+            return Self::TRUSTED;
+        }
+        Self { horizon: None, fence: None, inquiry: Some(Inquiry::new(io)) }
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.horizon.is_some()
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fence.is_some()
+    }
+
+    /// Whether the entry at `index` is one that no earlier start can have applied.
+    pub fn is_news(&self, index: u64) -> bool {
+        self.horizon.is_some_and(|horizon| index > horizon)
+    }
+
+    pub fn forbids(&self, message: &eraftpb::Message) -> bool {
+        let Some(fence) = self.fence else { return false };
+        let forbidden = match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                Position { term: message.log_term, index: message.index } < fence
+            }
+            MessageType::MsgTimeoutNow => true,
+            _ => false,
+        };
+        if forbidden {
+            reached("rejoin: the fence refused a vote");
+        }
+        forbidden
+    }
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    /// For a replica that no earlier start of this node can have held.
+    pub fn skip_rejoin(&mut self) {
+        self.standing = Standing::TRUSTED;
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        let raft = &self.raft.raft;
+        let log = &raft.raft_log;
+        let (commit, commit_term) = log.commit_info();
+        let unapplied = log.entries(log.applied + 1, None, GetEntriesContext::empty(false));
+        let promoted = |entry| match Change::of(&entry) {
+            Some(Change::Promote(id)) => Some(id),
+            _ => None,
+        };
+        Testimony {
+            term: raft.term,
+            last: self.last_position(),
+            committed: Position { term: commit_term, index: commit },
+            membership: self.removed.as_ref().or(self.membership()).cloned().unwrap_or_default(),
+            promoted: unapplied
+                .expect("unapplied entries are kept")
+                .into_iter()
+                .filter_map(promoted)
+                .collect(),
+        }
+    }
+
+    fn last_position(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Forgets what an earlier start of `node` acknowledged, and what we were about to tell it.
+    pub fn forget(&mut self, node: NodeId) {
+        let raft = &mut self.raft.raft;
+        raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
+        let next_index = raft.raft_log.last_index() + 1;
+        for (_, progress) in
+            raft.mut_prs().iter_mut().filter(|(id, _)| ReplicaId::from_raft(**id).node == node)
+        {
+            progress.become_probe();
+            (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next_index);
+        }
+    }
+
+    pub fn note_sender(&mut self, sender: ReplicaId) {
+        if let Some(inquiry) = &mut self.standing.inquiry {
+            inquiry.answers.entry(sender).or_default();
+        }
+    }
+
+    pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
+        self.heed_removal(io, &testimony.membership);
+        if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
+            inquiry.answers.insert(from, Some(testimony));
+            self.conclude(io);
+        }
+    }
+
+    pub(super) fn tick_rejoin(&mut self, io: &mut Io<D>) {
+        let leaderless = self.raft.raft.election_elapsed > 2 * io.tuning.election_ticks;
+        if self.standing.is_fenced() && leaderless && self.standing.inquiry.is_none() {
+            reached("rejoin: asked afresh");
+            self.standing.inquiry = Some(Inquiry::new(io));
+        }
+        self.conclude(io);
+        let Some(inquiry) = &self.standing.inquiry else { return };
+        let mut silent = self.witnesses(inquiry).unwrap_or_default();
+        silent.extend(inquiry.answers.keys());
+        silent.retain(|id| inquiry.answers.get(id).is_none_or(Option::is_none));
+        silent.sort_unstable();
+        silent.dedup();
+        silent.into_iter().for_each(|id| self.send(io, id, Content::Question { round: inquiry.round }));
+    }
+
+    /// The other voters, by the newest membership that anyone has shown; `None` if nobody has shown one.
+    fn witnesses(&self, inquiry: &Inquiry) -> Option<Vec<ReplicaId>> {
+        let own = self.testimony();
+        let all = || inquiry.answers.values().flatten().chain([&own]);
+        let known = all().map(|testimony| &testimony.membership).filter(|it| !it.members.is_empty());
+        let newest = known.max_by_key(|membership| membership.version)?;
+        let promoted = all().flat_map(|testimony| testimony.promoted.iter().copied());
+        Some(newest.voters().chain(promoted).filter(|&id| id != self.id && !newest.has_removed(id)).collect())
+    }
+
+    pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
+        let inquiry = self.standing.inquiry.as_ref()?;
+        let silent = |id: &ReplicaId| inquiry.answers.get(id).is_none_or(Option::is_none);
+        Some(self.witnesses(inquiry).into_iter().flatten().filter(silent).map(|id| id.node).collect())
+    }
+
+    fn conclude(&mut self, io: &mut Io<D>) {
+        let Some(inquiry) = self.standing.inquiry.as_ref().filter(|_| self.removed.is_none()) else { return };
+        let Some(witnesses) = self.witnesses(inquiry) else { return };
+        if self.waiting_for().is_some_and(|silent| !silent.is_empty()) {
+            if io.now >= io.vouched_until || io.now < inquiry.began + VOUCHED_PATIENCE {
+                return;
+            }
+            reached("rejoin: vouched for");
+            tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
+        }
+
+        let own = self.last_position();
+        let (mut term, mut fence, mut horizon) = (0, own, own.index);
+        for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
+            // Nobody is going to copy the uncommitted tail of a replica that no longer votes.
+            let position = if witnesses.contains(id) { testimony.last } else { testimony.committed };
+            (term, fence, horizon) =
+                (term.max(testimony.term), fence.max(position), horizon.max(position.index));
+        }
+        if !self.standing.has_joined() {
+            let raft = &mut self.raft.raft;
+            raft.become_follower(term.max(raft.term), raft::INVALID_ID);
+            if raft.vote == raft::INVALID_ID {
+                raft.vote = raft.id;
+            }
+            self.standing.horizon = Some(horizon);
+        }
+        self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
+        (self.standing.inquiry, self.standing.fence) = (None, (fence > own).then_some(fence));
+    }
+
+    pub(super) fn lift_fence(&mut self) {
+        if self.standing.fence.is_some_and(|fence| self.last_position() >= fence) {
+            reached("rejoin: caught up with the fence");
+            (self.standing.inquiry, self.standing.fence) = (None, None);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The few bytes that the disk keeps beside each group's log.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::ReplicaId;
+
+use crate::disk::Position;
+use crate::message::Testimony;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Saved {
+    Alive(Vitals),
+    Removed(Tombstone),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Vitals {
+    pub id: ReplicaId,
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+    /// The entry before the log's first.
+    pub base: Position,
+}
+
+impl Vitals {
+    /// Of a replica whose log is empty and starts after `base`.
+    pub fn at(id: ReplicaId, base: Position) -> Self {
+        Self { id, term: base.term, vote: 0, commit: base.index, base }
+    }
+}
+
+/// What is left of a removed replica. It keeps late letters from bringing the replica back, and tells a
+/// member that returns on an old disk where the group has gone.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tombstone {
+    pub id: ReplicaId,
+    pub testimony: Testimony,
+}

@@ -1,0 +1,124 @@
+//! A leader's work for its machine: proposing batches, and confirming reads with a quorum.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use raft::{ReadState, StateRole};
+use tollgate_probe::{Bug, planted};
+use tollgate_topology::{Now, ReplicaId};
+
+use super::Replica;
+use crate::disk::Disk;
+use crate::io::{Io, encode};
+use crate::{Machine, Tuning};
+
+/// A member that has been silent for longer does not count as alive.
+pub(super) const ALIVE_FOR: Duration = Duration::from_secs(1);
+
+/// Exists from when a leader has applied an entry of its own term until it is deposed.
+pub(super) struct Serving {
+    term: u64,
+    next_proposal: Now,
+    read: Option<Read>,
+    pub heard: BTreeMap<ReplicaId, Now>,
+}
+
+/// The one batch of reads that is under way.
+enum Read {
+    /// The context is never used twice, even across restarts, so no late reply can confirm it.
+    Asked {
+        context: Vec<u8>,
+    },
+    Confirmed {
+        index: u64,
+    },
+}
+
+impl Serving {
+    pub fn confirm(&mut self, read: &ReadState) {
+        if matches!(&self.read, Some(Read::Asked { context }) if *context == read.request_ctx) {
+            self.read = Some(Read::Confirmed { index: read.index });
+        }
+    }
+
+    pub fn heard_within(&self, member: ReplicaId, now: Now, limit: Duration) -> bool {
+        self.heard.get(&member).is_some_and(|&heard| now <= heard + limit)
+    }
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    pub(super) fn serve(&mut self, io: &mut Io<D>) {
+        self.start_serving_if_elected(io);
+        let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
+        let (Some(serving), Some(state)) = (&mut self.serving, &mut self.state) else { return };
+
+        if serving
+            .read
+            .take_if(|read| matches!(read, Read::Confirmed { index } if *index <= state.applied.index))
+            .is_some()
+        {
+            state.machine.answer_reads(io.now);
+        }
+        if may_propose {
+            serving.next_proposal = io.now + io.tuning.proposal_gap;
+            self.raft
+                .propose(Vec::new(), state.machine.take_proposal())
+                .expect("a serving leader may propose");
+        }
+        if serving.read.is_none() && state.machine.close_reads() {
+            if planted(Bug::ReadWithoutQuorum) {
+                return state.machine.answer_reads(io.now);
+            }
+            let context = encode(&(io.token(), io.incarnation));
+            self.raft.read_index(context.clone());
+            serving.read = Some(Read::Asked { context });
+        }
+    }
+
+    /// When the leader may make its next entry, if it has one to make and room for it.
+    pub(super) fn proposal_due(&self, tuning: &Tuning) -> Option<Now> {
+        let (serving, state, raft) = (self.serving.as_ref()?, self.state.as_ref()?, &self.raft.raft);
+        let room = raft.raft_log.last_index() - raft.raft_log.committed < tuning.max_uncommitted_entries;
+        (room && raft.lead_transferee.is_none() && state.machine.has_proposal())
+            .then_some(serving.next_proposal)
+    }
+
+    fn start_serving_if_elected(&mut self, io: &Io<D>) {
+        let raft = &self.raft.raft;
+        if let (None, Some(state)) = (&self.serving, &mut self.state)
+            && raft.state == StateRole::Leader
+            && state.applied.term == raft.term
+        {
+            tracing::info!(group = %self.group, term = raft.term, "leading");
+            let heard = BTreeMap::new();
+            self.serving = Some(Serving { term: raft.term, next_proposal: io.now, read: None, heard });
+            state.machine.lead(io.now, true);
+        }
+    }
+
+    pub(super) fn stop_serving_if_deposed(&mut self, io: &Io<D>) {
+        let raft = &self.raft.raft;
+        if self.serving.as_ref().is_some_and(|it| raft.state != StateRole::Leader || raft.term != it.term) {
+            self.stop_serving(io);
+        }
+    }
+
+    pub(super) fn stop_serving(&mut self, io: &Io<D>) {
+        self.order = None;
+        if let (Some(_), Some(state)) = (self.serving.take(), &mut self.state) {
+            tracing::info!(group = %self.group, "no longer leading");
+            state.machine.lead(io.now, false);
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.is_some()
+    }
+
+    /// The least that a leader's live followers have stored.
+    pub(super) fn slowest_live_follower(&self, io: &Io<D>) -> Option<u64> {
+        let serving = self.serving.as_ref()?;
+        let live =
+            self.membership()?.members.iter().filter(|it| serving.heard_within(it.id, io.now, ALIVE_FOR));
+        live.map(|member| self.matched(member.id)).min()
+    }
+}

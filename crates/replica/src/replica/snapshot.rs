@@ -1,0 +1,180 @@
+//! Catching up from another replica's checkpoint, when the entries that are missing have been cut.
+//!
+//! The leader only offers. The receiver pulls piece after piece at its own pace, writing each to its next
+//! checkpoint and loading it into a new machine. A checkpoint is committed state, so it is good whoever
+//! leads by the end. Once it is in place, the replica starts Raft anew on it, just as after a restart.
+
+use std::time::Duration;
+
+use tollgate_probe::reached;
+use tollgate_topology::{IdRange, Now, ReplicaId};
+
+use super::checkpoint::pace;
+use super::{Replica, State, Unsynced, Vitals, start_raft};
+use crate::Machine;
+use crate::disk::{Cursor, Disk, Header, Job, LogWrite, Piece};
+use crate::io::Io;
+use crate::log::Log;
+use crate::message::Content;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// The receiver gives up, and the lender feels free to replace its checkpoint, after this much silence.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Fetch<M> {
+    lender: ReplicaId,
+    pub header: Header,
+    machine: M,
+    token: u64,
+    pub bytes: u64,
+    last_piece: Now,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Asking {
+        cursor: Cursor,
+        due: Now,
+    },
+    Writing {
+        next: Option<Cursor>,
+        due: Now,
+    },
+    /// Every piece is written. The host must confirm that no child depends on the old state.
+    Complete,
+    /// The disk is putting the checkpoint in place, and the replica stands still.
+    Installing,
+}
+
+impl<M> Fetch<M> {
+    pub fn deadline(&self) -> Option<Now> {
+        match self.stage {
+            Stage::Asking { due, .. } => Some(due),
+            _ => None,
+        }
+    }
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    /// Whether the checkpoint holds something that this replica's own log cannot give it.
+    pub(super) fn needs(&self, header: &Header) -> bool {
+        let log = &self.raft.raft.raft_log;
+        header.position.index > log.committed && !log.match_term(header.position.index, header.position.term)
+    }
+
+    pub(super) fn is_installing(&self) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.stage == Stage::Installing)
+    }
+
+    pub(super) fn begin_fetch(
+        &mut self,
+        io: &mut Io<D>,
+        lender: ReplicaId,
+        header: Header,
+        may_fetch: &dyn Fn(IdRange) -> Option<M>,
+    ) {
+        if self.fetch.is_some() || self.capture.is_some() || self.created > io.logged {
+            return;
+        }
+        let Some(machine) = may_fetch(header.range) else { return };
+        tracing::info!(group = %self.group, from = %lender.node, "fetching a snapshot");
+        io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
+        let stage = Stage::Asking { cursor: Cursor::State(0), due: io.now };
+        self.fetch =
+            Some(Fetch { lender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage });
+    }
+
+    pub(super) fn poll_fetch(&mut self, io: &mut Io<D>) {
+        if let Some(fetch) = &mut self.fetch
+            && let Stage::Asking { cursor, due } = &mut fetch.stage
+            && *due <= io.now
+        {
+            *due = io.now + ASK_AGAIN_AFTER;
+            let (lender, ask) =
+                (fetch.lender, Content::Fetch { index: fetch.header.position.index, cursor: *cursor });
+            self.send(io, lender, ask);
+        }
+    }
+
+    pub(super) fn tick_fetch(&mut self, io: &Io<D>) {
+        if self.fetch.as_ref().is_some_and(|it| it.deadline().is_some() && io.now > it.last_piece + PATIENCE)
+        {
+            self.abandon_fetch(io);
+        }
+    }
+
+    /// Keeps the checkpoint in place while another replica reads it.
+    pub fn lend(&mut self, io: &Io<D>) {
+        self.lent_until = io.now + PATIENCE;
+    }
+
+    pub fn take_piece(
+        &mut self,
+        io: &Io<D>,
+        (from, index, cursor): (ReplicaId, u64, Cursor),
+        read: Option<(Piece, Option<Cursor>)>,
+    ) {
+        let Some(fetch) = &mut self.fetch else { return };
+        let awaited = matches!(fetch.stage, Stage::Asking { cursor: awaited, .. } if awaited == cursor);
+        if !awaited || from != fetch.lender || index != fetch.header.position.index {
+            return;
+        }
+        let Some((piece, next)) = read else { return self.abandon_fetch(io) };
+        let bytes = match &piece {
+            Piece::State(state) => {
+                fetch.machine.restore_piece(state);
+                state.len()
+            }
+            Piece::History(rows) => size_of_val(&rows[..]),
+        };
+        let due = (fetch.last_piece + pace(bytes, io.tuning.snapshot_bytes_per_s)).max(io.now);
+        (fetch.bytes, fetch.last_piece) = (fetch.bytes + bytes as u64, due);
+        fetch.stage = Stage::Writing { next, due };
+        io.disk.submit(Job::WritePiece { group: self.group, piece, token: fetch.token });
+    }
+
+    pub(super) fn fetched_piece_written(&mut self, io: &Io<D>, token: u64) {
+        if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.token == token)
+            && let Stage::Writing { next, due } = fetch.stage
+        {
+            fetch.last_piece = due.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
+            fetch.stage = next.map_or(Stage::Complete, |cursor| Stage::Asking { cursor, due });
+        }
+    }
+
+    /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
+    pub fn finish_fetch(&mut self, io: &Io<D>) {
+        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.stage == Stage::Complete) else { return };
+        if !self.needs(&fetch.header) {
+            return self.abandon_fetch(io);
+        }
+        io.disk.submit(Job::FinishCheckpoint { group: self.group, token: fetch.token });
+        self.stop_serving(io);
+        self.fetch.as_mut().expect("it is complete").stage = Stage::Installing;
+    }
+
+    pub(super) fn install(&mut self, io: &mut Io<D>, token: u64) {
+        let Some(Fetch { header, machine, .. }) = self.fetch.take_if(|fetch| fetch.token == token) else {
+            return;
+        };
+        reached(if self.state.is_some() { "snapshot: replaced a state" } else { "snapshot: filled a blank" });
+        tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
+        let state = State::new(machine, header.range, header.membership.clone(), header.position);
+        let vitals = Vitals { base: header.position, commit: header.position.index, ..self.vitals() };
+        let mut log = Log::new(self.group, io.disk.clone(), header.position);
+        log.checkpoint = Some(header);
+        self.raft = start_raft(&io.tuning, &vitals, log, Some(&state));
+        (self.state, self.parent) = (Some(state), None);
+        io.writes.push(LogWrite::Clear(self.group));
+        self.save(io);
+        self.unsynced = [Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() }].into();
+    }
+
+    pub(super) fn abandon_fetch(&mut self, io: &Io<D>) {
+        if self.fetch.take().is_some() {
+            reached("snapshot: abandoned");
+            io.disk.submit(Job::AbandonCheckpoint(self.group));
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Timings and sizes. None of them bears on safety.
+
+use std::time::Duration;
+
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    pub tick: Duration,
+    pub heartbeat_ticks: usize,
+    /// A follower that hears no leader stands after this many ticks, or up to half as many again.
+    pub election_ticks: usize,
+    /// The least time between a leader's entries. An idle leader proposes at once; a busy one batches.
+    pub proposal_gap: Duration,
+    /// A leader proposes nothing while this many of its entries are uncommitted.
+    pub max_uncommitted_entries: u64,
+    /// Applied entries stay in memory for a slower follower, up to this much for each group.
+    pub log_cache_bytes: usize,
+    /// A checkpoint is due when the log has grown by this much, and by `log_to_state_ratio` times the state.
+    pub min_checkpoint_log_bytes: u64,
+    /// Higher writes less to disk; lower restarts sooner and needs less room.
+    pub log_to_state_ratio: f64,
+    pub piece_bytes: usize,
+    pub checkpoint_bytes_per_s: u64,
+    pub snapshot_bytes_per_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(50),
+            heartbeat_ticks: 2,
+            election_ticks: 14,
+            proposal_gap: Duration::from_millis(1),
+            max_uncommitted_entries: 4,
+            log_cache_bytes: 8 << 20,
+            min_checkpoint_log_bytes: 32 << 20,
+            log_to_state_ratio: 2.0,
+            piece_bytes: 512 << 10,
+            checkpoint_bytes_per_s: 32 << 20,
+            snapshot_bytes_per_s: 48 << 20,
+        }
+    }
+}
