@@ -43,14 +43,18 @@ pub enum Placement {
     Follow = 1,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Output {
     pub owner: PublicKey,
     pub amount: Amount,
 }
 
 /// A coin, with the payer's statement of its owner and amount. The coin's shard checks the statement.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Input {
     pub coin: CoinId,
     pub owner: PublicKey,

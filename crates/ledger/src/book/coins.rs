@@ -1,0 +1,245 @@
+//! The unspent coins of a range, in memory.
+//!
+//! Each slot has a small slab and a small index into it, so nothing ever grows in one long step, and a
+//! split hands over whole slots. A capture walks the slots in order. Changes to a slot that it has not
+//! reached are noted, and undone in the copy, so the copy is of one moment though the shard never stops.
+
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use tollgate_payment::{Amount, CoinId, Output, PublicKey};
+use tollgate_topology::IdRange;
+
+const ID_BYTES: usize = 34;
+const AMOUNT_AT: usize = ID_BYTES + 32;
+pub(super) const COIN_BYTES: usize = AMOUNT_AT + 8;
+
+/// ID, owner and amount, as they are also written in a checkpoint. An amount of zero marks a hole.
+pub(super) type Coin = [u8; COIN_BYTES];
+type Key = [u8; ID_BYTES];
+
+#[derive(Clone)]
+pub(super) struct Coins {
+    first_slot: u16,
+    slots: Vec<Slot>,
+    count: u64,
+    /// Seeded at random, since clients can grind IDs. Nothing that is replicated depends on it.
+    hasher: DefaultHashBuilder,
+    capture: Option<Capture>,
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    index: HashTable<u32>,
+    slab: Vec<Coin>,
+    /// Each hole holds the position of the next. Their number is what the index lacks of the slab.
+    first_hole: u32,
+}
+
+#[derive(Clone, Default)]
+struct Capture {
+    next_slot: usize,
+    /// For slots not yet reached: what each position held before it first changed, oldest first.
+    undo: HashMap<usize, Vec<(u32, Coin)>>,
+    /// Copied out of a slot and not yet handed on.
+    copied: Vec<Coin>,
+}
+
+const HOLE: Coin = [0; COIN_BYTES];
+
+impl Coins {
+    pub fn new(range: IdRange) -> Self {
+        let (first_slot, last_slot) = (slot_of(range.first), slot_of(range.last));
+        let slots = vec![Slot::default(); usize::from(last_slot - first_slot) + 1];
+        Self { first_slot, slots, count: 0, hasher: DefaultHashBuilder::default(), capture: None }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn get(&self, id: &CoinId) -> Option<Output> {
+        let key = key(id);
+        let slot = &self.slots[self.slot_number(&key)];
+        let position =
+            slot.index.find(self.hasher.hash_one(key), |&at| *key_of(&slot.slab[at as usize]) == key)?;
+        output_of(&slot.slab[*position as usize])
+    }
+
+    pub fn insert(&mut self, id: &CoinId, output: Output) {
+        let mut coin = HOLE;
+        coin[..ID_BYTES].copy_from_slice(&key(id));
+        coin[ID_BYTES..AMOUNT_AT].copy_from_slice(&output.owner.0);
+        coin[AMOUNT_AT..].copy_from_slice(&output.amount.get().to_le_bytes());
+        self.insert_coin(&coin);
+    }
+
+    /// The coin must not be here already.
+    pub fn insert_coin(&mut self, coin: &Coin) {
+        let number = self.slot_number(key_of(coin));
+        let position = self.slots[number].insert(coin, &self.hasher);
+        self.count += 1;
+        self.note_change(number, position, &HOLE);
+    }
+
+    /// Returns whether the coin was here.
+    pub fn remove(&mut self, id: &CoinId) -> bool {
+        let key = key(id);
+        let number = self.slot_number(&key);
+        let slot = &mut self.slots[number];
+        let Some((position, coin)) = slot.remove(&key, &self.hasher) else { return false };
+        if self.capture.is_none() && slot.slab.len() > 2 * slot.index.len() + 64 {
+            *slot = Slot::of(slot.coins(), &self.hasher);
+        }
+        self.count -= 1;
+        self.note_change(number, position, &coin);
+        true
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Coin> {
+        self.slots.iter().flat_map(Slot::coins)
+    }
+
+    /// Gives up the coins whose prefix is `at` or more.
+    pub fn split(&mut self, at: u32) -> Self {
+        assert!(self.capture.is_none(), "a capture is abandoned before a split");
+        let mut slots = self.slots.split_off(usize::from(slot_of(at) - self.first_slot));
+        if at as u16 != 0 {
+            let shared = std::mem::take(&mut slots[0]);
+            self.slots.push(Slot::of(shared.coins().filter(|coin| prefix_of(coin) < at), &self.hasher));
+            slots[0] = Slot::of(shared.coins().filter(|coin| prefix_of(coin) >= at), &self.hasher);
+        }
+        let count = slots.iter().map(|slot| slot.index.len() as u64).sum();
+        self.count -= count;
+        Self { first_slot: slot_of(at), slots, count, hasher: self.hasher.clone(), capture: None }
+    }
+
+    /// A prefix with about half the coins below it: the start of a slot, unless there is only one.
+    pub fn median(&self) -> Option<u32> {
+        if let [only] = &self.slots[..] {
+            let stride = only.slab.len() / 256 + 1;
+            let sample = only.slab.iter().step_by(stride).filter(|coin| output_of(coin).is_some());
+            let mut prefixes: Vec<u32> = sample.map(prefix_of).collect();
+            prefixes.sort_unstable();
+            return prefixes.get(prefixes.len() / 2).copied();
+        }
+        let mut below = 0;
+        let reaches_half = |slot: &Slot| {
+            below += slot.index.len() as u64;
+            2 * below >= self.count
+        };
+        let lower_slots = if self.count == 0 {
+            self.slots.len() / 2
+        } else {
+            self.slots.iter().position(reaches_half)? + 1
+        };
+        Some((u32::from(self.first_slot) + lower_slots.min(self.slots.len() - 1) as u32) << 16)
+    }
+
+    pub fn begin_capture(&mut self) {
+        self.capture = Some(Capture::default());
+    }
+
+    /// Up to `max_coins` more of the coins that there were when the capture began. None ends it.
+    pub fn capture(&mut self, max_coins: usize) -> Vec<Coin> {
+        let Some(capture) = &mut self.capture else { return Vec::new() };
+        while capture.copied.len() < max_coins
+            && let Some(slot) = self.slots.get(capture.next_slot)
+        {
+            if !slot.slab.is_empty() {
+                let mut slab = slot.slab.clone();
+                for (position, coin) in capture.undo.remove(&capture.next_slot).into_iter().flatten().rev() {
+                    slab[position as usize] = coin;
+                }
+                capture.copied.extend(slab.iter().filter(|coin| output_of(coin).is_some()));
+            }
+            capture.next_slot += 1;
+        }
+        let rest = capture.copied.split_off(max_coins.min(capture.copied.len()));
+        let coins = std::mem::replace(&mut capture.copied, rest);
+        if coins.is_empty() {
+            self.capture = None;
+        }
+        coins
+    }
+
+    pub fn abandon_capture(&mut self) {
+        self.capture = None;
+    }
+
+    fn note_change(&mut self, slot: usize, position: u32, before: &Coin) {
+        if let Some(capture) = self.capture.as_mut().filter(|capture| slot >= capture.next_slot) {
+            capture.undo.entry(slot).or_default().push((position, *before));
+        }
+    }
+
+    fn slot_number(&self, key: &Key) -> usize {
+        usize::from(u16::from_be_bytes([key[0], key[1]]) - self.first_slot)
+    }
+}
+
+impl Slot {
+    fn of<'a>(coins: impl Iterator<Item = &'a Coin>, hasher: &DefaultHashBuilder) -> Self {
+        let mut slot = Self::default();
+        for coin in coins {
+            slot.insert(coin, hasher);
+        }
+        slot
+    }
+
+    fn coins(&self) -> impl Iterator<Item = &Coin> {
+        self.slab.iter().filter(|coin| output_of(coin).is_some())
+    }
+
+    fn insert(&mut self, coin: &Coin, hasher: &DefaultHashBuilder) -> u32 {
+        let position = if self.index.len() < self.slab.len() {
+            let hole = &mut self.slab[self.first_hole as usize];
+            let next_hole = u32::from_le_bytes([hole[0], hole[1], hole[2], hole[3]]);
+            *hole = *coin;
+            std::mem::replace(&mut self.first_hole, next_hole)
+        } else {
+            if self.slab.len() == self.slab.capacity() {
+                // Doubling would leave a quarter of the memory empty.
+                self.slab.reserve_exact(self.slab.len() / 8 + 2);
+            }
+            self.slab.push(*coin);
+            self.slab.len() as u32 - 1
+        };
+        let rehash = |&at: &u32| hasher.hash_one(key_of(&self.slab[at as usize]));
+        self.index.insert_unique(hasher.hash_one(key_of(coin)), position, rehash);
+        position
+    }
+
+    fn remove(&mut self, key: &Key, hasher: &DefaultHashBuilder) -> Option<(u32, Coin)> {
+        let entry = self.index.find_entry(hasher.hash_one(key), |&at| key_of(&self.slab[at as usize]) == key);
+        let (position, _) = entry.ok()?.remove();
+        let mut hole = HOLE;
+        hole[..4].copy_from_slice(&std::mem::replace(&mut self.first_hole, position).to_le_bytes());
+        Some((position, std::mem::replace(&mut self.slab[position as usize], hole)))
+    }
+}
+
+fn slot_of(prefix: u32) -> u16 {
+    (prefix >> 16) as u16
+}
+
+fn key(id: &CoinId) -> Key {
+    let mut key = [0; ID_BYTES];
+    key[..32].copy_from_slice(&id.payment.0);
+    key[32..].copy_from_slice(&id.index.to_be_bytes());
+    key
+}
+
+fn key_of(coin: &Coin) -> &Key {
+    coin.first_chunk().expect("a coin starts with its ID")
+}
+
+fn prefix_of(coin: &Coin) -> u32 {
+    u32::from_be_bytes([coin[0], coin[1], coin[2], coin[3]])
+}
+
+/// `None` for a hole.
+pub(super) fn output_of(coin: &Coin) -> Option<Output> {
+    let amount = Amount::new(u64::from_le_bytes(*coin.last_chunk()?))?;
+    Some(Output { owner: PublicKey(*coin[ID_BYTES..].first_chunk()?), amount })
+}

@@ -1,0 +1,287 @@
+//! The replicated state of a shard, and the rules by which the log changes it.
+//!
+//! Invariants:
+//! 1. Every coin, claim and abort record lies in the range.
+//! 2. A claim is on a coin that is here, for one payment, and has at least one ticket.
+//! 3. A coin leaves only when its spender is accepted, and never comes back.
+//! 4. A payment is accepted once, with all its outputs; a dead ticket stays dead.
+
+mod audit;
+mod capture;
+mod coins;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use tollgate_payment::{CoinId, Input, Kind, Payment, PaymentId, RejectReason};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_replica::disk::{History, Record};
+use tollgate_topology::{IdRange, Now};
+
+pub use self::audit::Audit;
+use self::coins::Coins;
+use crate::{Obstacle, Read, Reply, Ticket, Write};
+
+#[derive(Clone)]
+pub struct Book<H> {
+    range: IdRange,
+    coins: Coins,
+    claims: HashMap<CoinId, Claim>,
+    /// Dead tickets above the floor.
+    aborts: BTreeSet<(PaymentId, Ticket)>,
+    totals: Totals,
+    history: H,
+    /// The parts of the capture under way that come before the coins, last first.
+    captured: Vec<Vec<u8>>,
+}
+
+#[derive(Clone)]
+struct Claim {
+    holder: PaymentId,
+    /// Each with when this replica first looked and found it here, which is not replicated.
+    tickets: SmallVec<[(Ticket, Option<Now>); 1]>,
+}
+
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Totals {
+    floor: Ticket,
+    /// Payments accepted by this shard and its ancestors: the serial of the last.
+    accepted: u64,
+    accepted_digest: u64,
+    /// These two stay with the parent in a split. Only their sums over all shards mean anything.
+    minted: u128,
+    redeemed: u128,
+}
+
+impl<H: History> Book<H> {
+    pub fn new(range: IdRange, history: H) -> Self {
+        let (claims, aborts, totals) = Default::default();
+        Self { range, coins: Coins::new(range), claims, aborts, totals, history, captured: Vec::new() }
+    }
+
+    pub fn range(&self) -> IdRange {
+        self.range
+    }
+
+    /// Applies one write of the log. A Settle or a Release has no reply worth sending.
+    pub fn apply(&mut self, write: &Write) -> Reply {
+        if let Err(reply) = self.judge(write, |_| false) {
+            if let (Write::Commit { payment, .. }, Reply::Accepted, true) =
+                (write, reply, planted(Bug::Recreate))
+            {
+                self.create_outputs(payment);
+            }
+            return reply;
+        }
+        match *write {
+            Write::Claim { payment, ticket, input } => self.claim(input.coin, payment, ticket),
+            Write::Commit { ref payment, .. } => {
+                self.accept(payment);
+                return Reply::Accepted;
+            }
+            Write::Abort { payment, ticket } => {
+                self.aborts.insert((payment, ticket));
+                return Reply::Dead { floor: self.totals.floor };
+            }
+            Write::Settle { coin } => {
+                let (claimed, present) = (self.claims.remove(&coin).is_some(), self.coins.remove(&coin));
+                assert_eq!(claimed, present, "an accepted payment's input {coin} was not held");
+            }
+            Write::Release { coin, ticket } => self.release(coin, ticket),
+            Write::RaiseFloor(floor) => {
+                reached("ledger: floor raised");
+                self.aborts.retain(|(_, ticket)| *ticket > floor);
+                if !planted(Bug::NoFloor) {
+                    self.totals.floor = self.totals.floor.max(floor);
+                }
+            }
+        }
+        Reply::Granted
+    }
+
+    /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
+    /// are taken on trust: a leader knows of parents that are ahead in its log.
+    pub fn judge(&self, write: &Write, expected: impl Fn(&PaymentId) -> bool) -> Result<(), Reply> {
+        if write.address().is_some_and(|id| !self.range.contains(&id)) {
+            return Err(Reply::Elsewhere);
+        }
+        match write {
+            Write::Claim { payment, input, .. } => match self.examine(input, payment, &expected) {
+                Ok(_) => Ok(()),
+                Err(obstacle) => Err(Reply::Refused { input: 0, obstacle }),
+            },
+            Write::Commit { payment, ticket, claimed } => {
+                self.judge_commit(payment, *ticket, claimed, &expected)
+            }
+            Write::Abort { payment, .. } if self.record(payment).is_some() => Err(Reply::Accepted),
+            Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
+            Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_) => Ok(()),
+        }
+    }
+
+    pub fn read(&self, read: &Read) -> Reply {
+        match read {
+            _ if !self.range.contains(&read.address()) => Reply::Elsewhere,
+            Read::Status(payment) => self.record(payment).map_or(Reply::NotFound, |_| Reply::Accepted),
+            Read::Coin(coin) => match self.coins.get(coin) {
+                Some(output) => Reply::Present { output, holder: self.holder(coin) },
+                None if self.record(&coin.payment).is_some_and(|it| coin.index < it.outputs) => Reply::Spent,
+                None => Reply::NotFound,
+            },
+        }
+    }
+
+    pub fn holder(&self, coin: &CoinId) -> Option<PaymentId> {
+        self.claims.get(coin).map(|claim| claim.holder)
+    }
+
+    fn judge_commit(
+        &self,
+        payment: &Payment,
+        ticket: Ticket,
+        claimed: &[u16],
+        expected: &impl Fn(&PaymentId) -> bool,
+    ) -> Result<(), Reply> {
+        let id = payment.id();
+        // An input that this payment has neither spent nor claimed shows that it is not accepted, which
+        // spares most payments a look into the history.
+        let mut surely_new = false;
+        let mut fault: Option<(u16, Obstacle)> = None;
+        for (position, input) in (0..).zip(payment.inputs()) {
+            let examined = match self.range.contains(&input.coin.payment) {
+                true => self.examine(&input, &id, expected),
+                false if claimed.binary_search(&position).is_ok() => continue,
+                false => Err(Obstacle::Stray),
+            };
+            surely_new |= matches!(examined, Ok(true) | Err(Obstacle::Held { .. }));
+            if let Err(obstacle) = examined
+                && fault.is_none_or(|(_, first)| obstacle.is_final() && !first.is_final())
+            {
+                fault = Some((position, obstacle));
+            }
+        }
+        if !surely_new && self.record(&id).is_some() {
+            return Err(Reply::Accepted);
+        }
+        self.check_alive(id, ticket)?;
+        fault.map_or(Ok(()), |(input, obstacle)| Err(Reply::Refused { input, obstacle }))
+    }
+
+    /// Whether `payment` may take the input, and if so whether the coin is here and unclaimed.
+    fn examine(
+        &self,
+        input: &Input,
+        payment: &PaymentId,
+        expected: &impl Fn(&PaymentId) -> bool,
+    ) -> Result<bool, Obstacle> {
+        let Some(output) = self.coins.get(&input.coin) else {
+            if expected(&input.coin.payment) {
+                return Ok(false);
+            }
+            return Err(match self.record(&input.coin.payment) {
+                Some(parent) if input.coin.index < parent.outputs => Obstacle::Spent { spender: None },
+                Some(_) => Obstacle::Invalid(RejectReason::NoSuchOutput),
+                None => Obstacle::ParentUnseen,
+            });
+        };
+        match self.holder(&input.coin) {
+            _ if output.owner != input.owner => Err(Obstacle::Invalid(RejectReason::WrongOwner)),
+            _ if output.amount != input.amount => Err(Obstacle::Invalid(RejectReason::WrongAmount)),
+            Some(holder) if holder != *payment => Err(Obstacle::Held { holder }),
+            holder => Ok(holder.is_none()),
+        }
+    }
+
+    fn check_alive(&self, payment: PaymentId, ticket: Ticket) -> Result<(), Reply> {
+        let dead = ticket <= self.totals.floor || self.aborts.contains(&(payment, ticket));
+        if dead { Err(Reply::Dead { floor: self.totals.floor }) } else { Ok(()) }
+    }
+
+    /// The payment's record, if this shard has applied its log as far as that.
+    fn record(&self, payment: &PaymentId) -> Option<Record> {
+        self.history.get(payment).filter(|it| it.serial <= self.totals.accepted || planted(Bug::HistoryAhead))
+    }
+
+    fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {
+        let claim = self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new() });
+        if claim.tickets.iter().all(|(held, _)| *held != ticket) {
+            claim.tickets.push((ticket, None));
+        }
+    }
+
+    fn release(&mut self, coin: CoinId, ticket: Ticket) {
+        let Some(claim) = self.claims.get_mut(&coin) else { return };
+        claim.tickets.retain(|(held, _)| *held != ticket);
+        if claim.tickets.is_empty() || planted(Bug::NoTickets) {
+            self.claims.remove(&coin);
+        }
+    }
+
+    fn accept(&mut self, payment: &Payment) {
+        for input in payment.inputs().filter(|input| self.range.contains(&input.coin.payment)) {
+            self.claims.remove(&input.coin);
+            assert!(self.coins.remove(&input.coin), "the input was just examined");
+        }
+        self.create_outputs(payment);
+        let totals = &mut self.totals;
+        match payment.kind() {
+            Kind::Transfer => {}
+            Kind::Mint => totals.minted += u128::from(payment.output_sum()),
+            Kind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
+        }
+        totals.accepted += 1;
+        totals.accepted_digest = totals.accepted_digest.wrapping_add(audit::digest(&payment.id().0));
+        self.history
+            .insert(payment.id(), Record { serial: totals.accepted, outputs: payment.output_count() });
+    }
+
+    fn create_outputs(&mut self, payment: &Payment) {
+        for (index, output) in (0..).zip(payment.outputs()) {
+            self.coins.insert(&payment.id().coin(index), output);
+        }
+    }
+
+    /// Gives up everything from prefix `at` on. History needs no dividing: the node keeps it by ID.
+    pub fn split(&mut self, at: u32) -> Self {
+        let (lower, upper) = self.range.split(at).expect("the replica checked the split");
+        self.range = lower;
+        Self {
+            range: upper,
+            coins: self.coins.split(at),
+            claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
+            aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
+            totals: Totals { minted: 0, redeemed: 0, ..self.totals },
+            history: self.history.clone(),
+            captured: Vec::new(),
+        }
+    }
+
+    /// Every ticket on a claim, with how long this replica has known of it. In no particular order.
+    pub(crate) fn ticket_ages(&mut self, now: Now) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
+        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets })| {
+            let holder = *holder;
+            tickets
+                .iter_mut()
+                .map(move |(ticket, seen)| (*coin, holder, *ticket, now - *seen.get_or_insert(now)))
+        })
+    }
+
+    pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {
+        self.aborts.iter().map(|(_, ticket)| *ticket).max()
+    }
+
+    pub fn coin_count(&self) -> u64 {
+        self.coins.count()
+    }
+
+    pub fn claim_count(&self) -> u64 {
+        self.claims.len() as u64
+    }
+
+    /// Where a split would halve the coins.
+    pub fn median_prefix(&self) -> Option<u32> {
+        self.coins.median().filter(|&at| self.range.split(at).is_some())
+    }
+}

@@ -1,0 +1,401 @@
+//! What a shard's leader does with requests on their way to the log.
+//!
+//! It screens each against what is applied and what is already on its way. Replies that can never change
+//! (accepted, spent, invalid, dead) are given at once, from however old a state. Of the rivals for a coin,
+//! one enters the log and the rest wait for it. A child waits for its parent, and enters right behind it.
+//! Screening is only a hint: every write is judged again when it is applied.
+
+mod parking;
+mod spenders;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hashbrown::HashSet;
+use tollgate_payment::{CoinId, PaymentId, RetryReason};
+use tollgate_probe::reached;
+use tollgate_replica::disk::History;
+use tollgate_topology::{ClientId, IdRange, Now};
+
+use self::parking::{Awaited, Parked, Parking};
+use self::spenders::Spenders;
+use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write};
+
+/// Timings and bounds, for each shard. None of them bears on safety.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// How long a request waits for a coin or a parent.
+    pub patience: Duration,
+    /// How long it waits for a coin when it must give way to the holder. Most holders finish sooner, and
+    /// giving way costs log entries.
+    pub grace: Duration,
+    /// A ticket that has been on a claim for this long is resolved.
+    pub resolve_after: Duration,
+    /// An abort record is kept for between one and two of these.
+    pub floor_interval: Duration,
+    pub max_entry_bytes: usize,
+    /// Writes on their way through the log. Those that finish a payment may go to four times as much.
+    pub max_queued_bytes: usize,
+    pub max_parked_bytes: usize,
+    pub max_waiting_reads: usize,
+    pub remembered_spenders: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_secs(2),
+            grace: Duration::from_millis(200),
+            resolve_after: Duration::from_secs(3),
+            floor_interval: Duration::from_secs(10),
+            max_entry_bytes: 512 << 10,
+            max_queued_bytes: 4 << 20,
+            max_parked_bytes: 48 << 20,
+            max_waiting_reads: 32_768,
+            remembered_spenders: 4096,
+        }
+    }
+}
+
+/// A ticket that has been on a claim for too long. Only the payment's home can say what becomes of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stale {
+    pub coin: CoinId,
+    pub payment: PaymentId,
+    pub ticket: Ticket,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stats {
+    /// Requests received while leading, since this replica started.
+    pub requests: u64,
+    /// Writes that it has put into the log.
+    pub writes: u64,
+    pub queued_bytes: usize,
+    pub parked_bytes: usize,
+    pub oldest_claim: Duration,
+    /// The greatest that `oldest_claim` has been.
+    pub longest_claim: Duration,
+}
+
+/// Replies that are ready, for each requester in the order in which they came about.
+pub(crate) type Replies = BTreeMap<Requester, Vec<(u64, Reply)>>;
+
+#[derive(Clone, Copy)]
+struct Caller(Option<(Requester, u64)>);
+
+impl Caller {
+    fn reply(self, replies: &mut Replies, reply: Reply) {
+        if let Some((requester, call)) = self.0 {
+            replies.entry(requester).or_default().push((call, reply));
+        }
+    }
+}
+
+struct Pending {
+    caller: Caller,
+    client: ClientId,
+    empty_handed: bool,
+    arrived: Now,
+    write: Write,
+}
+
+/// Waits for a quorum to confirm that this leader's book is current.
+enum Waiter {
+    Read(Caller, Read),
+    /// Before saying that a parent is unseen.
+    LastLook(Pending),
+}
+
+pub(crate) struct Desk {
+    tuning: Tuning,
+    pub replies: Replies,
+    /// Writes in log order: those in entries, then those that wait for one.
+    queue: VecDeque<Pending>,
+    /// How many writes each unapplied entry holds, and their sum.
+    entries: VecDeque<usize>,
+    proposed: usize,
+    queued_bytes: usize,
+    /// The coins that queued writes would take, and the payments that they would accept.
+    taking: HashSet<CoinId>,
+    accepting: HashSet<PaymentId>,
+    parking: Parking,
+    woken: VecDeque<Pending>,
+    open_reads: Vec<Waiter>,
+    closed_reads: Vec<Waiter>,
+    spenders: Spenders,
+    /// Refuses payments that add coins.
+    pub full: bool,
+}
+
+impl Desk {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            spenders: Spenders::new(tuning.remembered_spenders),
+            tuning,
+            replies: Replies::new(),
+            queue: VecDeque::new(),
+            entries: VecDeque::new(),
+            proposed: 0,
+            queued_bytes: 0,
+            taking: HashSet::new(),
+            accepting: HashSet::new(),
+            parking: Parking::default(),
+            woken: VecDeque::new(),
+            open_reads: Vec::new(),
+            closed_reads: Vec::new(),
+            full: false,
+        }
+    }
+
+    pub fn take<H: History>(&mut self, now: Now, book: &Book<H>, from: Requester, request: Request) {
+        let caller = Caller(request.op.expects_reply().then_some((from, request.call)));
+        match request.op {
+            Op::Read(read) => match book.read(&read) {
+                reply @ (Reply::Accepted | Reply::Spent | Reply::Elsewhere) => {
+                    caller.reply(&mut self.replies, reply)
+                }
+                _ if self.open_reads.len() < self.tuning.max_waiting_reads => {
+                    self.open_reads.push(Waiter::Read(caller, read));
+                }
+                _ => caller.reply(&mut self.replies, Reply::Busy(RetryReason::Overloaded)),
+            },
+            Op::Write(write) => {
+                let Request { client, empty_handed, .. } = request;
+                self.screen(book, Pending { caller, client, empty_handed, arrived: now, write }, true);
+                self.screen_woken(book);
+            }
+        }
+    }
+
+    /// Queues a write of the leader's own.
+    pub fn write<H: History>(&mut self, now: Now, book: &Book<H>, write: Write) {
+        self.enqueue(
+            book.range(),
+            Pending { caller: Caller(None), client: ClientId(0), empty_handed: true, arrived: now, write },
+        );
+    }
+
+    fn screen<H: History>(&mut self, book: &Book<H>, pending: Pending, is_new: bool) {
+        let range = book.range();
+        let judged = self.recall_spender(range, &pending.write);
+        let judged =
+            judged.and_then(|()| book.judge(&pending.write, |parent| self.accepting.contains(parent)));
+        let patience = self.tuning.patience;
+        let (awaited, wait, reply) = match judged {
+            Ok(()) => {
+                let contested =
+                    coins_taken(range, &pending.write).find(|(_, coin)| self.taking.contains(coin));
+                match (contested, self.refusal(&pending.write, is_new)) {
+                    (Some((_, coin)), _) => {
+                        (Awaited::Coin(coin), patience, Reply::Busy(RetryReason::InputHeld))
+                    }
+                    (None, Some(reason)) => {
+                        return pending.caller.reply(&mut self.replies, Reply::Busy(reason));
+                    }
+                    (None, None) => return self.enqueue(range, pending),
+                }
+            }
+            Err(reply @ Reply::Refused { input, obstacle: Obstacle::Held { holder } }) => {
+                // Only the lower ID may wait while it holds claims, so no ring of waits can close.
+                let may_wait = pending.empty_handed || payment_of(&pending.write) < Some(holder);
+                let wait = if may_wait { patience } else { self.tuning.grace };
+                (Awaited::Coin(coin_at(&pending.write, input)), wait, reply)
+            }
+            Err(reply @ Reply::Refused { input, obstacle: Obstacle::ParentUnseen }) => {
+                (Awaited::Parent(coin_at(&pending.write, input).payment), patience, reply)
+            }
+            Err(reply) => return pending.caller.reply(&mut self.replies, reply),
+        };
+        self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
+        if self.parking.bytes() > self.tuning.max_parked_bytes {
+            reached("desk: parked requests evicted");
+            for Parked { pending, .. } in self.parking.evict() {
+                pending.caller.reply(&mut self.replies, Reply::Busy(RetryReason::Overloaded));
+            }
+        }
+    }
+
+    fn recall_spender(&self, range: IdRange, write: &Write) -> Result<(), Reply> {
+        match coins_taken(range, write).find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
+            None => Ok(()),
+            Some((_, spender)) if payment_of(write) == Some(spender) => Err(Reply::Accepted),
+            Some((input, spender)) => {
+                Err(Reply::Refused { input, obstacle: Obstacle::Spent { spender: Some(spender) } })
+            }
+        }
+    }
+
+    /// Why there is no room for the write, if there is none. What has waited here already is let in.
+    fn refusal(&self, write: &Write, is_new: bool) -> Option<RetryReason> {
+        let share = match write {
+            Write::Commit { payment, .. } if self.full && payment.output_count() > payment.input_count() => {
+                return Some(RetryReason::LedgerFull);
+            }
+            Write::Claim { .. } => 1,
+            Write::Commit { claimed, .. } if claimed.is_empty() => 1,
+            _ => 4,
+        };
+        (is_new && self.queued_bytes >= share * self.tuning.max_queued_bytes)
+            .then_some(RetryReason::Overloaded)
+    }
+
+    fn enqueue(&mut self, range: IdRange, pending: Pending) {
+        self.taking.extend(coins_taken(range, &pending.write).map(|(_, coin)| coin));
+        if let Write::Commit { payment, .. } = &pending.write {
+            self.accepting.insert(payment.id());
+            self.parking.wake(Awaited::Parent(payment.id()), &mut self.woken);
+        }
+        self.queued_bytes += pending.write.size_bytes();
+        self.queue.push_back(pending);
+    }
+
+    /// A loop, since each link of a chain wakes the next.
+    fn screen_woken<H: History>(&mut self, book: &Book<H>) {
+        while let Some(pending) = self.woken.pop_front() {
+            self.screen(book, pending, false);
+        }
+    }
+
+    pub fn has_proposal(&self) -> bool {
+        self.proposed < self.queue.len()
+    }
+
+    /// The next entry, and how many writes it holds.
+    pub fn take_proposal(&mut self) -> (Vec<u8>, usize) {
+        let (mut writes, mut bytes) = (Vec::new(), 0);
+        for pending in self.queue.range(self.proposed..) {
+            if bytes >= self.tuning.max_entry_bytes {
+                break;
+            }
+            bytes += pending.write.size_bytes();
+            writes.push(&pending.write);
+        }
+        let mut entry = Vec::with_capacity(bytes + 16);
+        borsh::to_writer(&mut entry, &writes).expect("writing to memory cannot fail");
+        self.proposed += writes.len();
+        self.entries.push_back(writes.len());
+        (entry, writes.len())
+    }
+
+    /// Applies this leader's oldest entry, from the writes that it was made of.
+    pub fn apply<H: History>(&mut self, book: &mut Book<H>) {
+        let count = self.entries.pop_front().expect("the entry is ours");
+        self.proposed -= count;
+        for _ in 0..count {
+            let pending = self.queue.pop_front().expect("the entry was made of the queue");
+            self.queued_bytes -= pending.write.size_bytes();
+            match self.apply_write(book, &pending.write) {
+                Reply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
+                    reached("desk: the log overruled the screening");
+                    self.woken.push_back(pending);
+                }
+                reply => pending.caller.reply(&mut self.replies, reply),
+            }
+        }
+        self.screen_woken(book);
+    }
+
+    fn apply_write<H: History>(&mut self, book: &mut Book<H>, write: &Write) -> Reply {
+        if let Write::Settle { coin } = write
+            && let Some(spender) = book.holder(coin)
+        {
+            self.spenders.remember(*coin, spender);
+        }
+        let reply = book.apply(write);
+        if let Write::Settle { coin } | Write::Release { coin, .. } = write {
+            self.parking.wake(Awaited::Coin(*coin), &mut self.woken);
+        }
+        // The whole range of IDs, since a split may have come between queueing and applying.
+        for (_, coin) in coins_taken(IdRange::ALL, write) {
+            if self.taking.remove(&coin) {
+                self.parking.wake(Awaited::Coin(coin), &mut self.woken);
+            }
+            if let (Write::Commit { payment, .. }, Reply::Accepted) = (write, reply) {
+                self.spenders.remember(coin, payment.id());
+            }
+        }
+        if let Write::Commit { payment, .. } = write {
+            self.accepting.remove(&payment.id());
+        }
+        reply
+    }
+
+    /// After a split, some of those who wait belong elsewhere.
+    pub fn screen_parked<H: History>(&mut self, book: &Book<H>) {
+        self.woken.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
+        self.screen_woken(book);
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
+            match reply {
+                Reply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
+                    self.open_reads.push(Waiter::LastLook(pending))
+                }
+                reply => pending.caller.reply(&mut self.replies, reply),
+            }
+        }
+    }
+
+    pub fn close_reads(&mut self) -> bool {
+        self.closed_reads = std::mem::take(&mut self.open_reads);
+        !self.closed_reads.is_empty()
+    }
+
+    pub fn answer_reads<H: History>(&mut self, book: &Book<H>) {
+        for waiter in std::mem::take(&mut self.closed_reads) {
+            match waiter {
+                Waiter::Read(caller, read) => caller.reply(&mut self.replies, book.read(&read)),
+                Waiter::LastLook(pending) => match book.judge(&pending.write, |_| false) {
+                    Ok(()) => self.woken.push_back(pending),
+                    Err(reply) => pending.caller.reply(&mut self.replies, reply),
+                },
+            }
+        }
+        self.screen_woken(book);
+    }
+
+    /// Sends everyone on to the next leader.
+    pub fn close(mut self) -> Replies {
+        let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
+        let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
+        let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
+            Waiter::Read(caller, _) | Waiter::LastLook(Pending { caller, .. }) => caller,
+        });
+        writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, Reply::Elsewhere));
+        self.replies
+    }
+
+    pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
+        (self.queued_bytes, self.parking.bytes())
+    }
+}
+
+/// The coins in `range` that a Claim or a Commit would take, each with its position among the inputs.
+fn coins_taken(range: IdRange, write: &Write) -> impl Iterator<Item = (u16, CoinId)> {
+    let count = match write {
+        Write::Claim { .. } => 1,
+        Write::Commit { payment, .. } => payment.input_count(),
+        _ => 0,
+    };
+    (0..count)
+        .map(move |input| (input, coin_at(write, input)))
+        .filter(move |(_, coin)| range.contains(&coin.payment))
+}
+
+fn coin_at(write: &Write, position: u16) -> CoinId {
+    match write {
+        Write::Claim { input, .. } => input.coin,
+        Write::Commit { payment, .. } => payment.input(position).coin,
+        _ => unreachable!("only a Claim or a Commit has inputs"),
+    }
+}
+
+fn payment_of(write: &Write) -> Option<PaymentId> {
+    match write {
+        Write::Claim { payment, .. } => Some(*payment),
+        Write::Commit { payment, .. } => Some(payment.id()),
+        _ => None,
+    }
+}

@@ -1,0 +1,157 @@
+//! What validators ask of shards, and the replies.
+//!
+//! Every operation is addressed by an ID, never by a shard, so it follows its range through splits and
+//! moves. Each may be lost, copied, reordered or very late.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::{CoinId, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
+use tollgate_topology::{ClientId, NodeId};
+
+/// Names one attempt at a payment. Later attempts by one validator have higher tickets.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Ticket {
+    /// Roughly the wall clock. It is used to prune old abort records, and a wrong one costs only a retry.
+    pub time_us: u64,
+    /// Drawn at the validator's start.
+    pub validator: u64,
+}
+
+/// A change to a shard. A log entry is a list of these.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Write {
+    /// To the coin's shard: hold it for this payment, unless another has it.
+    Claim { payment: PaymentId, ticket: Ticket, input: Input },
+    /// To the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions,
+    /// which ascend. All the others must be at home.
+    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16> },
+    /// To the home: unless the payment is accepted, make sure that this ticket never commits.
+    Abort { payment: PaymentId, ticket: Ticket },
+    /// To the coin's shard: the payment that holds it was accepted. There is no reply.
+    Settle { coin: CoinId },
+    /// To the coin's shard: this ticket can never commit. There is no reply.
+    Release { coin: CoinId, ticket: Ticket },
+    /// The leader's own: every ticket up to this one is dead, and needs no abort record.
+    RaiseFloor(Ticket),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Read {
+    Status(PaymentId),
+    Coin(CoinId),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Op {
+    Write(Write),
+    Read(Read),
+}
+
+impl Write {
+    /// The ID whose shard this is for.
+    pub fn address(&self) -> Option<PaymentId> {
+        match self {
+            Self::Claim { input: Input { coin, .. }, .. }
+            | Self::Settle { coin }
+            | Self::Release { coin, .. } => Some(coin.payment),
+            Self::Commit { payment, .. } => Some(payment.id()),
+            Self::Abort { payment, .. } => Some(*payment),
+            Self::RaiseFloor(_) => None,
+        }
+    }
+
+    /// Roughly what it adds to the log.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Commit { payment, .. } => 64 + payment.body().len(),
+            Self::Claim { .. } => 128,
+            _ => 48,
+        }
+    }
+}
+
+impl Read {
+    pub fn address(&self) -> PaymentId {
+        match self {
+            Self::Status(payment) | Self::Coin(CoinId { payment, .. }) => *payment,
+        }
+    }
+}
+
+impl Op {
+    /// The prefix of the ID whose shard this is for.
+    pub fn prefix(&self) -> u32 {
+        match self {
+            Self::Write(write) => write.address().map_or(0, |id| id.prefix()),
+            Self::Read(read) => read.address().prefix(),
+        }
+    }
+
+    pub fn expects_reply(&self) -> bool {
+        !matches!(self, Self::Write(Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_)))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    /// Comes back with the reply.
+    pub call: u64,
+    pub client: ClientId,
+    /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
+    pub empty_handed: bool,
+    pub op: Op,
+}
+
+/// One start of one validator, which is where replies go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Requester {
+    pub node: NodeId,
+    pub lane: u8,
+    pub validator: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// To a Claim.
+    Granted,
+    /// The payment is accepted, by this attempt or another.
+    Accepted,
+    /// To a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
+    Dead { floor: Ticket },
+    /// To a Claim, or to a Commit with the position of the input at fault.
+    Refused { input: u16, obstacle: Obstacle },
+    /// To a read: no such payment or coin so far.
+    NotFound,
+    /// To a read of a coin, which is unspent unless the payment that holds it has been accepted.
+    Present { output: Output, holder: Option<PaymentId> },
+    /// To a read of a coin.
+    Spent,
+    /// Not now. An earlier copy of the request may still take effect.
+    Busy(RetryReason),
+    /// This node does not lead a shard with that ID. The request may still take effect.
+    Elsewhere,
+}
+
+/// Why an input cannot be taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Obstacle {
+    /// The input names no coin that there ever was or will be.
+    Invalid(RejectReason),
+    /// By another payment if `spender` is given or the reply is from the home. Otherwise perhaps by this one.
+    Spent {
+        spender: Option<PaymentId>,
+    },
+    /// A Commit counted on it being at home, and it is not.
+    Stray,
+    Held {
+        holder: PaymentId,
+    },
+    ParentUnseen,
+}
+
+impl Obstacle {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Invalid(_) | Self::Spent { .. })
+    }
+}
