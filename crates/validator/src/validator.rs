@@ -1,0 +1,306 @@
+//! Many tasks at once: attempts, look-ups, and the resolving of claims that others left behind.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use slab::Slab;
+use tollgate_ledger::{Op, Read, Reply, Stale, Ticket, Write};
+use tollgate_payment::{
+    self as payment, Answer, CoinId, CoinStatus, Payment, PaymentId, Question, RetryReason, Status,
+};
+use tollgate_probe::reached;
+use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
+
+use crate::attempt::retry_later;
+use crate::courier::Courier;
+use crate::tickets::Tickets;
+use crate::{Attempt, Call, Dispatch, Effect, World};
+
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// Every question is answered within this time, if only with `retry`. It outlasts a shard's patience.
+    pub deadline: Duration,
+    /// Tasks under way. Admission should keep well below this.
+    pub max_tasks: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { deadline: Duration::from_secs(3), max_tasks: 200_000 }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Each with the tag of its question.
+    pub answers: Vec<(u64, Answer)>,
+    /// Coins that a payment wanted and found spent, each with its spender.
+    pub contested: Vec<(CoinId, PaymentId)>,
+}
+
+pub struct Validator {
+    tuning: Tuning,
+    tasks: Slab<Task>,
+    started: u64,
+    resolving: BTreeSet<Stale>,
+    courier: Courier<Purpose>,
+    tickets: Tickets,
+    pub output: Output,
+}
+
+struct Task {
+    /// Tells it from earlier tenants of its place.
+    number: u64,
+    tag: u64,
+    client: ClientId,
+    deadline: Now,
+    work: Work,
+}
+
+enum Work {
+    Submit(Attempt),
+    Status,
+    Coin,
+    /// The coin is claimed, so it is spent if and only if its holder is accepted.
+    Holder(payment::Output),
+    Resolve(Stale),
+}
+
+#[derive(Clone, Copy)]
+struct Purpose {
+    place: usize,
+    number: u64,
+    call: Call,
+}
+
+/// The world as one task sees it.
+struct Surroundings<'a> {
+    now: Now,
+    task: (usize, u64),
+    client: ClientId,
+    courier: &'a mut Courier<Purpose>,
+    tickets: &'a mut Tickets,
+    contested: &'a mut Vec<(CoinId, PaymentId)>,
+    answer: Option<Answer>,
+}
+
+impl Validator {
+    /// `id` is drawn at random at each start. `wall_clock` is the time since the Unix epoch.
+    pub fn new(now: Now, wall_clock: Duration, id: u64, map: RangeMap, tuning: Tuning) -> Self {
+        let (tasks, resolving, output) = Default::default();
+        let (courier, tickets) = (Courier::new(map), Tickets::new(now, wall_clock, id));
+        Self { tuning, tasks, started: 0, resolving, courier, tickets, output }
+    }
+
+    /// Gives exactly one answer with this tag, by the deadline.
+    pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, question: Question<Payment>) {
+        if let Some(reason) = self.refusal(&question) {
+            return self.output.answers.push((tag, question.deferred(retry_later(reason))));
+        }
+        self.start(now, tag, client, |world| match question {
+            Question::Submit(payment) => Work::Submit(Attempt::begin(payment, world)),
+            Question::Status(payment) => world.read(Read::Status(payment), Work::Status),
+            Question::Coin(coin) => world.read(Read::Coin(coin), Work::Coin),
+        });
+    }
+
+    fn refusal(&self, question: &Question<Payment>) -> Option<RetryReason> {
+        let is_down = |id: PaymentId| self.courier.is_down(id.prefix());
+        let needs_one_down = self.courier.any_down()
+            && match question {
+                Question::Submit(it) => {
+                    is_down(it.id()) || it.inputs().any(|input| is_down(input.coin.payment))
+                }
+                Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => is_down(*payment),
+            };
+        let crowded = self.tasks.len() >= self.tuning.max_tasks;
+        needs_one_down.then_some(RetryReason::NoMajority).or(crowded.then_some(RetryReason::Overloaded))
+    }
+
+    /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
+    /// it never gives the answer.
+    pub fn resolve(&mut self, now: Now, stale: Stale) {
+        if self.courier.is_down(stale.payment.prefix()) || !self.resolving.insert(stale) {
+            return;
+        }
+        self.start(now, 0, ClientId(0), |world| {
+            let op = Op::Write(Write::Abort { payment: stale.payment, ticket: stale.ticket });
+            world.emit(Effect::Ask { call: Call::Abort(stale.ticket), op, empty_handed: true });
+            Work::Resolve(stale)
+        });
+    }
+
+    fn start(&mut self, now: Now, tag: u64, client: ClientId, begin: impl FnOnce(&mut Surroundings) -> Work) {
+        self.started += 1;
+        let Self { courier, tickets, output: Output { contested, .. }, .. } = self;
+        let task = (self.tasks.vacant_key(), self.started);
+        let work = begin(&mut Surroundings { now, task, client, courier, tickets, contested, answer: None });
+        self.tasks.insert(Task {
+            number: self.started,
+            tag,
+            client,
+            deadline: now + self.tuning.deadline,
+            work,
+        });
+    }
+
+    pub fn take_replies(&mut self, now: Now, from: NodeId, group: GroupId, replies: Vec<(u64, Reply)>) {
+        if replies.last().is_some_and(|(_, reply)| *reply != Reply::Elsewhere) {
+            self.courier.heard(group);
+        }
+        for (call, reply) in replies {
+            let Some((purpose, op)) = self.courier.take_reply(now, from, call, &reply) else { continue };
+            if let Reply::Dead { floor } = reply {
+                self.tickets.pass(now, floor);
+            }
+            if is_wanted(&self.tasks, &purpose) {
+                self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
+            } else if let (Op::Write(Write::Claim { ticket, input, .. }), Reply::Granted) = (op, reply) {
+                // The ticket was let go while this claim was outstanding, so before any Commit.
+                reached("validator: a late grant released");
+                self.courier.tell(Op::Write(Write::Release { coin: input.coin, ticket }));
+            }
+        }
+    }
+
+    /// Lets a task act. It returns whether it is over.
+    fn advance(&mut self, now: Now, place: usize, act: impl FnOnce(&mut Work, &mut Surroundings) -> bool) {
+        let Self { courier, tickets, output: Output { contested, answers }, .. } = self;
+        let Task { number, tag, client, work, .. } = &mut self.tasks[place];
+        let mut world = Surroundings {
+            now,
+            task: (place, *number),
+            client: *client,
+            courier,
+            tickets,
+            contested,
+            answer: None,
+        };
+        let over = act(work, &mut world) || world.answer.is_some();
+        answers.extend(world.answer.map(|answer| (*tag, answer)));
+        if over && let Work::Resolve(stale) = self.tasks.remove(place).work {
+            self.resolving.remove(&stale);
+        }
+    }
+
+    /// `serving` says that the news comes from the shard's leader.
+    pub fn learn(&mut self, route: &Route, serving: bool) {
+        self.courier.learn(route);
+        if serving {
+            self.courier.heard(route.group);
+        }
+    }
+
+    pub fn map(&self) -> &RangeMap {
+        &self.courier.map
+    }
+
+    pub fn tasks(&self) -> usize {
+        self.tasks.len()
+    }
+
+    /// Call it every few tens of milliseconds.
+    pub fn tick(&mut self, now: Now) {
+        let late: Vec<usize> =
+            self.tasks.iter().filter(|(_, task)| task.deadline <= now).map(|(at, _)| at).collect();
+        for place in late {
+            reached("validator: a deadline passed");
+            self.advance(now, place, |work, world| work.give_up(RetryReason::NoMajority, world));
+        }
+        self.courier.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
+    }
+
+    pub fn dispatch(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Dispatch)> {
+        self.courier.review(now, false, |purpose| is_wanted(&self.tasks, purpose));
+        self.courier.dispatch()
+    }
+}
+
+fn is_wanted(tasks: &Slab<Task>, purpose: &Purpose) -> bool {
+    tasks.get(purpose.place).filter(|task| task.number == purpose.number).is_some_and(|task| {
+        match &task.work {
+            Work::Submit(attempt) => attempt.wants(purpose.call),
+            _ => true,
+        }
+    })
+}
+
+impl Work {
+    /// Returns whether the task is over even if it gave no answer.
+    fn hear(&mut self, call: Call, reply: Reply, world: &mut Surroundings) -> bool {
+        world.answer = Some(match (&mut *self, reply) {
+            (Self::Submit(attempt), reply) => {
+                attempt.hear(call, reply, world);
+                return false;
+            }
+            (_, Reply::Busy(reason)) => return self.give_up(reason, world),
+            (Self::Status, Reply::Accepted) => Answer::Status(Status::Accepted),
+            (Self::Status, Reply::NotFound) => Answer::Status(Status::NotFound),
+            (Self::Coin, Reply::NotFound) => Answer::Coin(CoinStatus::NotFound),
+            (Self::Coin, Reply::Spent) | (Self::Holder(_), Reply::Accepted) => {
+                Answer::Coin(CoinStatus::Spent)
+            }
+            (Self::Coin, Reply::Present { output, holder: None })
+            | (&mut Self::Holder(output), Reply::NotFound) => Answer::Coin(CoinStatus::Unspent(output)),
+            (Self::Coin, Reply::Present { output, holder: Some(holder) }) => {
+                reached("validator: read a claimed coin");
+                *self = world.read(Read::Status(holder), Self::Holder(output));
+                return false;
+            }
+            (&mut Self::Resolve(Stale { coin, .. }), Reply::Accepted) => {
+                reached("resolver: settled");
+                world.emit(Effect::Tell(Write::Settle { coin }));
+                return true;
+            }
+            (&mut Self::Resolve(Stale { coin, ticket, .. }), Reply::Dead { .. }) => {
+                reached("resolver: released");
+                world.emit(Effect::Tell(Write::Release { coin, ticket }));
+                return true;
+            }
+            _ => panic!("{reply:?} is no reply to {call:?}"),
+        });
+        true
+    }
+
+    fn give_up(&mut self, reason: RetryReason, world: &mut Surroundings) -> bool {
+        match self {
+            Self::Submit(attempt) => attempt.give_up(world),
+            Self::Status => world.answer = Some(Answer::Status(Status::Unavailable(retry_later(reason)))),
+            Self::Coin | Self::Holder(_) => {
+                world.answer = Some(Answer::Coin(CoinStatus::Unavailable(retry_later(reason))))
+            }
+            Self::Resolve(_) => {}
+        }
+        true
+    }
+}
+
+impl Surroundings<'_> {
+    /// Asks, and returns the work that awaits the reply.
+    fn read(&mut self, read: Read, work: Work) -> Work {
+        self.emit(Effect::Ask { call: Call::Read, op: Op::Read(read), empty_handed: true });
+        work
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn ticket(&mut self) -> Ticket {
+        self.tickets.draw(self.now)
+    }
+
+    fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
+        self.courier.map.route(other.prefix()).range.contains(one)
+    }
+
+    fn emit(&mut self, effect: Effect) {
+        match effect {
+            Effect::Ask { call, op, empty_handed } => {
+                let purpose = Purpose { place: self.task.0, number: self.task.1, call };
+                self.courier.ask(self.now, purpose, self.client, empty_handed, op);
+            }
+            Effect::Tell(write) => self.courier.tell(Op::Write(write)),
+            Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
+            Effect::Answer(verdict) => self.answer = Some(Answer::Submit(verdict)),
+        }
+    }
+}
