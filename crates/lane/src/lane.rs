@@ -1,0 +1,348 @@
+//! Handing each event to the part that it is for, and gathering what comes out.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tollgate_directory::{Agent, Command, Directory, Event, Genesis, Memory, Origin, Outcome, View, Vitals};
+use tollgate_ledger::{Reply, Request, Requester, Shard};
+use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
+use tollgate_replica::disk::{Corrupt, Disk, Done, History};
+use tollgate_replica::{Founding, Host};
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, Order, Route};
+use tollgate_validator::{Dispatch, Validator};
+
+use crate::group::Group;
+use crate::report::{Reporter, replica_stats};
+use crate::{Inspection, LedgerTuning, Message, ReplicaTuning, Stats, ValidatorTuning};
+
+/// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
+const FULL_AT_PERCENT: u64 = 90;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub origin: Origin,
+    /// New at every start, and for every lane.
+    pub seed: u64,
+    /// The time since the Unix epoch. It may be wrong.
+    pub wall_clock: Duration,
+    pub tuning: Tuning,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Tuning {
+    pub replica: ReplicaTuning,
+    pub ledger: LedgerTuning,
+    pub validator: ValidatorTuning,
+}
+
+/// [`Lane::poll`] adds to it. The caller takes what it finds.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Some may be for another lane of this same node.
+    pub messages: Vec<(NodeId, Message)>,
+    pub answers: Vec<(u64, Answer)>,
+    /// Coins that a payment wanted and found spent, each with its spender.
+    pub contested: Vec<(CoinId, PaymentId)>,
+    pub outcomes: Vec<(u64, Outcome)>,
+    /// `None` if the node has no such replica, or a blank one.
+    pub inspections: Vec<(u64, Option<Inspection>)>,
+    pub view_changed: bool,
+}
+
+pub struct Lane<D: Disk + History> {
+    me: Requester,
+    lanes: u8,
+    host: Host<Group<D>, D>,
+    validator: Validator,
+    agent: Agent,
+    reporter: Reporter,
+    /// What the replicas here knew at the last tick.
+    routes: Vec<Route>,
+    memory: Memory,
+    stopping: bool,
+    tick: Duration,
+    next_tick: Now,
+    /// It has just told itself something, and has yet to act on it.
+    again: bool,
+    outbox: Vec<(NodeId, Message)>,
+    inspections: Vec<(u64, Option<Inspection>)>,
+}
+
+impl<D: Disk + History + 'static> Lane<D> {
+    /// `known` is the view that the node last saved, or else the one of the genesis.
+    pub fn start(
+        config: Config,
+        known: &View,
+        genesis: &Genesis,
+        disk: D,
+        now: Now,
+    ) -> Result<Self, Corrupt> {
+        let Config { origin, seed, wall_clock, tuning } = config;
+        let mut random = StdRng::seed_from_u64(seed);
+        let blank = {
+            let (genesis, history, tuning) = (genesis.clone(), disk.clone(), tuning.ledger);
+            move |group: GroupId, range: IdRange| match group {
+                GroupId::DIRECTORY => {
+                    Group::Directory(Box::new(Directory::new(&genesis, origin.incarnation)))
+                }
+                _ => Group::Shard(Box::new(Shard::new(range, history.clone(), tuning.clone()))),
+            }
+        };
+        let routes =
+            genesis.routes_on(origin.node).filter(|it| it.group.lane_key() % origin.lanes == origin.lane);
+        let founding =
+            routes.map(|it| Founding { route: it.clone(), machine: blank(it.group, it.range) }).collect();
+        let (start, tick) = ((origin.node, origin.incarnation), tuning.replica.tick);
+        let mut host = Host::start(now, start, tuning.replica, random.next_u64(), disk, founding, blank)?;
+        known.routes().for_each(|route| host.heed(route));
+
+        let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64() };
+        Ok(Self {
+            me,
+            lanes: origin.lanes,
+            host,
+            validator: Validator::new(now, wall_clock, me.validator, known.shards.clone(), tuning.validator),
+            agent: Agent::new(origin, known.clone(), now),
+            reporter: Reporter::default(),
+            routes: Vec::new(),
+            memory: Memory::default(),
+            stopping: false,
+            tick,
+            next_tick: now,
+            again: false,
+            outbox: Vec::new(),
+            inspections: Vec::new(),
+        })
+    }
+
+    /// Ends in exactly one answer with this tag. A payment's signatures must have been checked.
+    pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, question: Question<Payment>) {
+        self.validator.ask(now, tag, client, question);
+    }
+
+    /// Ends in exactly one outcome with this tag.
+    pub fn command(&mut self, now: Now, tag: u64, command: Command) {
+        self.agent.command(now, tag, command);
+    }
+
+    /// Asks a node for its replica's books. The question or its answer may be lost, or copied.
+    pub fn inspect(&mut self, tag: u64, node: NodeId, group: GroupId) {
+        self.outbox.push((node, Message::Inspect { group, asker: self.me, tag }));
+    }
+
+    /// Void unless this lane leads the group. The directory's orders take the same way.
+    pub fn order(&mut self, now: Now, order: Order) {
+        self.host.order(now, order);
+    }
+
+    pub fn disk_done(&mut self, now: Now, done: Done) {
+        self.host.disk_done(now, done);
+    }
+
+    /// For this long, replicas here trust the disk if they cannot hear from every voter.
+    pub fn vouch(&mut self, now: Now, duration: Duration) {
+        self.host.vouch(now, duration);
+    }
+
+    /// Gives away every leadership, and takes none from now on.
+    pub fn hand_over(&mut self) {
+        self.stopping = true;
+        self.host.hand_over();
+        self.agent.hurry();
+    }
+
+    /// The whole node's.
+    pub fn set_memory(&mut self, memory: Memory) {
+        self.memory = memory;
+    }
+
+    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        match message {
+            Message::Requests { group, lane, validator, requests } => {
+                self.take_requests(now, group, Requester { node: from, lane, validator }, requests);
+            }
+            Message::Replies { group, validator, replies, .. } if validator == self.me.validator => {
+                self.validator.take_replies(now, from, group, replies);
+            }
+            Message::Probe { group, lane } => {
+                let local = self.host.shard_covering(group.first()).and_then(|group| self.host.route(group));
+                let route = local.unwrap_or_else(|| self.validator.map().route(group.first()).clone());
+                let serving = self.host.leads(route.group);
+                self.outbox.push((from, Message::Route { lane, route, serving }));
+            }
+            Message::Route { route, serving, .. } => self.validator.learn(&route, serving),
+            Message::Replica(message) => self.host.receive(now, from, message),
+            Message::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
+                Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
+                    directory.receive(now, from, message);
+                }
+                _ => self.agent.receive(now, from, message),
+            },
+            Message::Inspect { group, asker, tag } => {
+                self.outbox
+                    .push((from, Message::Inspected { asker, tag, inspection: self.inspection(group) }));
+            }
+            Message::Inspected { asker, tag, inspection } if asker == self.me => {
+                self.inspections.push((tag, inspection));
+            }
+            // These were meant for an earlier start.
+            Message::Replies { .. } | Message::Inspected { .. } => {}
+        }
+    }
+
+    fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<Request>) {
+        let taken = match self.host.machine_mut(group) {
+            Some(Group::Shard(shard)) => shard.take(now, from, requests),
+            _ => Err(requests),
+        };
+        if let Err(requests) = taken {
+            let replies =
+                requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
+            self.outbox.push(replies_to(from, group, replies.collect()));
+        }
+    }
+
+    /// Does all that can be done now, and adds the effects to `output`.
+    pub fn poll(&mut self, now: Now, output: &mut Output) {
+        if now >= self.next_tick {
+            self.next_tick = now + self.tick;
+            self.tick(now);
+        }
+        self.poll_agent(now, output);
+        self.poll_validator(now, output);
+        self.deliver(now, output);
+        self.poll_host(now);
+        self.again = self.deliver(now, output);
+        // Replies from this lane's own shards lead to new requests, which the next poll takes up.
+        self.poll_validator(now, output);
+        self.again |= self.deliver(now, output);
+        output.inspections.append(&mut self.inspections);
+    }
+
+    /// When to poll again if nothing arrives.
+    pub fn deadline(&self) -> Now {
+        let directory = match self.host.machine(GroupId::DIRECTORY) {
+            Some(Group::Directory(directory)) => directory.deadline(),
+            _ => None,
+        };
+        let unsent = (self.again || !self.outbox.is_empty()).then_some(Now::ZERO);
+        let others = [directory, unsent, Some(self.host.deadline()), Some(self.agent.deadline())];
+        others.into_iter().flatten().fold(self.next_tick, Now::min)
+    }
+
+    fn tick(&mut self, now: Now) {
+        self.validator.tick(now);
+        let Memory { used_bytes, limit_bytes } = self.memory;
+        let full = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
+        for (_, machine) in self.host.machines_mut() {
+            if let Group::Shard(shard) = machine {
+                shard.tick(now, full).into_iter().for_each(|stale| self.validator.resolve(now, stale));
+            }
+        }
+        let routes: Vec<Route> = self.host.statuses().filter_map(|status| status.route).collect();
+        if routes != self.routes {
+            self.agent.hurry();
+            let shards = routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
+            shards.for_each(|route| self.validator.learn(route, false));
+            self.routes = routes;
+        }
+    }
+
+    fn poll_agent(&mut self, now: Now, output: &mut Output) {
+        let Self { host, reporter, memory, stopping, .. } = self;
+        self.agent.tick(now, || Vitals {
+            memory: *memory,
+            stopping: *stopping,
+            replicas: reporter.reports(now, host),
+        });
+        for event in self.agent.take_events() {
+            match event {
+                Event::Send((to, lane_key, message)) => {
+                    self.outbox.push((to, Message::Directory { lane_key, message }))
+                }
+                Event::Order(order) => self.host.order(now, order),
+                Event::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
+                Event::Vouch(duration) => self.host.vouch(now, duration),
+                Event::Route(route) => {
+                    self.host.heed(&route);
+                    if route.group != GroupId::DIRECTORY {
+                        self.validator.learn(&route, false);
+                    }
+                }
+                Event::ViewChanged => output.view_changed = true,
+            }
+        }
+    }
+
+    fn poll_validator(&mut self, now: Now, output: &mut Output) {
+        let Requester { lane, validator, .. } = self.me;
+        self.outbox.extend(self.validator.dispatch(now).map(|(to, dispatch)| match dispatch {
+            Dispatch::Requests(group, requests) => {
+                (to, Message::Requests { group, lane, validator, requests })
+            }
+            Dispatch::Probe(group) => (to, Message::Probe { group, lane }),
+        }));
+        output.answers.append(&mut self.validator.output.answers);
+        output.contested.append(&mut self.validator.output.contested);
+    }
+
+    fn poll_host(&mut self, now: Now) {
+        if let Some(Group::Directory(directory)) = self.host.machine_mut(GroupId::DIRECTORY) {
+            directory.tick(now);
+        }
+        self.outbox.extend(self.host.poll(now).map(|(to, message)| (to, Message::Replica(message))));
+        for (group, machine) in self.host.machines_mut() {
+            match machine {
+                Group::Shard(shard) => {
+                    self.outbox
+                        .extend(shard.take_replies().map(|(to, replies)| replies_to(to, group, replies)));
+                }
+                Group::Directory(directory) => {
+                    let messages = directory.take_messages().into_iter();
+                    self.outbox.extend(
+                        messages
+                            .map(|(to, lane_key, message)| (to, Message::Directory { lane_key, message })),
+                    );
+                }
+            }
+        }
+    }
+
+    /// Takes in what this lane sent to itself, and passes the rest on. Returns whether it took any.
+    fn deliver(&mut self, now: Now, output: &mut Output) -> bool {
+        let mut took_any = false;
+        for (to, message) in std::mem::take(&mut self.outbox) {
+            if to == self.me.node && message.lane_key() % self.lanes == self.me.lane {
+                took_any = true;
+                self.receive(now, to, message);
+            } else {
+                output.messages.push((to, message));
+            }
+        }
+        took_any
+    }
+
+    /// The books of this lane's replica of the shard.
+    pub fn inspection(&self, group: GroupId) -> Option<Inspection> {
+        let Group::Shard(shard) = self.host.machine(group)? else { return None };
+        let applied = self.host.statuses().find(|status| status.group == group)?.applied;
+        Some(Inspection { applied, audit: shard.book().audit() })
+    }
+
+    pub fn view(&self) -> &View {
+        self.agent.view()
+    }
+
+    /// Whether it could stop now without failing a request or causing an election.
+    pub fn is_idle(&self) -> bool {
+        self.validator.tasks() == 0 && !self.host.leads_any()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats { tasks: self.validator.tasks(), replicas: replica_stats(&self.host) }
+    }
+}
+
+fn replies_to(to: Requester, group: GroupId, replies: Vec<(u64, Reply)>) -> (NodeId, Message) {
+    (to.node, Message::Replies { group, lane: to.lane, validator: to.validator, replies })
+}
