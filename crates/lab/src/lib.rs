@@ -17,12 +17,17 @@
 //! # Ok(()) }
 //! ```
 
+pub mod bench;
 mod courier;
+pub mod demo;
+mod display;
+pub mod import;
 mod link;
 mod load;
 mod minting;
 mod part;
 mod stock;
+mod target;
 mod workload;
 
 pub use courier::{Exchange, Observer};
@@ -31,4 +36,5 @@ pub use load::{Latencies, Load, Mix, NEVER_MS, Plan, Progress, Run, Second, Tall
 pub use minting::mint_stock;
 pub use part::Part;
 pub use stock::Stock;
+pub use target::{audit_when_quiet, endpoints_of};
 pub use workload::{Counts, Extra, Workload};

@@ -3,12 +3,11 @@
 //! The mints are ordinary payments. The same mint always has the same ID, so sending one twice does no harm.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, TryRecvError};
+use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tollgate_client::Endpoint;
@@ -17,8 +16,8 @@ use tollgate_payment::{Answer, Ledger, Payment, Question, SecretKey, Verdict};
 use crate::courier::{Courier, Purpose};
 use crate::{Part, Stock};
 
-const MINTS_PER_CHUNK: u64 = 512;
-const CHUNKS_SIGNED_AT_ONCE: u64 = 32;
+const MINTS_PER_CHUNK: usize = 256;
+const MINTS_SIGNED_AT_ONCE: usize = 16_384;
 const OPEN_MINTS_PER_ENDPOINT: usize = 4096;
 const TICK: Duration = Duration::from_millis(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -29,6 +28,8 @@ struct Mint {
 
 impl Purpose for Mint {}
 
+type Chunk = Vec<(Mint, Bytes)>;
+
 /// Creates the starting coins, or `part` of them while other machines do the rest. `progress` counts coins.
 pub async fn mint_stock(
     endpoints: &[Endpoint],
@@ -37,47 +38,51 @@ pub async fn mint_stock(
     part: Part,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let (ledger, count, stock) = (*stock.ledger(), part.among(stock.mints()), stock.clone());
-    mint_all(endpoints, ledger, issuer, count, move |n| stock.mint(part.nth(n)), progress).await
+    let (ledger, stock) = (*stock.ledger(), stock.clone());
+    let mints = (0..part.among(stock.mints())).map(move |n| Ok(stock.mint(part.nth(n))));
+    mint_all(endpoints, ledger, issuer, mints, progress).await
 }
 
-/// Signs and submits `mint(0)` to `mint(count - 1)`, and returns when all are accepted.
+/// Signs and submits the mints, and returns when all are accepted.
 pub(crate) async fn mint_all(
     endpoints: &[Endpoint],
     ledger: Ledger,
     issuer: &SecretKey,
-    count: u64,
-    mint: impl Fn(u64) -> Payment + Send + Sync + 'static,
+    mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     progress: &ProgressBar,
 ) -> Result<()> {
-    ensure!(
-        issuer.public() == ledger.issuer,
-        "this key is not the ledger's issuer, who is {}",
-        ledger.issuer
-    );
+    ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
+    let (sender, chunks) = crossbeam_channel::bounded(2 * MINTS_SIGNED_AT_ONCE / MINTS_PER_CHUNK);
     let issuer = issuer.clone();
-    let sign = move |number| {
-        let mint = mint(number);
-        let signed = mint.sign(&ledger, &[&issuer]).expect("only the issuer signs a mint");
+    let signer = tokio::task::spawn_blocking(move || sign(mints, ledger, &issuer, sender));
+    let most_open = OPEN_MINTS_PER_ENDPOINT * endpoints.len();
+    submit(Courier::connect(endpoints, None).await, chunks, most_open, progress).await?;
+    signer.await?
+}
+
+fn sign(
+    mut mints: impl Iterator<Item = Result<Payment>>,
+    ledger: Ledger,
+    issuer: &SecretKey,
+    chunks: Sender<Chunk>,
+) -> Result<()> {
+    let sign_one = |mint: &Payment| {
+        let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
         (Mint { coins: mint.output_count() }, signed.bytes().clone())
     };
-    let (sender, chunks) = crossbeam_channel::bounded(2 * CHUNKS_SIGNED_AT_ONCE as usize);
-    thread::spawn(move || {
-        let at_once = MINTS_PER_CHUNK * CHUNKS_SIGNED_AT_ONCE;
-        (0..count).step_by(at_once as usize).try_for_each(|first| {
-            let mints = (first as usize..count.min(first + at_once) as usize).into_par_iter();
-            let signed: Vec<_> =
-                mints.map(|number| sign(number as u64)).chunks(MINTS_PER_CHUNK as usize).collect();
-            signed.into_iter().try_for_each(|chunk| sender.send(chunk))
-        })
-    });
-    let most_open = OPEN_MINTS_PER_ENDPOINT * endpoints.len();
-    submit(Courier::connect(endpoints, None).await, chunks, most_open, progress).await
+    loop {
+        let unsigned: Vec<Payment> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE).collect::<Result<_>>()?;
+        let signed: Vec<Chunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
+        signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
+        if unsigned.len() < MINTS_SIGNED_AT_ONCE {
+            return Ok(());
+        }
+    }
 }
 
 async fn submit(
     mut courier: Courier<Mint>,
-    chunks: Receiver<Vec<(Mint, Bytes)>>,
+    chunks: Receiver<Chunk>,
     most_open: usize,
     progress: &ProgressBar,
 ) -> Result<()> {

@@ -51,14 +51,14 @@ enum Command {
         #[arg(long, value_name = "ADDRESS")]
         to: Option<PublicKey>,
         #[command(flatten)]
-        issuer: Issuer,
+        issuer: IssuerArgs,
     },
     /// Take some of this wallet's money out of the ledger, with the issuer's key
     Redeem {
         /// In minor units
         amount: Amount,
         #[command(flatten)]
-        issuer: Issuer,
+        issuer: IssuerArgs,
     },
     /// Pay someone, and print the coin that they must be told of
     Pay {
@@ -85,7 +85,7 @@ enum Command {
 }
 
 #[derive(Debug, clap::Args)]
-struct Issuer {
+pub struct IssuerArgs {
     /// The issuer's key [default: issuer.key in the admin folder]
     #[arg(long, env = "TOLLGATE_ISSUER_KEY", value_name = "FILE")]
     issuer_key: Option<PathBuf>,
@@ -94,8 +94,8 @@ struct Issuer {
     admin_dir: PathBuf,
 }
 
-impl Issuer {
-    fn key(&self) -> Result<SecretKey> {
+impl IssuerArgs {
+    pub fn key(&self) -> Result<SecretKey> {
         let path = self.issuer_key.clone().unwrap_or_else(|| self.admin_dir.join("issuer.key"));
         read_key(&path).context("the issuer's key is needed; name it with --issuer-key")
     }

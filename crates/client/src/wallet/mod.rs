@@ -20,7 +20,7 @@ use tollgate_payment::{
     PublicKey, RejectReason, Rejection, SecretKey, SignedPayment,
 };
 
-pub use commands::{Args, run};
+pub use commands::{Args, IssuerArgs, run};
 pub use files::{create_key, read_key};
 
 use crate::{Client, Coin, Error};

@@ -1,0 +1,136 @@
+//! The flags of `tollgate bench`.
+
+use std::path::PathBuf;
+
+use clap::value_parser;
+use tollgate_client::ConnectArgs;
+use tollgate_client::wallet::IssuerArgs;
+
+use super::report;
+use crate::Part;
+
+/// Measure throughput and latency under a workload, and check every answer
+///
+/// It starts a local cluster and removes it afterwards, unless it is given --endpoints. The load is
+/// open-loop: latency runs from a payment's planned send time, and an unanswered payment is infinitely slow.
+/// It exits with an error if any answer was wrong.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+#[command(mut_arg("endpoints", |flag| flag.help("A running cluster's nodes, separated by commas")))]
+pub struct Args {
+    #[command(subcommand)]
+    pub(super) command: Option<Command>,
+    #[command(flatten)]
+    pub(super) options: Options,
+}
+
+#[derive(clap::Subcommand)]
+pub(super) enum Command {
+    /// Add up the results of load machines that ran the parts of one benchmark
+    Merge {
+        /// Files that `bench --out` wrote
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Turn results into Markdown with charts
+    Report(report::Args),
+}
+
+#[derive(clap::Args)]
+pub(super) struct Options {
+    /// `retail`, `pairs`, or a TOML file like those in workloads/
+    #[arg(long, default_value = "retail")]
+    pub workload: String,
+    /// How many coins to start with
+    #[arg(long, default_value_t = 2_000_000)]
+    pub coins: u64,
+    /// Payments a second from this machine. Several rates, with commas, run in turn on the same ledger
+    #[arg(long, default_value = "10000", value_delimiter = ',', value_parser = value_parser!(u64).range(1..1 << 32))]
+    pub rate: Vec<u64>,
+    /// Then search for the highest rate with p99 within 100 ms and no growing backlog
+    #[arg(long, conflicts_with = "start_at")]
+    pub capacity: bool,
+    /// The length of each measured window
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=86_400))]
+    pub seconds: u64,
+    /// Seconds of load before each window
+    #[arg(long, default_value_t = 3, value_name = "SECONDS", value_parser = value_parser!(u64).range(..=86_400))]
+    pub warm_up: u64,
+    /// Decides the owners, coins and payments [default: a new one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Threads that send [default: one for each eight cores, up to four]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
+    /// Memory for signatures that are made before the start; any others are made along the way
+    #[arg(long, default_value_t = 3072, value_name = "MIB")]
+    pub sign_ahead_mib: u32,
+    /// Kept with the results, and names their curve in a report
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub label: String,
+    #[command(flatten)]
+    pub output: Output,
+    #[command(flatten)]
+    pub local: Local,
+    #[command(flatten)]
+    pub remote: Remote,
+    #[command(flatten)]
+    pub connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Output {
+    /// Print the figures as one JSON object. The latency of an unanswered payment shows as 1e9 ms
+    #[arg(long)]
+    pub json: bool,
+    /// Keep the raw results, for `bench merge` and `bench report`
+    #[arg(long, value_name = "FILE")]
+    pub out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The local cluster")]
+pub(super) struct Local {
+    /// Nodes, each a process, in three zones
+    #[arg(long, default_value_t = 6)]
+    pub nodes: usize,
+    /// Shards to start with [default: as `tollgate init` chooses]
+    #[arg(long)]
+    pub shards: Option<usize>,
+    /// A key of node.toml and its value, for every node
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// Use TLS and credentials on the public API too
+    #[arg(long)]
+    pub secure: bool,
+    /// Keep the cluster's folder, which is under TMPDIR, with its logs
+    #[arg(long)]
+    pub keep: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A running cluster, with --endpoints")]
+pub(super) struct Remote {
+    #[command(flatten)]
+    pub issuer: IssuerArgs,
+    /// This machine's share of the coins, when several make the load: 1/4 to 4/4
+    #[arg(long, default_value_t = Part::WHOLE, value_name = "I/N", requires_all = ["seed", "endpoints"])]
+    pub part: Part,
+    /// Import this part's share of the coins, and stop
+    #[arg(long, requires_all = ["seed", "endpoints"], conflicts_with = "skip_import")]
+    pub import_only: bool,
+    /// The coins of this seed are there already
+    #[arg(long, requires_all = ["seed", "endpoints"])]
+    pub skip_import: bool,
+    /// Note in this file which coins are left; if it exists, go on from those and import nothing
+    #[arg(long, value_name = "FILE", requires_all = ["seed", "endpoints"])]
+    pub resume: Option<PathBuf>,
+    /// When the first warm-up begins, the same for every part. Leave time for the import and the signing
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    pub start_at: Option<u64>,
+    /// With --start-at and several rates: the time between runs, for last answers and for signing
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    pub pause: u64,
+}

@@ -1,0 +1,176 @@
+//! The figures that we quote, each worked out in one place from a raw measurement.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use tollgate_payment::RetryReason;
+
+use super::results::Measurement;
+use super::usage::Usage;
+use crate::display::{millis, whole};
+use crate::{Mix, Second};
+
+pub const P99_LIMIT_MS: f64 = 100.0;
+
+/// Those of the servers are `None` if no node's statistics could be read.
+#[derive(Debug, Clone, Serialize)]
+pub struct Figures {
+    pub rate: u64,
+    pub seconds: usize,
+    /// Whether p99 was within the limit, with no backlog beyond that at the end, and no wrong answer.
+    pub held: bool,
+    pub accepted_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub worst_10s_p99_ms: f64,
+    pub unanswered: u64,
+    pub final_backlog: u64,
+    pub violations: u64,
+    pub retries: BTreeMap<RetryReason, u64>,
+    pub failovers: u64,
+    pub nodes_measured: usize,
+    pub server_cpu_us_per_payment: Option<f64>,
+    /// The CPU of the busiest node, over the mean.
+    pub busiest_node: Option<f64>,
+    /// All resident memory at the end of the window, over the unspent coins of all replicas.
+    pub memory_bytes_per_coin: Option<f64>,
+    /// Writes to links between nodes.
+    pub packets_per_payment: Option<f64>,
+    pub disk_bytes_per_payment: Option<f64>,
+    pub generator_cores: f64,
+    /// If this nears the latencies, the generator was the bottleneck.
+    pub generator_worst_lag_ms: f64,
+    pub mix: Mix,
+}
+
+/// A run over time. The first four have a value for each second, the others for each span between samples.
+#[derive(Serialize)]
+pub struct Series {
+    pub accepted: Vec<u64>,
+    pub p50_ms: Vec<f64>,
+    pub p99_ms: Vec<f64>,
+    pub backlog: Vec<u64>,
+    pub span_ends_s: Vec<u64>,
+    pub server_cpu_us_per_payment: Vec<f64>,
+    pub server_memory_bytes: Vec<u64>,
+}
+
+impl Figures {
+    pub fn of(run: &Measurement) -> Self {
+        let (tally, window) = (&run.tally, run.tally.window());
+        let used_by =
+            |counter: fn(&Usage) -> u64| run.servers.values().map(move |node| growth(node, counter) as f64);
+        let per_payment = |counter| ratio(used_by(counter).sum(), window.accepted as f64);
+        let at_end = |gauge: fn(&Usage) -> u64| {
+            run.servers.values().filter_map(|node| node.last()).map(gauge).sum::<u64>() as f64
+        };
+        let cpu = || used_by(|usage| usage.cpu_us);
+        let p99_ms = window.quantile_ms(0.99);
+        let keeps_up = window.backlog as f64 <= (run.rate as f64 * P99_LIMIT_MS / 1e3).ceil();
+        Self {
+            rate: run.rate,
+            seconds: tally.seconds.len(),
+            held: p99_ms <= P99_LIMIT_MS && keeps_up && window.unanswered() == 0 && tally.violations == 0,
+            accepted_per_s: tally.accepted_per_s(),
+            p50_ms: window.quantile_ms(0.5),
+            p99_ms,
+            p999_ms: window.quantile_ms(0.999),
+            max_ms: window.quantile_ms(1.0),
+            worst_10s_p99_ms: tally.worst_p99_ms(10),
+            unanswered: window.unanswered(),
+            final_backlog: window.backlog,
+            violations: tally.violations,
+            retries: tally.retries.clone(),
+            failovers: tally.failovers,
+            nodes_measured: run.servers.len(),
+            server_cpu_us_per_payment: per_payment(|usage| usage.cpu_us),
+            busiest_node: ratio(cpu().fold(0.0, f64::max) * run.servers.len() as f64, cpu().sum()),
+            memory_bytes_per_coin: ratio(at_end(|usage| usage.resident_bytes), at_end(|usage| usage.coins)),
+            packets_per_payment: per_payment(|usage| usage.packets),
+            disk_bytes_per_payment: per_payment(|usage| usage.disk_bytes),
+            generator_cores: run.generator_cpu_s / tally.seconds.len() as f64,
+            generator_worst_lag_ms: window.send_lag_ms,
+            mix: tally.mix,
+        }
+    }
+}
+
+impl Measurement {
+    pub fn series(&self) -> Series {
+        let seconds = &self.tally.seconds;
+        let mut spans: BTreeMap<u64, (f64, u64)> = BTreeMap::new();
+        for span in self.servers.values().flat_map(|node| node.windows(2)) {
+            let accepted =
+                seconds[span[0].second as usize..span[1].second as usize].iter().map(|s| s.accepted);
+            let (cpu_us_per_payment, memory) = spans.entry(span[1].second).or_default();
+            *cpu_us_per_payment +=
+                growth(span, |usage| usage.cpu_us) as f64 / accepted.sum::<u64>().max(1) as f64;
+            *memory += span[1].resident_bytes;
+        }
+        let quantile =
+            |quantile| seconds.iter().map(|second: &Second| second.quantile_ms(quantile)).collect();
+        Series {
+            accepted: seconds.iter().map(|second| second.accepted).collect(),
+            p50_ms: quantile(0.5),
+            p99_ms: quantile(0.99),
+            backlog: seconds.iter().map(|second| second.backlog).collect(),
+            span_ends_s: spans.keys().copied().collect(),
+            server_cpu_us_per_payment: spans.values().map(|(cpu, _)| (cpu * 10.0).round() / 10.0).collect(),
+            server_memory_bytes: spans.values().map(|(_, memory)| *memory).collect(),
+        }
+    }
+}
+
+/// How much a node's counter grew. One that fell belongs to a new process, and began at zero.
+fn growth(samples: &[Usage], counter: fn(&Usage) -> u64) -> u64 {
+    let step = |before, after: u64| after.checked_sub(before).unwrap_or(after);
+    samples.windows(2).map(|span| step(counter(&span[0]), counter(&span[1]))).sum()
+}
+
+fn ratio(above: f64, below: f64) -> Option<f64> {
+    (above > 0.0 && below > 0.0).then(|| above / below)
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = if self.held { "held" } else { "NOT held" };
+        writeln!(f, "{} a second for {} s: {verdict}", whole(self.rate as f64), self.seconds)?;
+        let Self { unanswered, violations, failovers, .. } = self;
+        let accepted = whole(self.accepted_per_s);
+        writeln!(f, "  accepted   {accepted} a second; {unanswered} unanswered, {violations} wrong answers")?;
+        let [p50, p99, p999, max, worst] =
+            [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.worst_10s_p99_ms].map(millis);
+        writeln!(
+            f,
+            "  latency    p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; p99 of the worst 10 s {worst}"
+        )?;
+        if let Some(cpu) = self.server_cpu_us_per_payment {
+            let [packets, disk, memory] =
+                [self.packets_per_payment, self.disk_bytes_per_payment, self.memory_bytes_per_coin]
+                    .map(Option::unwrap_or_default);
+            write!(
+                f,
+                "  servers    {cpu:.1} µs of CPU, {packets:.2} packets and {disk:.0} bytes of disk a payment; "
+            )?;
+            writeln!(f, "{memory:.0} bytes of memory a coin")?;
+        }
+        if !self.retries.is_empty() || *failovers > 0 {
+            let retries: String =
+                self.retries.iter().map(|(why, count)| format!("{count} {}, ", why.code())).collect();
+            writeln!(f, "  retries    {retries}{failovers} failovers")?;
+        }
+        let lag = millis(self.generator_worst_lag_ms);
+        write!(f, "  generator  {:.1} cores, at worst {lag} behind its plan", self.generator_cores)?;
+        if self.mix.short_of_inputs > 0 {
+            write!(
+                f,
+                "; {} payments had fewer inputs than drawn, for want of coins",
+                self.mix.short_of_inputs
+            )?;
+        }
+        Ok(())
+    }
+}

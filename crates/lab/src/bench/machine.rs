@@ -1,0 +1,67 @@
+//! What kind of machine a figure was taken on.
+
+use std::fs;
+use std::hint::black_box;
+use std::time::Duration;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tollgate_payment::Backend;
+
+const REFERENCE_SIGNATURES: u32 = 2000;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Machine {
+    pub processor: String,
+    pub cores: usize,
+    pub has_ifma: bool,
+    /// Over the minute before the benchmark. Above about 1, other work was running.
+    pub load_average: Option<f64>,
+}
+
+impl Machine {
+    pub fn this_one() -> Self {
+        let cpuinfo = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+        let model = cpuinfo.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": "));
+        let loadavg = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        Self {
+            processor: model.map_or(std::env::consts::ARCH, |(_, name)| name).to_owned(),
+            cores: cores(),
+            has_ifma: Backend::fastest() == Backend::Ifma,
+            load_average: loadavg.split(' ').next().and_then(|figure| figure.parse().ok()),
+        }
+    }
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// What this process has used so far.
+pub fn own_cpu() -> Duration {
+    read(ClockId::ProcessCPUTime)
+}
+
+/// The yardstick: one unbatched `verify_strict` of `ed25519-dalek`, with the decoding of the key.
+///
+/// It is CPU time, taken while no load runs. A slower yardstick would flatter the servers.
+pub fn reference_verify_us() -> f64 {
+    let message = [7; 32];
+    let sign = |_| {
+        let key = SigningKey::from_bytes(&rand::random());
+        (key.verifying_key().to_bytes(), key.sign(&message))
+    };
+    let signed: Vec<_> = (0..REFERENCE_SIGNATURES).map(sign).collect();
+    let before = read(ClockId::ThreadCPUTime);
+    for (key, signature) in &signed {
+        let checked =
+            VerifyingKey::from_bytes(black_box(key)).and_then(|key| key.verify_strict(&message, signature));
+        assert!(checked.is_ok());
+    }
+    (read(ClockId::ThreadCPUTime) - before).as_secs_f64() * 1e6 / f64::from(REFERENCE_SIGNATURES)
+}
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
+}

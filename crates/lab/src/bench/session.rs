@@ -1,0 +1,254 @@
+//! One benchmark, from an empty folder to its results.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use tollgate_admin::Admin;
+use tollgate_client::{Client, Endpoint};
+use tollgate_local::{LocalCluster, Spec};
+
+use super::args::{Local, Options};
+use super::figures::Figures;
+use super::machine::{self, Machine};
+use super::results::{Measurement, Results, Setup};
+use super::{capacity, usage};
+use crate::display::{bar, millis, whole};
+use crate::{Load, Plan, Run, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+
+/// A log gets a line of progress this often.
+const LOG_EVERY_S: u64 = 10;
+
+struct Session<'a> {
+    options: &'a Options,
+    /// Unless we were given endpoints.
+    cluster: Option<LocalCluster>,
+    endpoints: Vec<Endpoint>,
+    admins: BTreeMap<String, Admin>,
+}
+
+pub async fn run(options: &Options) -> Result<Results> {
+    let workload = Workload::find(&options.workload)?;
+    let (machine, reference_verify_us) = (Machine::this_one(), machine::reference_verify_us());
+    let mut session = Session::open(options).await?;
+
+    let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let stock = Arc::new(Stock::new(ledger, &workload, options.coins, seed)?);
+    let threads = options.threads.map_or((machine.cores / 8).clamp(1, 4), usize::from);
+    let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads)?;
+    let notes = options.remote.resume.as_deref();
+    let import_s = match notes.filter(|notes| notes.exists()) {
+        Some(notes) => resume(&mut load, notes).map(|()| None)?,
+        None if options.remote.skip_import => None,
+        None => Some(session.import(&stock).await?),
+    };
+
+    let setup = Setup {
+        label: options.label.clone(),
+        workload: Path::new(&options.workload).file_stem().unwrap_or_default().display().to_string(),
+        workload_definition: workload,
+        nodes: session.count_nodes().await,
+        coins: options.coins,
+        owners: stock.keys().len(),
+        seed,
+        ledger: ledger.id,
+        parts: vec![options.remote.part.to_string()],
+        secure: session.endpoints[0].url().starts_with("https:"),
+        settings: options.local.set.clone(),
+        import_s,
+        commit: env!("TOLLGATE_COMMIT").into(),
+        machine,
+        reference_verify_us,
+    };
+    let runs = if options.remote.import_only { Vec::new() } else { session.measure_all(load).await? };
+    Ok(Results { setup, runs, audit_failures: session.audit().await })
+}
+
+impl<'a> Session<'a> {
+    async fn open(options: &'a Options) -> Result<Self> {
+        let cluster = if options.connect.endpoints.is_empty() {
+            Some(start_cluster(&options.local).await?)
+        } else {
+            None
+        };
+        let endpoints = match &cluster {
+            Some(cluster) => endpoints_of(cluster)?,
+            None => options.connect.endpoints()?,
+        };
+        let admin = |endpoint: &Endpoint| Ok((endpoint.url().to_owned(), Admin::new(endpoint.clone())?));
+        let admins = endpoints.iter().map(admin).collect::<Result<_>>()?;
+        Ok(Self { options, cluster, endpoints, admins })
+    }
+
+    /// The cluster may have more nodes than we send to.
+    async fn count_nodes(&self) -> usize {
+        match self.admins[self.endpoints[0].url()].status().await {
+            Ok(status) if self.cluster.is_none() => status.nodes.iter().filter(|node| node.up).count(),
+            _ => self.endpoints.len(),
+        }
+    }
+
+    /// Returns the seconds that it took.
+    async fn import(&self, stock: &Arc<Stock>) -> Result<f64> {
+        let issuer = match &self.cluster {
+            Some(cluster) => cluster.issuer()?,
+            None => self.options.remote.issuer.key()?,
+        };
+        let (part, started) = (self.options.remote.part, Instant::now());
+        let coins = part.among(stock.coins());
+        let what = format!("{} coins", whole(coins as f64));
+        mint_stock(&self.endpoints, &issuer, stock, part, &bar(&format!("Importing {what}"), coins)).await?;
+        let seconds = started.elapsed().as_secs_f64();
+        eprintln!("Imported {what} in {seconds:.1} s.");
+        Ok(seconds)
+    }
+
+    async fn measure_all(&self, mut load: Load) -> Result<Vec<Measurement>> {
+        let notes = self.options.remote.resume.as_deref();
+        if let Some(notes) = notes {
+            // Emptied for now, since a run that dies would leave them naming spent coins.
+            File::create(notes).with_context(|| format!("cannot write {}", notes.display()))?;
+        }
+        let mut runs = Vec::new();
+        while let Some(rate) = self.next_rate(&runs) {
+            let run;
+            (load, run) = self.measure(load, self.plan(rate, runs.len() as u64)).await?;
+            eprintln!("{}", Figures::of(&run));
+            runs.push(run);
+        }
+        if let Some(notes) = notes {
+            let mut file = BufWriter::new(File::create(notes)?);
+            load.save(&mut file)?;
+            file.flush()?;
+        }
+        Ok(runs)
+    }
+
+    fn next_rate(&self, runs: &[Measurement]) -> Option<u64> {
+        if let Some(rate) = self.options.rate.get(runs.len()) {
+            return Some(*rate);
+        }
+        let is_sound = runs.iter().all(|run| run.tally.violations == 0 && run.tally.left_open == 0);
+        let tried = runs.iter().map(|run| (run.rate, Figures::of(run).held));
+        capacity::next_rate(tried).filter(|_| self.options.capacity && is_sound)
+    }
+
+    fn plan(&self, rate: u64, earlier_runs: u64) -> Plan {
+        let Options { seconds, warm_up, sign_ahead_mib, ref remote, .. } = *self.options;
+        let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
+        let plan = Plan {
+            warm_up_s: warm_up,
+            start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
+            sign_ahead_bytes: u64::from(sign_ahead_mib) << 20,
+            signing: bar("Signing ahead", 100),
+            ..Plan::new(rate, seconds)
+        };
+        // Half of a pause is left for signing the next run.
+        let pause = Duration::from_secs(remote.pause);
+        Plan { patience: if plan.start_at.is_some() { pause / 2 } else { plan.patience }, ..plan }
+    }
+
+    async fn measure(&self, load: Load, plan: Plan) -> Result<(Load, Measurement)> {
+        let Plan { rate, seconds, warm_up_s, .. } = plan;
+        let run = load.start(&self.endpoints, plan).await?;
+        let start = run.window_starts();
+        let unix_time_s =
+            (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_secs_f64();
+        let sampling = async {
+            Ok(tokio::join!(
+                usage::of_servers(&self.admins, start, seconds),
+                usage::of_generator(start, seconds)
+            ))
+        };
+        let following = async {
+            follow(&run, seconds, bar(&format!("Sending {} a second", whole(rate as f64)), seconds)).await;
+            run.finish().await
+        };
+        let ((servers, generator_cpu), (load, tally)) = tokio::try_join!(sampling, following)?;
+        let generator_cpu_s = generator_cpu.as_secs_f64();
+        Ok((load, Measurement { rate, warm_up_s, unix_time_s, tally, servers, generator_cpu_s }))
+    }
+
+    /// Only a cluster of our own is sure to be quiet.
+    async fn audit(&mut self) -> Option<Vec<String>> {
+        let mut failures = Vec::new();
+        for node in self.cluster.as_mut()?.nodes_mut() {
+            if let Some(status) = node.exit_status() {
+                failures.push(format!(
+                    "{} ended with {status}. Its log ends:\n{}",
+                    node.name,
+                    node.log_tail(10)
+                ));
+            }
+        }
+        match audit_when_quiet(&self.endpoints[0]).await {
+            Ok(audit) if audit.problems.is_empty() => {
+                eprintln!("The audit passed: {} coins are unspent.", whole(audit.coins as f64))
+            }
+            Ok(audit) => failures.extend(audit.problems),
+            Err(error) => failures.push(format!("the audit could not be made: {error:#}")),
+        }
+        Some(failures)
+    }
+}
+
+async fn start_cluster(local: &Local) -> Result<LocalCluster> {
+    let setting = |text: &String| {
+        let (key, value) = text.split_once('=').with_context(|| format!("--set {text} is not KEY=VALUE"))?;
+        Ok((key.to_owned(), value.to_owned()))
+    };
+    let settings = local.set.iter().map(setting).collect::<Result<_>>()?;
+    let spec = Spec { shards: local.shards, secure: local.secure, settings, ..Spec::new(local.nodes) };
+    let replicas = spec.replicas;
+    let mut cluster = LocalCluster::temporary(spec)?;
+    if local.keep {
+        cluster.keep_files();
+    }
+    eprintln!(
+        "Starting {} nodes, with {replicas} replicas of each shard, in {}",
+        local.nodes,
+        cluster.dir().display()
+    );
+    cluster.start().await?;
+    Ok(cluster)
+}
+
+fn resume(load: &mut Load, notes: &Path) -> Result<()> {
+    let mut read = || {
+        ensure!(
+            fs::metadata(notes)?.len() > 0,
+            "the run that used it last did not finish; take a new seed and file"
+        );
+        load.resume(BufReader::new(File::open(notes)?))
+    };
+    read().with_context(|| format!("cannot resume from {}", notes.display()))
+}
+
+/// Shows each second of the window as it passes.
+async fn follow(run: &Run, seconds: u64, bar: ProgressBar) {
+    bar.set_message("warming up");
+    for second in 1..=seconds {
+        // The drivers close each second within a tick of its end.
+        tokio::time::sleep_until((run.window_starts() + Duration::from_millis(1000 * second + 50)).into())
+            .await;
+        if run.has_ended() {
+            return;
+        }
+        let progress = run.progress();
+        let (latest, wrong) = (&progress.latest, progress.violations);
+        let ([accepted, backlog], p99) =
+            ([latest.accepted, latest.backlog].map(|n| whole(n as f64)), millis(latest.quantile_ms(0.99)));
+        let line = format!("{accepted} accepted a second, p99 {p99}, {backlog} waiting, {wrong} wrong");
+        if bar.is_hidden() && second % LOG_EVERY_S == 0 {
+            eprintln!("{second:>5} s  {line}");
+        }
+        bar.set_position(second);
+        bar.set_message(line);
+    }
+}

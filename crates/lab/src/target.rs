@@ -1,0 +1,43 @@
+//! The cluster that a command works on: one of its own, or one that it was pointed at.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tollgate_admin::{Admin, Audit};
+use tollgate_client::{ConnectArgs, Endpoint};
+use tollgate_local::LocalCluster;
+
+const QUIET_WITHIN: Duration = Duration::from_secs(30);
+
+/// How to reach every node of a local cluster, as its admin.
+pub fn endpoints_of(cluster: &LocalCluster) -> Result<Vec<Endpoint>> {
+    let mut connect = ConnectArgs { endpoints: cluster.endpoints(), ..ConnectArgs::default() };
+    if cluster.spec().secure {
+        (connect.ca, connect.token) = (Some(cluster.ca_path()), Some(cluster.admin_token()?));
+    }
+    Ok(connect.endpoints()?)
+}
+
+/// Audits a ledger whose load has just ended: the last claims take a moment to settle, and replicas to
+/// catch up. Problems that outlast that are real.
+pub async fn audit_when_quiet(endpoint: &Endpoint) -> Result<Audit> {
+    let (admin, started) = (Admin::new(endpoint.clone())?, Instant::now());
+    loop {
+        let audit = admin.audit().await;
+        if audit.as_ref().is_ok_and(|audit| audit.problems.is_empty()) || started.elapsed() > QUIET_WITHIN {
+            return Ok(audit?);
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Drops `work` at Ctrl-C or SIGTERM, so that it removes its cluster.
+pub(crate) async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        done = work => done,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    }
+}
