@@ -7,7 +7,7 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, SerialNumber,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SerialNumber,
 };
 
 use crate::{ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, files};
@@ -28,7 +28,7 @@ impl Authority {
         let mut params = params(&name, Vec::new(), SystemTime::now() + DAY * AUTHORITY_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Self { certificate_pem: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
     }
 
@@ -61,7 +61,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Credentials {
             authority_pem: self.certificate_pem.clone(),
             certificate_pem: params.signed_by(&key, &self.issuer)?.pem(),
@@ -81,4 +81,9 @@ fn params(name: &str, hosts: Vec<String>, expires: SystemTime) -> Result<Certifi
     params.not_before = (SystemTime::now() - DAY).into();
     params.not_after = expires.into();
     Ok(params)
+}
+
+/// Not rcgen's default, P-384, which makes a handshake many times dearer. Browsers refuse Ed25519.
+fn new_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
