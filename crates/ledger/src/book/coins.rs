@@ -243,3 +243,75 @@ pub(super) fn output_of(coin: &Coin) -> Option<Output> {
     let amount = Amount::new(u64::from_le_bytes(*coin.last_chunk()?))?;
     Some(Output { owner: PublicKey(*coin[ID_BYTES..].first_chunk()?), amount })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+    use tollgate_payment::PaymentId;
+
+    use super::*;
+
+    const FOUR_SLOTS: IdRange = IdRange { first: 0, last: 0x3_ffff };
+
+    fn coin(n: u8) -> CoinId {
+        let mut id = [n; 32];
+        id[..2].copy_from_slice(&[0, n % 4]);
+        PaymentId(id).coin(0)
+    }
+
+    /// Spends coin `n` if it is there, and creates it otherwise.
+    fn toggle(coins: &mut Coins, model: &mut BTreeSet<u8>, n: u8) {
+        assert_eq!(coins.get(&coin(n)).is_some(), model.contains(&n));
+        if model.remove(&n) {
+            assert!(coins.remove(&coin(n)));
+        } else {
+            model.insert(n);
+            coins.insert(&coin(n), Output { owner: PublicKey([n; 32]), amount: Amount::new(1).unwrap() });
+        }
+    }
+
+    fn numbers<'a>(coins: impl Iterator<Item = &'a Coin>) -> Vec<u8> {
+        let mut numbers: Vec<u8> = coins.map(|coin| coin[2]).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+
+    proptest! {
+        #[test]
+        fn a_capture_is_of_the_moment_it_began(before: Vec<u8>, between_pieces: Vec<Vec<u8>>) {
+            let (mut coins, mut model) = (Coins::new(FOUR_SLOTS), BTreeSet::new());
+            before.into_iter().for_each(|n| toggle(&mut coins, &mut model, n));
+            let expected = Vec::from_iter(model.clone());
+
+            coins.begin_capture();
+            let (mut captured, mut changes) = (Vec::new(), between_pieces.into_iter());
+            loop {
+                changes.next().into_iter().flatten().for_each(|n| toggle(&mut coins, &mut model, n));
+                let piece = coins.capture(7);
+                if piece.is_empty() {
+                    break;
+                }
+                captured.extend(piece);
+            }
+            prop_assert_eq!(numbers(captured.iter()), expected);
+            prop_assert_eq!(numbers(coins.iter()), Vec::from_iter(model));
+        }
+
+        #[test]
+        fn a_split_between_slots_or_inside_one_loses_no_coin(
+            changes: Vec<u8>,
+            at in prop_oneof![Just(0x2_0000), 1..=FOUR_SLOTS.last],
+        ) {
+            let (mut lower, mut model) = (Coins::new(FOUR_SLOTS), BTreeSet::new());
+            changes.into_iter().for_each(|n| toggle(&mut lower, &mut model, n));
+            let upper = lower.split(at);
+            prop_assert_eq!(lower.count() + upper.count(), model.len() as u64);
+            for id in model.into_iter().map(coin) {
+                let side = if id.payment.prefix() < at { &lower } else { &upper };
+                prop_assert!(side.get(&id).is_some());
+            }
+        }
+    }
+}
