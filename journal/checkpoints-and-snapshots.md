@@ -1,0 +1,49 @@
+# Checkpoints, history, splits and snapshots
+
+These four decide each other's shape, so they were designed together. The options that lost were ruled out by arithmetic
+and not built; the figures for them are estimates.
+
+## Copying a shard that does not stop
+
+A shard of 4 million coins is 300 MB. It must be written out every so often, with p99 under 100 ms and at most 120 bytes of
+memory a coin, of which the coins themselves take about 90.
+
+| option | why not |
+| --- | --- |
+| Stop and copy | Some hundreds of milliseconds, most of it page faults, and twice the memory. |
+| `fork` | The same page faults, spread over every thread. The simulator could not run it. |
+| Copy each slot when it is first written | IDs are random, so the first few thousand payments touch every slot. It is "stop and copy" in disguise. |
+| A fuzzy checkpoint, repaired by replay | A Commit reads several slots, so it cannot be judged again against slots of different moments. |
+| **Walk the slots; note changes ahead of the walk, and undo them in the copy** | |
+
+The walk runs on the lane's own thread, half a mebibyte at a time, at a set rate. It needs no lock, and its memory is the changes
+made meanwhile.
+
+## History that runs ahead
+
+Coins come back from a checkpoint and history from its own store, so after a crash history can be ahead. A replayed Commit would
+then look like a duplicate, and its outputs would vanish.
+
+The obvious cure is to flush history only with a checkpoint, atomically. That ties memory for recent IDs to the checkpoint interval,
+and needs a store for each shard, to be divided at a split.
+
+Instead each row holds the count of payments that its shard had accepted, and a shard ignores rows beyond its own count. A child
+carries on from its parent's count. Every replica derives the same row, so a row is a plain fact: it can be flushed at any time,
+written twice, or left over from an earlier replica. One store serves the whole node, and a split does nothing to it.
+
+The first idea was to store the log index. It fails for two copies of a payment in one entry: a row with the current index may come
+from this pass or from the one before the crash.
+
+## A split that writes nothing
+
+A split only hands over slots in memory. The child's state on disk is then its parent's old checkpoint and log, so the parent is
+pinned until the child has written a checkpoint. A founding shard is treated as a child of nothing, by the same code.
+
+The child stays on its parent's lane, which is why a group's name holds a lane key. Handing a live replica to another thread would
+balance lanes better, at the cost of a second protocol inside the node.
+
+## Snapshots are pulled
+
+The leader offers its checkpoint after every heartbeat and remembers nothing. The receiver asks for each piece, so the rate limit,
+the retries and the timeout are all in one place, and a change of leader does not disturb the transfer. When the checkpoint is in
+place the replica starts Raft anew on it, by the path that a restart takes. A crash at any step is then a restart like any other.
