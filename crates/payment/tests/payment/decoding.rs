@@ -1,0 +1,139 @@
+//! Properties of the encoding, and fuzzing of its decoder. `PROPTEST_CASES` makes the search longer.
+
+use std::collections::BTreeSet;
+
+use proptest::{collection::vec, prelude::*, sample::Index};
+use tollgate_payment::{Kind, Payment, Placement, PublicKey};
+
+use super::*;
+
+fn fields(payment: &Payment) -> Draft {
+    Draft {
+        kind: payment.kind(),
+        placement: payment.placement(),
+        nonce: payment.nonce(),
+        inputs: payment.inputs().collect(),
+        outputs: payment.outputs().collect(),
+        reference: payment.reference().to_vec(),
+    }
+}
+
+/// The rules once more, as plainly as they can be said.
+fn obeys_the_rules(draft: &Draft) -> bool {
+    let inputs: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
+    let outputs: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
+    let coins: BTreeSet<_> = draft.inputs.iter().map(|input| input.coin).collect();
+    let fits_its_kind = match draft.kind {
+        Kind::Transfer => inputs > 0 && inputs == outputs,
+        Kind::Mint => inputs == 0 && outputs > 0 && draft.placement == Placement::Scatter,
+        Kind::Redeem => inputs > outputs,
+    };
+    fits_its_kind
+        && coins.len() == draft.inputs.len()
+        && inputs.max(outputs) <= u64::MAX.into()
+        && draft.reference.len() <= 64
+}
+
+/// Drawn from so few values that balances, repeats and overflows are all common.
+fn any_draft() -> impl Strategy<Value = Draft> {
+    let amount =
+        prop_oneof![8 => 1..=3u64, 1 => u64::MAX - 1..=u64::MAX].prop_map(|n| Amount::new(n).unwrap());
+    let output =
+        (0..3u8, amount).prop_map(|(owner, amount)| Output { owner: PublicKey([owner; 32]), amount });
+    let input = (0..3u8, 0..3u16, output.clone()).prop_map(|(parent, index, Output { owner, amount })| {
+        Input { coin: PaymentId([parent; 32]).coin(index), owner, amount }
+    });
+    let kind = prop::sample::select(&[Kind::Transfer, Kind::Mint, Kind::Redeem][..]);
+    let placement = prop::sample::select(&[Placement::Scatter, Placement::Follow][..]);
+    (kind, placement, any::<u64>(), vec(input, 0..4), vec(output, 0..4), vec(any::<u8>(), 0..70)).prop_map(
+        |(kind, placement, nonce, inputs, outputs, reference)| Draft {
+            kind,
+            placement,
+            nonce,
+            inputs,
+            outputs,
+            reference,
+        },
+    )
+}
+
+fn samples() -> Vec<SignedPayment> {
+    let two_owners = vec![input(0, ALICE, 1), input(1, BOB, 256)];
+    let redemption = Draft { reference: b"note".into(), ..Draft::redeem(two_owners, vec![output(BOB, 1)]) };
+    [transfer(), Draft::mint(1, vec![output(ALICE, 1)]), redemption].iter().map(sign).collect()
+}
+
+/// Overwrites, inserts and deletes bytes, most often in the header.
+fn any_damage() -> impl Strategy<Value = Vec<u8>> {
+    let byte = prop_oneof![0..4u8, any::<u8>()];
+    let edit = (
+        any::<Index>(),
+        any::<bool>(),
+        prop_oneof![4 => Just(1), 1 => 0..80usize],
+        byte,
+        prop_oneof![4 => Just(1), 1 => 0..80usize],
+    );
+    (prop::sample::select(samples()), vec(edit, 1..4)).prop_map(|(sample, edits)| {
+        let mut bytes = sample.bytes().to_vec();
+        for (at, in_header, removed, byte, inserted) in edits {
+            let at = at.index(if in_header { bytes.len().min(16) } else { bytes.len() } + 1);
+            bytes.splice(at..bytes.len().min(at + removed), vec![byte; inserted]);
+        }
+        bytes
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20 * ProptestConfig::default().cases))]
+
+    #[test]
+    fn a_draft_is_sealed_exactly_if_it_obeys_the_rules(draft in any_draft()) {
+        let sealed = draft.seal().map(|payment| fields(&payment));
+        prop_assert_eq!(sealed.ok(), obeys_the_rules(&draft).then_some(draft));
+    }
+
+    #[test]
+    fn whatever_decodes_obeys_the_rules_and_has_no_other_encoding(bytes in any_damage()) {
+        if let Ok(signed) = SignedPayment::decode(bytes.clone().into()) {
+            let draft = fields(signed.payment());
+            prop_assert!(obeys_the_rules(&draft));
+            prop_assert_eq!([&draft.encode().unwrap(), signed.signatures().as_flattened()].concat(), bytes);
+        }
+    }
+
+    #[test]
+    fn noise_is_refused(bytes in vec(any::<u8>(), 0..300)) {
+        prop_assert!(SignedPayment::decode(bytes.into()).is_err());
+    }
+}
+
+#[test]
+fn no_payment_survives_being_cut_short() {
+    for sample in samples() {
+        for length in 0..sample.bytes().len() {
+            assert!(SignedPayment::decode(sample.bytes().slice(..length)).is_err());
+        }
+    }
+}
+
+#[test]
+fn no_payment_survives_a_change_to_any_byte() {
+    for sample in samples() {
+        let changed = (0..sample.bytes().len()).filter_map(|at| {
+            let mut bytes = sample.bytes().to_vec();
+            bytes[at] ^= 1 << (at % 8);
+            SignedPayment::decode(bytes.into()).ok()
+        });
+        assert!(verify(&Vec::from_iter(changed)).iter().all(Result::is_err));
+    }
+}
+
+#[test]
+fn the_form_that_nodes_exchange_keeps_the_id_and_checks_the_layout() {
+    let payment = transfer().seal().unwrap();
+    let mut bytes = borsh::to_vec(&payment).unwrap();
+    assert_eq!(borsh::from_slice::<Payment>(&bytes).unwrap(), payment);
+    let input_count = bytes.len() - payment.body().len() + 5;
+    bytes[input_count] += 1;
+    assert!(borsh::from_slice::<Payment>(&bytes).is_err());
+}

@@ -1,0 +1,50 @@
+//! Tests of the payment crate, through its public interface.
+
+mod decoding;
+mod rules;
+mod signatures;
+mod vectors;
+
+use tollgate_payment::{
+    Amount, Backend, Draft, Input, Ledger, LedgerId, Output, PaymentId, Rejection, SecretKey, SignedPayment,
+    Verifier,
+};
+
+const ISSUER: u8 = 0;
+const ALICE: u8 = 1;
+const BOB: u8 = 2;
+
+fn key(who: u8) -> SecretKey {
+    SecretKey::from_seed(&[who; 32])
+}
+
+fn ledger() -> Ledger {
+    Ledger { id: LedgerId(*b"tollgate-example"), issuer: key(ISSUER).public() }
+}
+
+fn output(who: u8, amount: u64) -> Output {
+    Output { owner: key(who).public(), amount: Amount::new(amount).unwrap() }
+}
+
+/// Output `index` of one made-up parent.
+fn input(index: u16, who: u8, amount: u64) -> Input {
+    let Output { owner, amount } = output(who, amount);
+    Input { coin: PaymentId([0xab; 32]).coin(index), owner, amount }
+}
+
+/// Alice pays Bob 70 of her 100.
+fn transfer() -> Draft {
+    Draft::transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)])
+}
+
+fn sign(draft: &Draft) -> SignedPayment {
+    draft.seal().unwrap().sign(&ledger(), &[&key(ISSUER), &key(ALICE), &key(BOB)]).unwrap()
+}
+
+/// What both backends say, having checked that they agree.
+fn verify(payments: &[SignedPayment]) -> Vec<Result<(), Rejection>> {
+    let [ifma, fallback] = [Backend::Ifma, Backend::Fallback]
+        .map(|backend| Verifier::new(ledger(), backend, [7; 32]).verify(payments));
+    assert_eq!(ifma, fallback);
+    ifma
+}
