@@ -1,0 +1,155 @@
+use std::time::SystemTime;
+
+use tollgate_client::ConnectionError;
+use tollgate_pki::{Authority, Identity};
+use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
+use tonic::{Code, Request, transport::Channel};
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::{ServerReflectionRequest, server_reflection_request::MessageRequest};
+
+use super::*;
+
+async fn channel(door: &Door) -> Channel {
+    Channel::from_shared(door.endpoint().url().to_owned()).unwrap().connect().await.unwrap()
+}
+
+fn authorized<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert("authorization", "Bearer client".parse().unwrap());
+    request
+}
+
+#[tokio::test]
+async fn a_parked_payment_does_not_hold_up_its_batch() {
+    let mut door = Door::open().await;
+    let (questions, mut answers) = door.stream().await;
+    let batch = vec![
+        submission(10, 100),
+        submission(11, 200),
+        (12, Question::Status(ID)),
+        (13, Question::Coin(ID.coin(7))),
+    ];
+    questions.send(batch.clone()).await.unwrap();
+    drop(questions);
+
+    let (asked, replier) = door.next_asked().await;
+    assert_eq!(asked, batch);
+    let quick =
+        vec![(13, Answer::Coin(CoinStatus::Spent)), (11, ACCEPTED), (12, Answer::Status(Status::NotFound))];
+    replier.send(quick.clone());
+    assert_eq!(answers.next().await.unwrap(), quick);
+
+    replier.send(vec![(10, ACCEPTED)]);
+    assert_eq!(answers.next().await.unwrap(), [(10, ACCEPTED)]);
+    assert!(answers.next().await.is_err(), "the stream ends after its last answer");
+}
+
+#[tokio::test]
+async fn unary_calls_get_the_same_answers() {
+    let mut door = Door::open().await;
+    let mut grpc = TollgateClient::new(channel(&door).await);
+
+    let request = authorized(v1::SubmitRequest { payment: vec![1].into() });
+    let (reply, ()) = tokio::join!(grpc.submit(request), door.answer(&[ACCEPTED]));
+    assert_eq!(reply.unwrap().into_inner(), Verdict::Accepted.into());
+
+    let request = authorized(v1::StatusRequest { payment_id: vec![1; 32].into() });
+    let (reply, ()) =
+        tokio::join!(grpc.get_status(request), door.answer(&[Answer::Status(Status::NotFound)]));
+    assert_eq!(reply.unwrap().into_inner(), Status::NotFound.into());
+
+    let request = authorized(v1::CoinRequest { coin_id: vec![1; 34].into() });
+    let (reply, ()) = tokio::join!(grpc.get_coin(request), door.answer(&[Answer::Coin(CoinStatus::Spent)]));
+    assert_eq!(reply.unwrap().into_inner(), CoinStatus::Spent.into());
+
+    let short = grpc.get_coin(authorized(v1::CoinRequest { coin_id: vec![1; 33].into() })).await;
+    assert_eq!(short.unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[tokio::test]
+async fn a_misshapen_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
+    let mut door = Door::open().await;
+    let misshapen = v1::Questions { submit_tags: vec![1], ..Default::default() };
+    let oversized =
+        v1::Questions { payments: vec![0; tollgate_proto::MAX_BATCH_BYTES].into(), ..Default::default() };
+    for (batch, code) in [(misshapen, Code::InvalidArgument), (oversized, Code::OutOfRange)] {
+        let mut grpc = TollgateClient::new(channel(&door).await);
+        let mut answers = grpc.ask(authorized(futures::stream::iter([batch]))).await.unwrap().into_inner();
+        assert_eq!(answers.message().await.unwrap_err().code(), code);
+    }
+    assert!(door.hears_nothing().await);
+}
+
+#[tokio::test]
+async fn a_bad_credential_opens_nothing() {
+    let door = Door::open().await;
+    let anonymous = Connection::open(&door.endpoint()).await.unwrap();
+    for connection in [anonymous, door.connect("guess").await, door.connect("old").await] {
+        assert!(matches!(connection.ledger().await, Err(ConnectionError::Denied(_))));
+        assert!(matches!(connection.stream().await, Err(ConnectionError::Denied(_))));
+    }
+}
+
+#[tokio::test]
+async fn revoking_a_credential_ends_its_open_stream() {
+    let door = Door::open().await;
+    let (_questions, mut answers) = door.stream().await;
+    door.node.revoked.store(true, SeqCst);
+    assert_eq!(answers.next().await, Err(ConnectionError::Denied(Denied::Revoked.to_string())));
+}
+
+#[tokio::test]
+async fn stopping_takes_no_new_work_and_answers_what_is_in_flight() {
+    let mut door =
+        Door::with_limits(Limits { stop_timeout: Duration::from_secs(600), ..Limits::default() }).await;
+    let (questions, mut answers) = door.stream().await;
+    questions.send([submission(1, 10)]).await.unwrap();
+    let (_, replier) = door.next_asked().await;
+
+    door.stop.cancel();
+    while TcpStream::connect(door.address).await.is_ok() {}
+    questions.send([submission(2, 10)]).await.unwrap();
+    assert!(door.hears_nothing().await);
+    assert!(!door.serving.is_finished());
+
+    replier.send(vec![(1, ACCEPTED)]);
+    assert_eq!(answers.next().await.unwrap(), [(1, ACCEPTED)]);
+    assert!(answers.next().await.unwrap_err().to_string().contains("stopping"));
+    door.serving.await.unwrap();
+}
+
+#[tokio::test]
+async fn health_and_reflection_need_no_credential() {
+    let door = Door::open().await;
+    let request = HealthCheckRequest { service: "tollgate.v1.Tollgate".into() };
+    let health = HealthClient::new(channel(&door).await).check(request).await.unwrap();
+    assert_eq!(health.get_ref().status(), ServingStatus::Serving);
+
+    let list = ServerReflectionRequest {
+        host: String::new(),
+        message_request: Some(MessageRequest::ListServices(String::new())),
+    };
+    let mut reflection = ServerReflectionClient::new(channel(&door).await);
+    let mut replies =
+        reflection.server_reflection_info(futures::stream::iter([list])).await.unwrap().into_inner();
+    assert!(format!("{:?}", replies.message().await).contains("tollgate.v1.Tollgate"));
+}
+
+#[tokio::test]
+async fn with_tls_a_client_must_speak_it_and_trust_the_authority() {
+    let authority = Authority::generate().unwrap();
+    let expires = SystemTime::now() + Duration::from_secs(3600);
+    let identity = Identity::new(&authority.issue("node", &["127.0.0.1".into()], expires).unwrap()).unwrap();
+    let door = Door::with(|server| server.tls(identity.api_server_config())).await;
+
+    let trusting = async |authority: &Authority| {
+        let endpoint = Endpoint::new(&format!("https://{}", door.address)).unwrap();
+        Connection::open(&endpoint.with_ca(authority.certificate_pem()).with_token("client").unwrap()).await
+    };
+    assert_eq!(trusting(&authority).await.unwrap().ledger().await, Ok(LEDGER));
+    assert!(trusting(&Authority::generate().unwrap()).await.is_err());
+    assert!(!exchange(door.address, "GET /v1/openapi.json HTTP/1.1\r\n\r\n").await.contains("HTTP"));
+}

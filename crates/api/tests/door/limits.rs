@@ -1,0 +1,161 @@
+//! Slow, greedy and oversized clients hold bounded resources, and stall only themselves.
+
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+const POST: &str = "POST /v1/payments HTTP/1.1\r\nAuthorization: Bearer client\r\nConnection: close\r\n";
+
+fn impatient() -> Limits {
+    Limits { idle_timeout: A_WHILE, request_timeout: A_WHILE, stop_timeout: A_WHILE, ..Limits::default() }
+}
+
+#[tokio::test]
+async fn a_stream_is_not_read_while_too_much_is_unanswered() {
+    let mut door = Door::with_limits(Limits { stream_questions: 2, ..Limits::default() }).await;
+    let (greedy, _answers) = door.stream().await;
+    greedy.send([submission(1, 10), submission(2, 10)]).await.unwrap();
+    greedy.send([submission(3, 10)]).await.unwrap();
+    let (_, replier) = door.next_asked().await;
+    assert!(door.hears_nothing().await);
+
+    let (other, _answers) = door.stream().await;
+    other.send([submission(9, 10)]).await.unwrap();
+    assert_eq!(door.next_asked().await.0, [submission(9, 10)]);
+
+    replier.send(vec![(1, ACCEPTED)]);
+    assert_eq!(door.next_asked().await.0, [submission(3, 10)]);
+}
+
+#[tokio::test]
+async fn one_parked_payment_counts_for_the_whole_batch_that_it_keeps_in_memory() {
+    let mut door = Door::with_limits(Limits { stream_bytes: 1000, ..Limits::default() }).await;
+    let (questions, _answers) = door.stream().await;
+    questions.send([submission(1, 10), submission(2, 990)]).await.unwrap();
+    questions.send([submission(3, 10)]).await.unwrap();
+    let (mut parked, replier) = door.next_asked().await;
+    parked.truncate(1);
+    replier.send(vec![(2, ACCEPTED)]);
+    assert!(door.hears_nothing().await);
+
+    drop(parked);
+    assert_eq!(door.next_asked().await.0, [submission(3, 10)]);
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_is_not_read_either() {
+    let mut door = Door::open().await;
+    let (questions, mut answers) = door.stream().await;
+    tokio::spawn(
+        async move { while questions.send((0..10_000).map(|tag| submission(tag, 0))).await.is_ok() {} },
+    );
+
+    let mut answered = 0;
+    while let Ok((asked, replier)) = timeout(3 * A_WHILE, door.next_asked()).await {
+        answered += asked.len();
+        assert!(answered < 1_000_000, "the answers must be piling up somewhere");
+        replier.send(asked.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
+    }
+
+    tokio::spawn(async move { while answers.next().await.is_ok() {} });
+    door.next_asked().await;
+}
+
+#[tokio::test]
+async fn each_client_has_only_so_many_streams() {
+    let door = Door::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
+    let first = door.stream().await;
+    let connection = door.connect("client").await;
+    assert!(connection.stream().await.unwrap_err().to_string().contains("too many streams"));
+    assert!(door.connect("admin").await.stream().await.is_ok());
+
+    drop(first);
+    while connection.stream().await.is_err() {
+        sleep(A_WHILE / 10).await;
+    }
+}
+
+#[tokio::test]
+async fn each_address_has_only_so_many_connections() {
+    let door = Door::with_limits(Limits { connections_per_address: 1, ..Limits::default() }).await;
+    let _first = door.stream().await;
+    assert_eq!(exchange(door.address, "GET /v1/ledger HTTP/1.1\r\n\r\n").await, "");
+}
+
+#[tokio::test]
+async fn connections_that_never_finish_a_request_are_closed_and_make_room() {
+    let door = Door::with_limits(Limits { connections: 1, ..impatient() }).await;
+    let http2_preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+    let stalled = ["", "GET /v1/led", POST, http2_preface].map(|start| exchange(door.address, start));
+    futures::future::join_all(stalled).await;
+}
+
+#[tokio::test]
+async fn headers_that_trickle_in_do_not_keep_a_connection() {
+    let door = Door::with_limits(impatient()).await;
+    let mut socket = TcpStream::connect(door.address).await.unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\nSlow: ").await.unwrap();
+    for _ in 0..1000 {
+        if socket.write_all(b"z").await.is_err() {
+            return;
+        }
+        sleep(A_WHILE / 10).await;
+    }
+    panic!("the connection is still open");
+}
+
+#[tokio::test]
+async fn a_quiet_stream_keeps_its_connection() {
+    let mut door = Door::with_limits(Limits {
+        idle_timeout: 3 * A_WHILE,
+        stop_timeout: Duration::ZERO,
+        ..Limits::default()
+    })
+    .await;
+    let (questions, _answers) = door.stream().await;
+    sleep(6 * A_WHILE).await;
+    questions.send([submission(1, 10)]).await.unwrap();
+    assert_eq!(door.next_asked().await.0, [submission(1, 10)]);
+}
+
+#[tokio::test]
+async fn a_body_that_never_comes_times_out() {
+    let door = Door::with_limits(Limits { request_timeout: A_WHILE, ..Limits::default() }).await;
+    let response = exchange(door.address, &format!("{POST}Content-Length: 10\r\n\r\n{{")).await;
+    assert_eq!(Response::parse(&response).error(), (408, "timeout"));
+}
+
+#[tokio::test]
+async fn oversized_requests_are_refused() {
+    let door = Door::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
+    let announced = exchange(door.address, &format!("{POST}Content-Length: 5000000\r\n\r\n")).await;
+    assert_eq!(Response::parse(&announced).error(), (413, "too_large"));
+
+    let chunk = " ".repeat((4 << 20) + 1);
+    let chunked = format!("{POST}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{chunk}", chunk.len());
+    assert_eq!(Response::parse(&exchange(door.address, &chunked).await).error(), (413, "too_large"));
+
+    let long_header =
+        exchange(door.address, &format!("GET /v1/openapi.json HTTP/1.1\r\nLong: {chunk}\r\n\r\n")).await;
+    assert!(!long_header.contains("200 OK"));
+}
+
+#[tokio::test]
+async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
+    let door = Door::with_limits(Limits { body_bytes_per_client: 100, ..Limits::default() }).await;
+    let mut holder = TcpStream::connect(door.address).await.unwrap();
+    holder
+        .write_all(format!("{POST}Expect: 100-continue\r\nContent-Length: 100\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    holder.read_u8().await.unwrap();
+
+    assert_eq!(
+        call(door.address, Some("client"), "POST /v1/payments", "{}").await.error(),
+        (429, "rate_limited")
+    );
+    assert_eq!(
+        call(door.address, Some("admin"), "POST /v1/payments", "{}").await.error(),
+        (400, "bad_request")
+    );
+}

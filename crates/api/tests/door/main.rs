@@ -1,0 +1,152 @@
+//! The server on real sockets, in front of a node that each test plays by hand.
+
+mod grpc;
+mod http;
+mod limits;
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{Router, routing::get};
+use bytes::Bytes;
+use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::{sync::mpsc, task::JoinHandle};
+use tokio_util::sync::CancellationToken;
+use tollgate_api::{Admin, Caller, Denied, Limits, Replier, Role, Server, Service, Tag};
+use tollgate_client::{Answers, Connection, Endpoint, Questions};
+use tollgate_payment::*;
+use tollgate_topology::ClientId;
+
+const LEDGER: Ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
+const ID: PaymentId = PaymentId([3; 32]);
+const ACCEPTED: Answer = Answer::Submit(Verdict::Accepted);
+
+/// Long enough to be fairly sure that something does not happen.
+const A_WHILE: Duration = Duration::from_millis(300);
+
+type Asked = (Vec<(Tag, Question<Bytes>)>, Replier);
+
+struct Node {
+    asked: mpsc::UnboundedSender<Asked>,
+    revoked: AtomicBool,
+}
+
+impl Service for Node {
+    fn ledger(&self) -> Ledger {
+        LEDGER
+    }
+
+    fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
+        match token.ok_or(Denied::Missing)? {
+            _ if self.revoked.load(SeqCst) => Err(Denied::Revoked),
+            "client" => Ok(Caller { client: ClientId(1), role: Role::Client }),
+            "admin" => Ok(Caller { client: ClientId(2), role: Role::Admin }),
+            "old" => Err(Denied::Expired),
+            _ => Err(Denied::Unknown),
+        }
+    }
+
+    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+        let _ = self.asked.send((questions, replier));
+    }
+}
+
+struct Door {
+    address: SocketAddr,
+    node: Arc<Node>,
+    asked: mpsc::UnboundedReceiver<Asked>,
+    stop: CancellationToken,
+    serving: JoinHandle<()>,
+}
+
+impl Door {
+    async fn open() -> Self {
+        Self::with(|server| server).await
+    }
+
+    async fn with_limits(limits: Limits) -> Self {
+        Self::with(|server| server.limits(limits)).await
+    }
+
+    async fn with(configure: impl FnOnce(Server) -> Server) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, stop) = (listener.local_addr().unwrap(), CancellationToken::new());
+        let (sender, asked) = mpsc::unbounded_channel();
+        let node = Arc::new(Node { asked: sender, revoked: false.into() });
+        let server =
+            Server::new(node.clone()).routes(Router::new().route("/admin", get(async |_: Admin| "{}")));
+        let serving = tokio::spawn(configure(server).serve(listener, stop.clone().cancelled_owned()));
+        Self { address, node, asked, stop, serving }
+    }
+
+    fn endpoint(&self) -> Endpoint {
+        Endpoint::new(&format!("http://{}", self.address)).unwrap()
+    }
+
+    async fn connect(&self, token: &str) -> Connection {
+        Connection::open(&self.endpoint().with_token(token).unwrap()).await.unwrap()
+    }
+
+    async fn stream(&self) -> (Questions, Answers) {
+        self.connect("client").await.stream().await.unwrap()
+    }
+
+    async fn next_asked(&mut self) -> Asked {
+        self.asked.recv().await.unwrap()
+    }
+
+    /// Gives the next questions these answers, in order.
+    async fn answer(&mut self, answers: &[Answer]) {
+        let (questions, replier) = self.next_asked().await;
+        assert_eq!(questions.len(), answers.len());
+        replier.send(questions.iter().zip(answers).map(|((tag, _), answer)| (*tag, *answer)).rev().collect());
+    }
+
+    async fn hears_nothing(&mut self) -> bool {
+        tokio::time::timeout(A_WHILE, self.asked.recv()).await.is_err()
+    }
+}
+
+/// Sends raw text, and returns all that comes back before the server hangs up.
+async fn exchange(address: SocketAddr, request: &str) -> String {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let _ = socket.write_all(request.as_bytes()).await;
+    let mut response = Vec::new();
+    let _ = socket.read_to_end(&mut response).await;
+    String::from_utf8_lossy(&response).into()
+}
+
+struct Response {
+    status: u16,
+    head: String,
+    json: Value,
+}
+
+impl Response {
+    fn parse(text: &str) -> Self {
+        let (head, body) = text.split_once("\r\n\r\n").unwrap();
+        Self {
+            status: head[9..12].parse().unwrap(),
+            head: head.into(),
+            json: serde_json::from_str(body).unwrap(),
+        }
+    }
+
+    fn error(&self) -> (u16, &str) {
+        (self.status, self.json["code"].as_str().unwrap())
+    }
+}
+
+/// `line` is a method and a path.
+async fn call(address: SocketAddr, token: Option<&str>, line: &str, body: &str) -> Response {
+    let authorization = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+    let head =
+        format!("{line} HTTP/1.1\r\n{authorization}Connection: close\r\nContent-Length: {}", body.len());
+    Response::parse(&exchange(address, &format!("{head}\r\n\r\n{body}")).await)
+}
+
+fn submission(tag: Tag, bytes: usize) -> (Tag, Question<Bytes>) {
+    (tag, Question::Submit(vec![0; bytes].into()))
+}
