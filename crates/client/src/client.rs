@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
-    Answer, CoinId, CoinStatus, Ledger, Output, PaymentId, Question, Retry, RetryReason, SignedPayment,
-    Status, Verdict,
+    Answer, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId, Question, RejectReason,
+    Rejection, Retry, RetryReason, SignedPayment, Status, Verdict,
 };
 
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::Link};
@@ -106,6 +106,10 @@ impl Client {
 
     /// Submits a payment that was encoded elsewhere.
     pub async fn submit_bytes(&self, payment: Bytes) -> Result<(), Error> {
+        // It might not fit in a batch, and would then end the stream that other calls share.
+        if payment.len() > MAX_SIGNED_BYTES {
+            return Err(Error::Rejected(Rejection { reason: RejectReason::Malformed, input: None }));
+        }
         let submit = |turn| {
             self.ask(turn, Question::Submit(payment.clone()), |answer| match answer {
                 Answer::Submit(Verdict::Accepted) => Some(Ok(())),

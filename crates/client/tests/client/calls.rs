@@ -1,0 +1,91 @@
+use futures::future::try_join_all;
+use tokio::time::Instant;
+use tollgate_client::Coin;
+
+use super::*;
+
+fn payment(nonce: u64) -> SignedPayment {
+    mint(nonce, vec![output(key(1).public(), 5)])
+}
+
+#[tokio::test]
+async fn a_payment_is_found_once_it_is_accepted() {
+    let client = client(&[Cluster::default().healthy().await]);
+    let (payment, coin) = (payment(1), payment(1).id().coin(0));
+    assert_eq!(client.ledger().await, Ok(ledger()));
+    assert_eq!(
+        (client.is_accepted(payment.id()).await, client.coin(coin).await),
+        (Ok(false), Ok(Coin::NotFound))
+    );
+    client.submit(&payment).await.unwrap();
+    assert_eq!(client.is_accepted(payment.id()).await, Ok(true));
+    assert_eq!(client.coin(coin).await, Ok(Coin::Unspent(payment.payment().output(0))));
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_batches() {
+    let (endpoint, node) = Cluster::default().node(|_| Then::Answer).await;
+    let (client, payments) = (client(&[endpoint]), Vec::from_iter((0..500).map(payment)));
+    try_join_all(payments.iter().map(|payment| client.submit(payment))).await.unwrap();
+    assert!(node.batch_sizes.lock().len() < 50);
+}
+
+#[tokio::test]
+async fn a_retry_waits_as_long_as_it_was_told_to() {
+    let script = |asked| if asked < 2 { Then::Defer(RetryReason::Overloaded, 200) } else { Then::Answer };
+    let client = client(&[Cluster::default().endpoint(script).await]);
+    let start = Instant::now();
+    client.submit(&payment(1)).await.unwrap();
+    assert!(start.elapsed() >= Duration::from_millis(400));
+}
+
+#[tokio::test]
+async fn a_call_finds_the_one_endpoint_that_works() {
+    let cluster = Cluster::default();
+    let (dead, _) = listen().await;
+    let (frozen, _never_accepts) = listen().await;
+    let forgetful = cluster.endpoint(|_| Then::ActSilently).await;
+    let cut_off = cluster.endpoint(|_| Then::Defer(RetryReason::NoMajority, 1)).await;
+    let stopping = cluster.endpoint(|_| Then::Defer(RetryReason::ShuttingDown, 1)).await;
+    let client = client(&[dead, frozen, forgetful, cut_off, stopping, cluster.healthy().await]);
+    client.submit(&payment(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_that_falls_silent_is_replaced() {
+    let script = |asked| if asked < 3 { Then::Ignore } else { Then::Answer };
+    client(&[Cluster::default().endpoint(script).await]).submit(&payment(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn at_the_deadline_a_payment_is_in_doubt_and_a_look_up_has_no_answer() {
+    let client =
+        client(&[Cluster::default().endpoint(|_| Then::ActSilently).await]).with_deadline(PATIENCE / 4);
+    assert!(matches!(client.submit(&payment(1)).await, Err(Error::InDoubt(_))));
+    assert!(matches!(client.is_accepted(payment(1).id()).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_refused_credential_is_not_tried_again() {
+    let client = client(&[Cluster::default().healthy().await.with_token("guess").unwrap()]);
+    assert!(matches!(client.submit(&payment(1)).await, Err(Error::Denied(_))));
+}
+
+#[tokio::test]
+async fn bytes_too_long_to_be_a_payment_are_rejected_without_breaking_the_stream_for_others() {
+    let (endpoint, node) = Cluster::default().node(|_| Then::Answer).await;
+    assert!(matches!(
+        client(&[endpoint]).submit_bytes(vec![1; 5 << 20].into()).await,
+        Err(Error::Rejected(_))
+    ));
+    assert!(node.batch_sizes.lock().is_empty());
+}
+
+#[test]
+fn an_endpoint_needs_a_scheme_and_never_shows_its_token() {
+    for bad in ["", "127.0.0.1:7400", "ftp://host", "http://host/path", "http://"] {
+        assert!(Endpoint::new(bad).is_err(), "{bad:?}");
+    }
+    let endpoint = Endpoint::new("https://host:7400/").unwrap().with_token("secret").unwrap();
+    assert!(!format!("{endpoint} {endpoint:?}").contains("secret"));
+}

@@ -1,0 +1,185 @@
+//! The SDK against real API servers. Behind them is a ledger in memory, whose faults each test scripts.
+
+mod calls;
+mod sweep;
+mod wallet;
+
+use std::collections::{HashMap, HashSet};
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_client::{Client, Endpoint, Error, Timeouts};
+use tollgate_payment::*;
+use tollgate_topology::ClientId;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+fn key(who: u8) -> SecretKey {
+    SecretKey::from_seed(&[who; 32])
+}
+
+fn issuer() -> SecretKey {
+    key(0)
+}
+
+fn ledger() -> Ledger {
+    Ledger { id: LedgerId([1; 16]), issuer: issuer().public() }
+}
+
+fn output(owner: PublicKey, amount: u64) -> Output {
+    Output { owner, amount: Amount::new(amount).unwrap() }
+}
+
+fn mint(nonce: u64, outputs: Vec<Output>) -> SignedPayment {
+    Draft::mint(nonce, outputs).seal().unwrap().sign(&ledger(), &[&issuer()]).unwrap()
+}
+
+fn client(endpoints: &[Endpoint]) -> Client {
+    Client::with_timeouts(
+        endpoints.to_vec(),
+        Timeouts { deadline: Duration::from_secs(120), patience: PATIENCE },
+    )
+    .unwrap()
+}
+
+#[derive(Default)]
+struct Books {
+    accepted: HashSet<PaymentId>,
+    unspent: HashMap<CoinId, Output>,
+}
+
+impl Books {
+    fn answer(&mut self, question: &Question<Bytes>) -> Answer {
+        match question {
+            Question::Submit(bytes) => {
+                Answer::Submit(self.submit(SignedPayment::decode(bytes.clone()).unwrap()))
+            }
+            Question::Status(id) if self.accepted.contains(id) => Answer::Status(Status::Accepted),
+            Question::Status(_) => Answer::Status(Status::NotFound),
+            Question::Coin(coin) => Answer::Coin(self.coin(*coin)),
+        }
+    }
+
+    fn coin(&self, coin: CoinId) -> CoinStatus {
+        match self.unspent.get(&coin) {
+            Some(output) => CoinStatus::Unspent(*output),
+            None if self.accepted.contains(&coin.payment) => CoinStatus::Spent,
+            None => CoinStatus::NotFound,
+        }
+    }
+
+    fn submit(&mut self, signed: SignedPayment) -> Verdict {
+        let payment = signed.payment();
+        if self.accepted.contains(&payment.id()) {
+            return Verdict::Accepted;
+        }
+        for (position, input) in (0..).zip(payment.inputs()) {
+            match self.coin(input.coin) {
+                CoinStatus::Spent => {
+                    return Verdict::Rejected(Rejection {
+                        reason: RejectReason::InputSpent,
+                        input: Some(position),
+                    });
+                }
+                CoinStatus::NotFound => {
+                    return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, after_ms: 5 });
+                }
+                _ => {}
+            }
+        }
+        for input in payment.inputs() {
+            self.unspent.remove(&input.coin);
+        }
+        self.unspent
+            .extend((0..).zip(payment.outputs()).map(|(index, output)| (payment.id().coin(index), output)));
+        self.accepted.insert(payment.id());
+        Verdict::Accepted
+    }
+}
+
+/// What a node does with one question.
+enum Then {
+    Answer,
+    Defer(RetryReason, u32),
+    Ignore,
+    /// Carries it out, and loses the answer.
+    ActSilently,
+}
+
+/// Told how many questions the node was asked before.
+type Script = Box<dyn Fn(usize) -> Then + Send + Sync>;
+
+struct Node {
+    books: Arc<Mutex<Books>>,
+    script: Script,
+    batch_sizes: Mutex<Vec<usize>>,
+}
+
+impl Service for Node {
+    fn ledger(&self) -> Ledger {
+        ledger()
+    }
+
+    fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
+        token.map_or(Ok(Caller { client: ClientId(0), role: Role::Client }), |_| Err(Denied::Unknown))
+    }
+
+    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+        let (mut books, mut batch_sizes) = (self.books.lock(), self.batch_sizes.lock());
+        let asked_before = batch_sizes.iter().sum();
+        batch_sizes.push(questions.len());
+        let mut answers = Vec::new();
+        for (number, (tag, question)) in (asked_before..).zip(questions) {
+            match (self.script)(number) {
+                Then::Answer => answers.push((tag, books.answer(&question))),
+                Then::Defer(reason, after_ms) => {
+                    answers.push((tag, question.deferred(Retry { reason, after_ms })))
+                }
+                Then::Ignore => {}
+                Then::ActSilently => _ = books.answer(&question),
+            }
+        }
+        replier.send(answers);
+    }
+}
+
+#[derive(Default)]
+struct Cluster(Arc<Mutex<Books>>);
+
+impl Cluster {
+    async fn node(&self, script: impl Fn(usize) -> Then + Send + Sync + 'static) -> (Endpoint, Arc<Node>) {
+        let (endpoint, listener) = listen().await;
+        let node =
+            Arc::new(Node { books: self.0.clone(), script: Box::new(script), batch_sizes: Mutex::default() });
+        tokio::spawn(Server::new(node.clone()).serve(listener, std::future::pending()));
+        (endpoint, node)
+    }
+
+    async fn endpoint(&self, script: impl Fn(usize) -> Then + Send + Sync + 'static) -> Endpoint {
+        self.node(script).await.0
+    }
+
+    async fn healthy(&self) -> Endpoint {
+        self.endpoint(|_| Then::Answer).await
+    }
+
+    /// Puts coins on the ledger directly.
+    fn give(&self, owner: PublicKey, amounts: &[u64]) -> Vec<Input> {
+        let signed = mint(rand::random(), amounts.iter().map(|amount| output(owner, *amount)).collect());
+        let coins = (0..amounts.len() as u16).map(|index| signed.payment().spend(index)).collect();
+        self.0.lock().submit(signed);
+        coins
+    }
+
+    fn spend_elsewhere(&self, input: Input) {
+        self.0.lock().unspent.remove(&input.coin);
+    }
+}
+
+async fn listen() -> (Endpoint, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap(), listener)
+}

@@ -1,0 +1,88 @@
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use tempfile::TempDir;
+use tollgate_client::wallet::{Wallet, WalletError};
+
+use super::*;
+
+async fn wallet_with(cluster: &Cluster, amounts: &[u64]) -> (TempDir, Wallet) {
+    let folder = TempDir::new().unwrap();
+    let owner = Wallet::create(folder.path()).unwrap();
+    let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+    for coin in cluster.give(owner, amounts) {
+        wallet.receive(coin.coin).await.unwrap();
+    }
+    (folder, wallet)
+}
+
+#[tokio::test]
+async fn money_is_minted_paid_received_and_redeemed() {
+    let cluster = Cluster::default();
+    let (_alices, mut alice) = wallet_with(&cluster, &[10]).await;
+    let (_bobs, mut bob) = wallet_with(&cluster, &[1]).await;
+
+    alice.mint(&issuer(), output(alice.owner(), 100)).await.unwrap();
+    let payment = alice.pay(&[output(bob.owner(), 105)], b"rent").await.unwrap();
+    assert_eq!((alice.balance(), payment.reference()), (5, &b"rent"[..]));
+
+    assert!(matches!(bob.receive(payment.id().coin(1)).await, Err(WalletError::NotOurs(_))));
+    for _twice in 0..2 {
+        bob.receive(payment.id().coin(0)).await.unwrap();
+    }
+    assert_eq!(bob.balance(), 106);
+
+    let amount = Amount::new(100).unwrap();
+    assert!(matches!(bob.redeem(&key(9), amount).await, Err(WalletError::NotIssuer(_))));
+    bob.redeem(&issuer(), amount).await.unwrap();
+    assert_eq!(bob.balance(), 6);
+    assert!(matches!(bob.receive(payment.id().coin(0)).await, Err(WalletError::Spent)));
+}
+
+#[tokio::test]
+async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
+    for arrives in [true, false] {
+        let cluster = Cluster::default();
+        let (folder, _) = wallet_with(&cluster, &[100, 100]).await;
+        let payee = [output(key(5).public(), 30)];
+
+        let silent = cluster.endpoint(move |_| if arrives { Then::ActSilently } else { Then::Ignore }).await;
+        let client_in_trouble = client(&[silent]);
+        client_in_trouble.ledger().await.unwrap();
+        let mut wallet =
+            Wallet::open(folder.path(), client_in_trouble.with_deadline(PATIENCE / 2)).await.unwrap();
+        let Err(WalletError::InDoubt(id, _)) = wallet.pay(&payee, b"").await else { panic!() };
+        drop(wallet);
+
+        let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+        assert!(matches!(wallet.pay(&payee, b"").await, Err(WalletError::InDoubt(..))));
+        assert_eq!(wallet.resume().await.unwrap().map(|payment| payment.id()), Some(id));
+        assert_eq!((wallet.balance(), wallet.resume().await.unwrap()), (170, None));
+    }
+}
+
+#[tokio::test]
+async fn a_coin_that_was_spent_elsewhere_is_dropped_and_another_used() {
+    let cluster = Cluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[10, 50, 70]).await;
+    cluster.spend_elsewhere(wallet.coins()[0]);
+    cluster.spend_elsewhere(wallet.coins()[2]);
+    wallet.pay(&[output(key(5).public(), 10)], b"").await.unwrap();
+    assert_eq!(wallet.balance(), 110);
+    wallet.refresh().await.unwrap();
+    assert_eq!(wallet.balance(), 40);
+}
+
+#[tokio::test]
+async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
+    let cluster = Cluster::default();
+    let (folder, wallet) = wallet_with(&cluster, &[1]).await;
+    let modes = fs::read_dir(&folder)
+        .unwrap()
+        .map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(Vec::from_iter(modes), [0o600; 2]);
+
+    let second = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await;
+    assert!(matches!(second, Err(WalletError::InUse(_))));
+    assert!(Wallet::create(folder.path()).is_err());
+    assert_eq!(Wallet::address(folder.path()).unwrap(), wallet.owner());
+}
