@@ -1,0 +1,96 @@
+//! What the API and the SDK cost by themselves, with a service that accepts everything at once. For Linux.
+//!
+//! `cargo run --release -p tollgate-api --example door_cost`
+
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, sync::Arc};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::{net::TcpListener, runtime::Builder, runtime::Runtime};
+use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_client::{Client, Connection, Endpoint};
+use tollgate_payment::*;
+use tollgate_pki::{Authority, Identity};
+use tollgate_topology::ClientId;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Two inputs, two outputs and one signature.
+const PAYMENT_BYTES: usize = 308;
+const RUN: Duration = Duration::from_secs(2);
+
+struct AcceptAll;
+
+impl Service for AcceptAll {
+    fn ledger(&self) -> Ledger {
+        Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) }
+    }
+
+    fn authenticate(&self, _: Option<&str>) -> Result<Caller, Denied> {
+        Ok(Caller { client: ClientId(0), role: Role::Client })
+    }
+
+    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+        replier
+            .send(questions.into_iter().map(|(tag, _)| (tag, Answer::Submit(Verdict::Accepted))).collect());
+    }
+}
+
+fn main() -> Result<()> {
+    let server = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let authority = Authority::generate()?;
+    let identity =
+        Identity::new(&authority.issue("node", &["127.0.0.1".into()], SystemTime::now() + 1000 * RUN)?)?;
+    let door = || Server::new(Arc::new(AcceptAll));
+    let plain = server.block_on(serve("http", door()))?;
+    let secure = server.block_on(serve("https", door().tls(identity.api_server_config())))?;
+    let secure = secure.with_ca(authority.certificate_pem());
+
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
+        for endpoint in [&plain, &secure] {
+            for batch in [1, 16, 128, 1024] {
+                let cost = server_nanos_per_payment(&server, endpoint, batch).await?;
+                println!("{endpoint:24} batches of {batch:4}: {cost:6.0} ns of server CPU a payment");
+            }
+        }
+        println!("sweep: {:.0} links a second", links_per_second(&secure).await?);
+        Ok(())
+    })
+}
+
+async fn serve(scheme: &str, server: Server) -> Result<Endpoint> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("{scheme}://{}", listener.local_addr()?);
+    tokio::spawn(server.serve(listener, std::future::pending()));
+    Ok(Endpoint::new(&url)?)
+}
+
+/// One batch at a time, so that each pays for its own wake-up and system calls.
+async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: u64) -> Result<f64> {
+    let (questions, mut answers) = Connection::open(endpoint).await?.stream().await?;
+    let payment = Question::Submit(Bytes::from(vec![0; PAYMENT_BYTES]));
+    let (start, nanos_before, mut answered) = (Instant::now(), cpu_nanos(server).await?, 0);
+    while start.elapsed() < RUN {
+        questions.send((0..batch).map(|tag| (tag, payment.clone()))).await?;
+        answered += answers.next().await?.len();
+    }
+    Ok((cpu_nanos(server).await? - nanos_before) / answered as f64)
+}
+
+async fn cpu_nanos(server: &Runtime) -> Result<f64> {
+    let schedstat = server.spawn(async { fs::read_to_string("/proc/thread-self/schedstat") }).await??;
+    Ok(schedstat.split(' ').next().unwrap_or_default().parse()?)
+}
+
+async fn links_per_second(endpoint: &Endpoint) -> Result<f64> {
+    let key = SecretKey::from_seed(&[1; 32]);
+    let coin =
+        |parent| Input { coin: PaymentId(parent).coin(0), owner: key.public(), amount: "1".parse().unwrap() };
+    let receipts = stream::repeat(coin([2; 32])).take_until(tokio::time::sleep(RUN));
+    let (client, start) = (Client::new([endpoint.clone()])?, Instant::now());
+    let swept = client.sweep(coin([1; 32]), receipts, std::slice::from_ref(&key), |_| {}).await?;
+    Ok(swept.links as f64 / start.elapsed().as_secs_f64())
+}
