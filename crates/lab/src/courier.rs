@@ -109,6 +109,10 @@ impl<P: Purpose> Courier<P> {
         self.due_apart.push(self.errands.insert(Errand { purpose, question, out: None }));
     }
 
+    pub fn ask_at(&mut self, time: Instant, purpose: P, question: Question<Bytes>) {
+        self.deferred.push(Reverse((time, self.errands.insert(Errand { purpose, question, out: None }))));
+    }
+
     /// Sends all that is due, if any endpoint is up.
     pub fn dispatch(&mut self) {
         let now = Instant::now();

@@ -6,7 +6,9 @@
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tollgate_payment::{Amount, CoinId, Draft, Input, Ledger, Output, Payment, PublicKey, SecretKey};
+use tollgate_payment::{
+    Amount, CoinId, Draft, Input, Ledger, Output, Payment, PaymentId, PublicKey, SecretKey,
+};
 
 use crate::Workload;
 
@@ -69,12 +71,21 @@ impl Stock {
 
     /// One of the [`Stock::mints`] that create the starting coins.
     pub fn mint(&self, number: u64) -> Payment {
+        self.draft(number).seal().expect("a mint of two coins obeys the rules")
+    }
+
+    /// A mint scatters, so its ID is its digest. Every input needs one, and sealing would cost twice as much.
+    pub(crate) fn mint_id(&self, number: u64) -> PaymentId {
+        PaymentId(Sha256::digest(self.draft(number).encode().expect("two outputs fit")).into())
+    }
+
+    fn draft(&self, number: u64) -> Draft {
         let first = number * COINS_PER_MINT;
         let outputs = (first..self.coins.min(first + COINS_PER_MINT)).map(|coin| Output {
             owner: self.public_key((coin % u64::from(self.owners())) as Owner),
             amount: self.amount(coin),
         });
-        Draft::mint(number, outputs.collect()).seal().expect("a mint of two coins obeys the rules")
+        Draft::mint(number, outputs.collect())
     }
 
     pub(crate) fn seed(&self) -> u64 {
@@ -105,7 +116,7 @@ impl Stock {
     pub(crate) fn coin(&self, owner: Owner, n: u32) -> Coin {
         let round = (self.scramble(owner.into()) + u64::from(n)) % u64::from(self.held_by(owner));
         let number = round * u64::from(self.owners()) + u64::from(owner);
-        let id = self.mint(number / COINS_PER_MINT).id().coin((number % COINS_PER_MINT) as u16);
+        let id = self.mint_id(number / COINS_PER_MINT).coin((number % COINS_PER_MINT) as u16);
         Coin { id, owner, amount: self.amount(number) }
     }
 

@@ -47,6 +47,11 @@ impl Purses {
         Self { part, purses, earned: Vec::new(), vacant: Vec::new(), most_earned }
     }
 
+    /// Growing the table in mid-run would copy it, and stop the sending for tens of milliseconds.
+    pub fn make_room(&mut self) {
+        self.earned.reserve_exact(self.most_earned as usize - self.earned.len());
+    }
+
     pub fn part(&self) -> Part {
         self.part
     }

@@ -66,10 +66,11 @@ impl Script {
     pub fn new(
         workload: Arc<Workload>,
         stock: Arc<Stock>,
-        purses: Purses,
+        mut purses: Purses,
         turns_per_s: f64,
         seed: u64,
     ) -> Self {
+        purses.make_room();
         let merchants = Zipf::new(stock.owners().into(), workload.merchant_zipf);
         Self {
             merchants: merchants.expect("the workload was checked"),

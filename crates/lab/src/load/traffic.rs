@@ -11,7 +11,7 @@ use tollgate_payment::{Answer, PaymentId, Question, RejectReason, SignedPayment,
 
 use super::script::Turn;
 use super::signer::Signatures;
-use super::tally::{Mix, Tally};
+use super::tally::Tally;
 use crate::courier::{Courier, Purpose, Reply};
 use crate::{Stock, Workload};
 
@@ -24,7 +24,7 @@ pub(super) struct Traffic {
     random: Xoshiro256PlusPlus,
     undecided: HashMap<PaymentId, Undecided>,
     /// The payments without a rival that were planned in the last second.
-    recent: VecDeque<(Instant, PaymentId, Bytes)>,
+    recent: VecDeque<(Instant, PaymentId)>,
     /// Holds the violations, and the extras in the mix.
     tally: Tally,
 }
@@ -90,9 +90,10 @@ impl Traffic {
         if let Some(forgery) = turn.forgery {
             self.courier.ask(Role::Forgery, Question::Submit(signatures.attach(&forgery)));
         }
-        self.ask_about_the_past(planned);
+        self.query_statuses(planned);
         if rival.is_none() {
-            self.recent.push_back((planned, payment.id(), submission.clone()));
+            self.recent.push_back((planned, payment.id()));
+            self.plan_resubmissions(&submission, planned);
         }
 
         let mut parents = 0;
@@ -127,22 +128,22 @@ impl Traffic {
         Tally { left_open, retries: self.courier.retries, failovers: self.courier.failovers, ..self.tally }
     }
 
-    fn ask_about_the_past(&mut self, now: Instant) {
-        while self.recent.front().is_some_and(|(planned, ..)| now - *planned > RECENT) {
+    fn query_statuses(&mut self, now: Instant) {
+        while self.recent.front().is_some_and(|(planned, _)| now - *planned > RECENT) {
             self.recent.pop_front();
         }
-        let status_queries = self.times(self.workload.extra.status_queries);
-        for _ in 0..status_queries {
+        for _ in 0..self.times(self.workload.extra.status_queries) {
             let (role, id) = self.draw_status_query();
             self.courier.ask(role, Question::Status(id));
+            self.tally.mix.status_queries += 1;
         }
-        self.tally.mix += Mix { status_queries, ..Mix::default() };
+    }
+
+    fn plan_resubmissions(&mut self, submission: &Bytes, planned: Instant) {
         for _ in 0..self.times(self.workload.extra.resubmissions) {
-            if let Some((_, submission)) = self.draw_recent() {
-                let question = Question::Submit(submission.clone());
-                self.courier.ask(Role::Resubmission, question);
-                self.tally.mix.resubmissions += 1;
-            }
+            let time = planned + RECENT.mul_f64(self.random.random());
+            self.courier.ask_at(time, Role::Resubmission, Question::Submit(submission.clone()));
+            self.tally.mix.resubmissions += 1;
         }
     }
 
@@ -151,21 +152,15 @@ impl Traffic {
         mean as u64 + u64::from(self.random.random_bool(mean.fract()))
     }
 
-    fn draw_recent(&mut self) -> Option<(PaymentId, &Bytes)> {
-        let (_, id, submission) = self.recent.get(self.random.random_range(0..self.recent.len().max(1)))?;
-        Some((*id, submission))
-    }
-
     fn draw_status_query(&mut self) -> (Role, PaymentId) {
         let (draw, extra) = (self.random.random::<f64>(), &self.workload.extra);
         if draw < extra.status_of_unknown {
             (Role::StatusOfUnknown, PaymentId(self.random.random()))
-        } else if draw >= extra.status_of_unknown + extra.status_of_old
-            && let Some((id, _)) = self.draw_recent()
-        {
+        } else if draw >= extra.status_of_unknown + extra.status_of_old && !self.recent.is_empty() {
+            let (_, id) = self.recent[self.random.random_range(0..self.recent.len())];
             (if self.undecided.contains_key(&id) { Role::StatusBeforeAck } else { Role::StatusAfterAck }, id)
         } else {
-            (Role::StatusAfterAck, self.stock.mint(self.random.random_range(0..self.stock.mints())).id())
+            (Role::StatusAfterAck, self.stock.mint_id(self.random.random_range(0..self.stock.mints())))
         }
     }
 
