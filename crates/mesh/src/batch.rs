@@ -71,16 +71,24 @@ impl<'a> Batch<'a> {
         if !self.hub.chooser.using_grid() {
             return None;
         }
+        let mut last_resort = None;
         for (rank, relay) in self.book.grid.corners(self.hub.config.node, to).enumerate() {
             let health = self.peer(to)?.paths.check(self.now, rank, relay);
             if health.wants_probe {
                 self.signal(Kind::Probe, relay, to);
             }
-            if health.works && !self.peer(relay)?.is_unreachable() {
+            if self.peer(relay)?.is_unreachable() {
+                continue;
+            }
+            if health.works {
                 return Some(relay);
             }
+            // A cluster whose first handshakes are slow would only be slowed further by N² direct dials.
+            if rank == 0 && health.is_new {
+                last_resort = Some(relay);
+            }
         }
-        None
+        last_resort
     }
 
     fn push(&mut self, hop: NodeId, header: Header, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> bool {

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
-use crate::{Grid, Routing, Tuning, pacer::SLOWEST_ROUND};
+use crate::{Grid, Routing, Tuning, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND};
 
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -31,10 +31,13 @@ struct Corner {
     next_probe: Now,
     /// When the oldest probe since the last echo was sent.
     unanswered: Option<Now>,
+    has_echoed: bool,
 }
 
 pub struct Health {
     pub works: bool,
+    /// It has never echoed, but its links may still be shaking hands.
+    pub is_new: bool,
     /// The caller must send one.
     pub wants_probe: bool,
 }
@@ -44,18 +47,24 @@ impl Paths {
     pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> Health {
         let slot = &mut self.corners.lock()[rank];
         slot.take_if(|corner| corner.relay != relay);
-        let corner = slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None });
+        let corner =
+            slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None, has_echoed: false });
         let wants_probe = corner.next_probe <= now;
         if wants_probe {
             corner.next_probe = now + PROBE_EVERY;
             corner.unanswered.get_or_insert(now);
         }
-        Health { works: corner.unanswered.is_none_or(|since| now < since + ECHO_WITHIN), wants_probe }
+        let silence = corner.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since));
+        Health {
+            works: silence < ECHO_WITHIN,
+            is_new: !corner.has_echoed && silence < STEP_WITHIN,
+            wants_probe,
+        }
     }
 
     pub fn echoed(&self, relay: NodeId) {
         for corner in self.corners.lock().iter_mut().flatten().filter(|corner| corner.relay == relay) {
-            corner.unanswered = None;
+            (corner.unanswered, corner.has_echoed) = (None, true);
         }
     }
 }
@@ -136,6 +145,16 @@ mod tests {
         paths.echoed(relay);
         assert_eq!(check(401, relay), (true, false));
         assert_eq!(check(402, NodeId(3)), (true, true), "the grid has changed");
+    }
+
+    #[test]
+    fn a_corner_is_new_until_it_echoes_or_has_had_time_to_dial() {
+        let paths = Paths::default();
+        let is_new = |now, rank| paths.check(now, rank, NodeId(rank as u32)).is_new;
+        assert!(is_new(Now::ZERO, 0) && is_new(Now::ZERO, 1));
+        paths.echoed(NodeId(0));
+        assert!(!is_new(ECHO_WITHIN, 0) && is_new(ECHO_WITHIN, 1));
+        assert!(!is_new(STEP_WITHIN, 1));
     }
 
     /// The choice after each second of requests, spread evenly over the nodes.
