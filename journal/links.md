@@ -1,0 +1,60 @@
+# Links between nodes
+
+Figures are from the mesh's `cost` example (see [flush-policy.md](flush-policy.md)), on a busy machine.
+
+## Dials that never finished
+
+64 nodes held to four cores, at a mere 500 requests a second each, had 12 to 27 of their 63 links after
+six seconds, and a round trip took two (commit 6140de3). We first blamed the other work on the machine,
+then our own 2 s limit on a handshake, and were about to ration dials. A profile put about 80% of the time
+in P-384 arithmetic: that is rcgen's default key, and we had assumed P-256. Naming P-256 (d2fc779) gave
+all 63 links, no drops and a p50 of 0.1 ms.
+
+A limit remains. On two cores the same 64 nodes still had not formed after six seconds, because a
+handshake that times out is wasted work. Many nodes on one machine should set `routing = "grid"`.
+
+## The grid that became a full mesh
+
+In the same test the grid ended with 58 to 74 links a node where it needs 14. Its first handshakes took
+longer than the wait for an echo, so both corners looked dead, and every node dialled every other, which
+made handshakes slower still. Now a first corner that has never echoed gets two seconds before a direct
+link is tried; the second corner is still tried after 200 ms. Three runs each, alternating:
+
+| commit | links a node | round trip p99, ms |
+| --- | --- | --- |
+| d2fc779 | 58–74 | 29–3,310 |
+| e1571f0 | 14 | 1.7–2.5 |
+
+## Noticing death
+
+- **A relay** is probed end to end, every 100 ms while messages take it, and avoided after 200 ms without
+  an echo. Reports from the relay would be fewer frames, but a paused relay makes none. With the first or
+  the second hop silenced by a proxy, messages arrived again after 247 to 318 ms (six trials).
+- **A link** is closed when a write is followed by silence: after 1.53 to 1.74 s in six trials. We chose
+  against pings, which queue behind a long message or a full inbox and so would condemn a slow link. The
+  receiver says "heard" instead, and only when it has had nothing else to say for a while.
+
+## Crossed dials
+
+The usual rule, that the lower ID refuses the other's dial while its own is under way, would lock out a
+node whenever the lower one's dials are the ones that fail. So both links are accepted and read, both ends
+write to the lower ID's, and the other closes when idle.
+
+## Holding a sender back
+
+A queue bounded by count does not bound messages of 8 MiB, and a callback that may refuse needs a way to
+be resumed. So a payload holds its share of a 64 MiB inbox until it is dropped, and links are not read
+while the inbox is full. The price is that one stalled lane holds back the messages of all.
+
+## Reading 64 KiB at a time
+
+rustls asks its socket for 4 KiB at a time, and we expected the system calls to matter. With 512-byte
+messages at 100,000 requests a second a node, reads of 64 KiB cost 1.36–1.63 µs a message and reads of
+4 KiB 1.52–1.74 (three runs each). That is a tenth at best, and within the noise.
+
+## Certificates
+
+Nodes do not check each other's host names, only that the cluster's authority signed a node certificate:
+the way to a peer may lead through proxies, and a joining node has no ID yet. That is enough because the
+authority signs nothing else. Revocation is a plain list of names and serials rather than a signed CRL,
+which would need the authority's key at hand, and it also closes links that are already open.
