@@ -1,6 +1,7 @@
 //! One call for each route.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use reqwest::{Certificate, Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -9,6 +10,7 @@ use tollgate_client::Endpoint;
 use crate::{Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const AUDIT_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(25);
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +57,22 @@ impl Admin {
     /// One look at the books. Payments that are still settling show as problems.
     pub async fn audit(&self) -> Result<Audit, Error> {
         fetch(self.request(Method::GET, "/v1/admin/audit")).await
+    }
+
+    /// Looks again and again, until the books are in order or `patience` runs out.
+    pub async fn audit_when_quiet(&self, patience: Duration) -> Result<Audit, Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let audit = self.audit().await;
+            let may_mend = match &audit {
+                Ok(audit) => !audit.problems.is_empty(),
+                Err(error) => matches!(error, Error::Refused { retry: true, .. }),
+            };
+            if !may_mend || Instant::now() >= deadline {
+                return audit;
+            }
+            tokio::time::sleep(AUDIT_EVERY).await;
+        }
     }
 
     /// Starts to empty the node with this name or ID.

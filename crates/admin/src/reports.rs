@@ -28,6 +28,8 @@ pub struct NodeStats {
     pub longest_claim_s: f64,
     /// Answers to submissions: `accepted`, or the code of a reason.
     pub verdicts: BTreeMap<String, u64>,
+    /// For each shard, the requests that this node has put into its log while leading it.
+    pub shard_writes: BTreeMap<String, u64>,
     /// To other nodes.
     pub packets_sent: u64,
     pub bytes_sent: u64,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
     Answer, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId, Question, RejectReason,
-    Rejection, Retry, RetryReason, SignedPayment, Status, Verdict,
+    Rejection, Retry, SignedPayment, Status, Verdict,
 };
 
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::Link};
@@ -197,9 +197,7 @@ impl Client {
             Setback::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
             Setback::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
             // A node that is cut off from the others says that there is no majority.
-            Setback::Retry(retry) => {
-                (retry.after(), matches!(retry.reason, RetryReason::ShuttingDown | RetryReason::NoMajority))
-            }
+            Setback::Retry(retry) => (retry.after(), retry.reason.may_be_local()),
         };
         if move_on {
             // Of all the calls that failed in this turn, only the first moves on.

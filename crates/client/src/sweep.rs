@@ -12,7 +12,7 @@ use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
     Amount, Answer, Draft, Input, InvalidPayment, Ledger, MissingKey, Output, Payment, PublicKey, Question,
-    Retry, RetryReason, SecretKey, SignedPayment, Verdict,
+    Retry, SecretKey, SignedPayment, Verdict,
 };
 
 use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_stream};
@@ -227,7 +227,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
                 }
                 Answer::Submit(Verdict::Retry(retry)) => {
                     *last_retry = Some(retry);
-                    if matches!(retry.reason, RetryReason::ShuttingDown | RetryReason::NoMajority) {
+                    if retry.reason.may_be_local() {
                         outcome = Err(Setback::Retry(retry));
                     }
                     // Only the earliest link that waits sets the pause, or its children would keep putting it off.

@@ -218,7 +218,7 @@ impl LocalCluster {
         let Spec { replicas, secure, shards, .. } = self.spec;
         let mut plan = json!({ "replicas": replicas, "secure": secure, "nodes": Vec::from_iter(nodes) });
         if let Some(shards) = shards {
-            plan["shards"] = shards.into();
+            plan["cluster"] = json!({ "replicas_per_node": (shards * replicas).div_ceil(self.spec.nodes) });
         }
         Ok(toml::to_string(&plan)?)
     }

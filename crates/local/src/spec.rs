@@ -13,7 +13,7 @@ pub struct Spec {
     pub validators: usize,
     pub zones: usize,
     pub replicas: usize,
-    /// How many shards to start with, if not as many as `tollgate init` would choose.
+    /// About how many shards to have, if not as many as `tollgate init` would choose.
     pub shards: Option<usize>,
     /// What each node sizes its threads for, if not an equal share of the machine.
     pub cores_per_node: Option<usize>,

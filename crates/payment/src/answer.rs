@@ -143,4 +143,12 @@ reasons!(RetryReason {
     NoMajority = "no_majority", "a shard that is needed cannot be reached or has no majority";
     LedgerFull = "ledger_full", "a node is near its memory limit and refuses to hold more coins";
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
+    NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
 });
+
+impl RetryReason {
+    /// Whether another endpoint might do better.
+    pub fn may_be_local(self) -> bool {
+        matches!(self, Self::NoMajority | Self::ShuttingDown | Self::NotValidating)
+    }
+}

@@ -155,6 +155,11 @@ impl Storage {
     }
 }
 
+/// Whether [`Storage::open`] has ever laid out `dir`.
+pub fn has_been_opened(dir: &Path) -> bool {
+    dir.join(FORMAT).exists()
+}
+
 fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, LogWriter)> {
     dir::check_unmarked(dir)?;
     // The format file is written last, so from then on whatever is missing has been lost.

@@ -1,5 +1,14 @@
 //! The `tollgate` command.
 
+mod credential;
+mod folders;
+mod init;
+mod node;
+mod operate;
+mod settings;
+mod status;
+mod up;
+
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -13,8 +22,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "tollgate", version)]
 enum Command {
     Demo(tollgate_lab::demo::Args),
+    Up(up::Args),
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
+    Init(init::Args),
+    Node(Box<node::Args>),
+    Status(status::Args),
+    Audit(operate::AuditArgs),
+    #[command(subcommand)]
+    Credential(credential::Command),
+    Configure(operate::ConfigureArgs),
+    Vouch(operate::VouchArgs),
     Import(tollgate_lab::import::Args),
     Bench(Box<tollgate_lab::bench::Args>),
     /// Make nodes fail under load, and check what clients saw against every promise
@@ -37,18 +55,30 @@ fn main() -> ExitCode {
     }
 }
 
-#[tokio::main]
-async fn run(command: Command) -> Result<()> {
+fn run(command: Command) -> Result<()> {
     match command {
-        Command::Wallet(args) => tollgate_client::wallet::run(args).await,
-        Command::Demo(args) => tollgate_lab::demo::run(args).await,
-        Command::Import(args) => tollgate_lab::import::run(args).await,
-        Command::Bench(args) => tollgate_lab::bench::run(*args).await,
-        Command::Chaos(args) => tollgate_chaos::run(&args).await,
+        Command::Demo(args) => block_on(tollgate_lab::demo::run(args)),
+        Command::Up(args) => block_on(up::run(args)),
+        Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
+        Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(*args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Audit(args) => block_on(operate::audit(args)),
+        Command::Credential(command) => block_on(credential::run(command)),
+        Command::Configure(args) => block_on(operate::configure(args)),
+        Command::Vouch(args) => block_on(operate::vouch(args)),
+        Command::Import(args) => block_on(tollgate_lab::import::run(args)),
+        Command::Bench(args) => block_on(tollgate_lab::bench::run(*args)),
+        Command::Chaos(args) => block_on(tollgate_chaos::run(&args)),
         Command::Check(args) => tollgate_chaos::check::run(&args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "tollgate", &mut std::io::stdout());
             Ok(())
         }
     }
+}
+
+/// Not around all of `main`, because a node sizes a runtime of its own.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(command)
 }

@@ -269,7 +269,8 @@ impl Attempt {
 /// When a client should come back.
 pub(crate) fn retry_later(reason: RetryReason) -> Retry {
     let after_ms = match reason {
-        RetryReason::InputHeld | RetryReason::ParentUnseen | RetryReason::ShuttingDown => 50,
+        RetryReason::InputHeld | RetryReason::ParentUnseen => 50,
+        RetryReason::ShuttingDown | RetryReason::NotValidating => 50,
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
         RetryReason::LedgerFull => 5000,
     };

@@ -7,7 +7,7 @@ use crate::stage::Stage;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 9,
-    adjust: |spec| spec.settings.push(("routing".into(), "grid".into())),
+    adjust: |spec| spec.settings.push(("mesh.routing".into(), "grid".into())),
     ..Scenario::new("relays", "Force requests through relays, and make relays fail", |stage| {
         Box::pin(play(stage))
     })

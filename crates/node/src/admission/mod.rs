@@ -1,0 +1,234 @@
+//! Which questions the node works on, and in what order.
+//!
+//! All of this happens before a payment is even decoded, so that turning one away costs next to nothing.
+//! A question passes three tests:
+//!
+//! 1. Its client is within its rate limit.
+//! 2. There is room. Whatever is unanswered takes room, here or in a lane, and nobody may hold more than a
+//!    multiple of what is still free. So a flood of payments that sit parked cannot fill the node.
+//! 3. Its turn comes soon enough (`queue`). Clients take turns by cost, and so do a client's streams (`rota`).
+//!
+//! Turns come as fast as the signature threads ask for work, and those wait when a lane falls behind. So
+//! nothing here needs to know the node's capacity.
+
+mod queue;
+mod rota;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tollgate_api::{Replier, Tag};
+use tollgate_payment::{Answer, Question, Retry, RetryReason};
+use tollgate_topology::ClientId;
+
+use self::queue::{OVERLOADED, Queue, Taken};
+use self::rota::Rota;
+use self::stream::Account;
+pub use self::stream::Stream;
+use crate::access::ANYONE;
+use crate::meters::Meters;
+
+/// A full batch: about two hundred ordinary payments.
+const BATCH_COST: u64 = 128 << 10;
+/// A batch that is not full starts no sooner than this after the last. An idle node never waits.
+const BATCH_GAP: Duration = Duration::from_millis(1);
+/// A client may hold this many times the free room, and one of its streams just the free room.
+const CLIENT_SHARE: u64 = 4;
+
+pub type Asked = (Tag, Question<Bytes>);
+
+/// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
+pub fn cost(question: &Question<Bytes>) -> u64 {
+    match question {
+        Question::Submit(bytes) => 256 + bytes.len() as u64,
+        Question::Status(_) | Question::Coin(_) => 96,
+    }
+}
+
+/// One stream's share of a batch.
+pub struct Part {
+    pub stream: Arc<Stream>,
+    pub arrived: Instant,
+    pub questions: Vec<Asked>,
+}
+
+pub struct Admission {
+    state: Mutex<State>,
+    has_work: Condvar,
+    room: u64,
+    account: Arc<Account>,
+    meters: Arc<Meters>,
+}
+
+struct State {
+    clients: Rota<ClientId, Client>,
+    /// The cost of all that waits its turn.
+    queued: u64,
+    next_batch: Instant,
+    streams_opened: u64,
+}
+
+struct Client {
+    streams: Rota<Replier, Queue>,
+    account: Arc<Account>,
+    /// What its rate limit still allows, and when that was worked out.
+    allowance: (f64, Instant),
+}
+
+impl Admission {
+    pub fn new(room: u64, meters: Arc<Meters>) -> Self {
+        let state =
+            State { clients: Rota::default(), queued: 0, next_batch: Instant::now(), streams_opened: 0 };
+        Self { state: Mutex::new(state), has_work: Condvar::new(), room, account: Arc::default(), meters }
+    }
+
+    /// Queues as many of the questions as may come in, and answers the rest.
+    pub fn offer(
+        &self,
+        now: Instant,
+        client_id: ClientId,
+        rate_limit: Option<u32>,
+        mut questions: Vec<Asked>,
+        replier: &Replier,
+    ) {
+        let state = &mut *self.state.lock();
+        let client = state.clients.enter(&client_id, || Client::new(now));
+        if let Some((allowed, retry)) = rate_limit.and_then(|limit| client.limit(now, limit, questions.len()))
+        {
+            self.refuse(questions.split_off(allowed), retry, replier);
+        }
+        let queue = client.streams.enter(replier, || {
+            state.streams_opened += 1;
+            Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
+        });
+        state.queued -= queue.shed(now);
+
+        let (fitting, cost) = self.fitting(&queue.stream, &questions);
+        self.refuse(questions.split_off(fitting), OVERLOADED, replier);
+        if fitting > 0 {
+            queue.stream.hold(cost);
+            queue.push(now, questions);
+            state.queued += cost;
+            if state.queued == cost || state.queued >= BATCH_COST {
+                self.has_work.notify_one();
+            }
+        }
+    }
+
+    /// Answers questions that were never let in.
+    pub fn refuse(&self, questions: Vec<Asked>, retry: Retry, replier: &Replier) {
+        if !questions.is_empty() {
+            let answers = defer(questions, retry);
+            self.meters.count(&answers);
+            replier.send(answers);
+        }
+    }
+
+    /// Waits for the next batch.
+    pub fn next_batch(&self) -> Vec<Part> {
+        let mut state = self.state.lock();
+        loop {
+            let (now, next_batch) = (Instant::now(), state.next_batch);
+            if state.queued == 0 {
+                self.has_work.wait(&mut state);
+            } else if state.queued < BATCH_COST && now < next_batch {
+                self.has_work.wait_until(&mut state, next_batch);
+            } else {
+                let batch = state.take_batch(now);
+                if state.queued > 0 {
+                    self.has_work.notify_one();
+                }
+                return batch;
+            }
+        }
+    }
+
+    /// Sheds from queues that nobody has looked at, and forgets those that are no longer used.
+    pub fn sweep(&self, now: Instant) {
+        let State { clients, queued, .. } = &mut *self.state.lock();
+        clients.retain(|client| {
+            client.streams.retain(|queue| {
+                *queued -= queue.shed(now);
+                queue.is_in_use(now)
+            });
+            !client.streams.is_empty()
+        });
+    }
+
+    /// The cost of all that waits its turn.
+    pub fn queued(&self) -> u64 {
+        self.state.lock().queued
+    }
+
+    /// The cost of all that is unanswered.
+    pub fn held(&self) -> u64 {
+        self.account.held()
+    }
+
+    fn open(&self, number: u64, client: ClientId, account: &Arc<Account>, replier: &Replier) -> Stream {
+        let stream = Stream {
+            number,
+            party: if client == ANYONE { ClientId(rand::random()) } else { client },
+            replier: replier.clone(),
+            own: Account::default(),
+            client: account.clone(),
+            node: self.account.clone(),
+            meters: self.meters.clone(),
+        };
+        stream.inherit_distrust();
+        stream
+    }
+
+    /// How many of the first questions there is room for, and their cost.
+    fn fitting(&self, stream: &Stream, questions: &[Asked]) -> (usize, u64) {
+        let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
+        let mut total = 0;
+        for (count, (_, question)) in questions.iter().enumerate() {
+            let free = self.room.saturating_sub(all + total);
+            if own + total >= free || client + total >= CLIENT_SHARE * free {
+                return (count, total);
+            }
+            total += cost(question);
+        }
+        (questions.len(), total)
+    }
+}
+
+impl State {
+    fn take_batch(&mut self, now: Instant) -> Vec<Part> {
+        let mut taken = Taken::default();
+        while taken.served_cost < BATCH_COST
+            && self.clients.turn(|client| client.streams.turn(|queue| queue.serve(now, &mut taken))).is_some()
+        {
+        }
+        self.queued -= taken.served_cost + taken.shed_cost;
+        self.next_batch = now + BATCH_GAP;
+        taken.parts
+    }
+}
+
+impl Client {
+    fn new(now: Instant) -> Self {
+        Self { streams: Rota::default(), account: Arc::default(), allowance: (f64::INFINITY, now) }
+    }
+
+    /// A token bucket that holds a second's worth. If `wanted` are too many: how many may pass, and the
+    /// answer to the rest.
+    fn limit(&mut self, now: Instant, per_s: u32, wanted: usize) -> Option<(usize, Retry)> {
+        let (per_s, (left, since)) = (f64::from(per_s), self.allowance);
+        let left = (left + per_s * now.saturating_duration_since(since).as_secs_f64()).min(per_s);
+        let allowed = wanted.min(left as usize);
+        self.allowance = (left - allowed as f64, now);
+        let after_ms = (1000.0 * (wanted - allowed) as f64 / per_s).clamp(10.0, 1000.0) as u32;
+        (allowed < wanted).then_some((allowed, Retry { reason: RetryReason::RateLimited, after_ms }))
+    }
+}
+
+fn defer(questions: impl IntoIterator<Item = Asked>, retry: Retry) -> Vec<(Tag, Answer)> {
+    questions.into_iter().map(|(tag, question)| (tag, question.deferred(retry))).collect()
+}

@@ -1,0 +1,82 @@
+//! Whose questions they are: the way back for their answers, and the accounts that they count against.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tollgate_api::{Replier, Tag};
+use tollgate_payment::Answer;
+use tollgate_topology::ClientId;
+
+use crate::meters::Meters;
+
+/// It takes this many good payments to live down one forgery.
+const FORGERY: u64 = 256;
+const SUSPECT_ABOVE: u64 = 4 * FORGERY;
+const MOST_DISTRUST: u64 = 16 * FORGERY;
+
+/// What the node holds for a stream, a client, or all of them.
+#[derive(Default)]
+pub struct Account {
+    /// The cost of the questions that were let in and are not yet answered.
+    held: AtomicU64,
+    distrust: AtomicU64,
+}
+
+impl Account {
+    pub fn held(&self) -> u64 {
+        self.held.load(Relaxed)
+    }
+
+    fn judge(&self, genuine: u64, forged: u64) {
+        let distrust = (self.distrust.load(Relaxed) + forged * FORGERY).saturating_sub(genuine);
+        self.distrust.store(distrust.min(MOST_DISTRUST), Relaxed);
+    }
+}
+
+/// One gRPC stream, or one single request.
+pub struct Stream {
+    /// Unique in this process.
+    pub number: u64,
+    /// Under this name shards share their queues.
+    pub party: ClientId,
+    pub(super) replier: Replier,
+    pub(super) own: Account,
+    pub(super) client: Arc<Account>,
+    pub(super) node: Arc<Account>,
+    pub(super) meters: Arc<Meters>,
+}
+
+impl Stream {
+    /// Answers questions that were let in at this cost in all.
+    pub fn answer(&self, answers: Vec<(Tag, Answer)>, cost: u64) {
+        if !answers.is_empty() {
+            self.accounts().for_each(|account| _ = account.held.fetch_sub(cost, Relaxed));
+            self.meters.count(&answers);
+            self.replier.send(answers);
+        }
+    }
+
+    /// Whether it has lately sent more forgeries than accidents explain.
+    pub fn is_suspect(&self) -> bool {
+        self.own.distrust.load(Relaxed) > SUSPECT_ABOVE
+    }
+
+    /// Takes note of how its signatures turned out.
+    pub fn judge(&self, genuine: u64, forged: u64) {
+        self.own.judge(genuine, forged);
+        self.client.judge(genuine, forged);
+    }
+
+    /// A forger must not clear its name by opening another stream.
+    pub(super) fn inherit_distrust(&self) {
+        self.own.distrust.store(self.client.distrust.load(Relaxed), Relaxed);
+    }
+
+    pub(super) fn hold(&self, cost: u64) {
+        self.accounts().for_each(|account| _ = account.held.fetch_add(cost, Relaxed));
+    }
+
+    fn accounts(&self) -> impl Iterator<Item = &Account> {
+        [&self.own, &*self.client, &*self.node].into_iter()
+    }
+}

@@ -1,0 +1,134 @@
+use tokio::sync::mpsc::UnboundedReceiver;
+use tollgate_payment::Verdict;
+
+use super::*;
+
+const PAYMENT_COST: u64 = 512;
+const MS: Duration = Duration::from_millis(1);
+
+struct Asker {
+    client: ClientId,
+    rate_limit: Option<u32>,
+    bytes: Bytes,
+    replier: Replier,
+    replies: UnboundedReceiver<Vec<(Tag, Answer)>>,
+}
+
+impl Asker {
+    fn of(client: u32) -> Self {
+        let (replier, replies) = Replier::channel();
+        Self { client: ClientId(client), rate_limit: None, bytes: vec![0; 256].into(), replier, replies }
+    }
+
+    fn ask(&self, admission: &Admission, now: Instant, payments: usize) {
+        let questions = vec![(0, Question::Submit(self.bytes.clone())); payments];
+        admission.offer(now, self.client, self.rate_limit, questions, &self.replier);
+    }
+
+    /// How many were turned away for this reason since it last looked.
+    fn refused(&mut self, reason: RetryReason) -> usize {
+        let answers = std::iter::from_fn(|| self.replies.try_recv().ok()).flatten();
+        answers
+            .filter(|(_, it)| matches!(it, Answer::Submit(Verdict::Retry(it)) if it.reason == reason))
+            .count()
+    }
+
+    fn share_of(&self, parts: &[Part]) -> usize {
+        parts.iter().filter(|part| part.stream.replier == self.replier).map(|part| part.questions.len()).sum()
+    }
+}
+
+fn with_room_for(payments: u64) -> (Admission, Instant) {
+    (Admission::new(payments * PAYMENT_COST, Arc::default()), Instant::now())
+}
+
+fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {
+    (0..batches).flat_map(|_| admission.state.lock().take_batch(now)).collect()
+}
+
+#[test]
+fn clients_share_equally_however_many_streams_they_open() {
+    let (admission, now) = with_room_for(100_000);
+    let (greedy, modest) = ([Asker::of(1), Asker::of(1), Asker::of(1), Asker::of(1)], Asker::of(2));
+    greedy.iter().chain([&modest]).for_each(|asker| asker.ask(&admission, now, 5000));
+
+    let parts = take(&admission, now, 4);
+    assert_eq!(modest.share_of(&parts), 512);
+    assert_eq!(greedy.map(|stream| stream.share_of(&parts)), [128; 4]);
+}
+
+#[test]
+fn wide_payments_are_charged_for_their_width() {
+    let (admission, now) = with_room_for(100_000);
+    let (wide, narrow) = (Asker { bytes: vec![0; (64 << 10) - 256].into(), ..Asker::of(1) }, Asker::of(2));
+    wide.ask(&admission, now, 100);
+    narrow.ask(&admission, now, 5000);
+
+    let parts = take(&admission, now, 20);
+    assert!(narrow.share_of(&parts).abs_diff(wide.share_of(&parts) * 128) <= 128);
+}
+
+#[test]
+fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
+    let (admission, now) = with_room_for(100_000);
+    let (forger, honest) = (Asker::of(1), Asker::of(2));
+    forger.ask(&admission, now, 10);
+    take(&admission, now, 1)[0].stream.judge(0, 10);
+
+    let forger = Asker::of(1);
+    forger.ask(&admission, now, 5000);
+    honest.ask(&admission, now, 5000);
+    let parts = take(&admission, now, 10);
+    assert!(honest.share_of(&parts) > 3 * forger.share_of(&parts));
+}
+
+#[test]
+fn a_burst_may_wait_but_a_standing_queue_is_cut_short() {
+    let (admission, start) = with_room_for(100_000);
+    let mut asker = Asker::of(1);
+    asker.ask(&admission, start, 1000);
+    asker.ask(&admission, start + 200 * MS, 1000);
+    assert_eq!(asker.refused(RetryReason::Overloaded), 0);
+
+    asker.ask(&admission, start + 260 * MS, 10);
+    assert_eq!(asker.refused(RetryReason::Overloaded), 2000);
+
+    // Having caught up, it has its patience back.
+    assert_eq!(asker.share_of(&take(&admission, start + 261 * MS, 1)), 10);
+    asker.ask(&admission, start + 262 * MS, 10);
+    assert_eq!(asker.share_of(&take(&admission, start + 400 * MS, 1)), 10);
+    assert_eq!(admission.queued(), 0);
+}
+
+#[test]
+fn work_that_stays_unanswered_always_leaves_room_for_others() {
+    let (admission, now) = with_room_for(1000);
+    let mut flood: Vec<Asker> = (0..50).map(|_| Asker::of(1)).collect();
+    flood.iter().for_each(|asker| asker.ask(&admission, now, 1000));
+    assert_eq!(flood[0].refused(RetryReason::Overloaded), 500);
+    let parked = take(&admission, now, 10);
+
+    let mut other = Asker::of(2);
+    other.ask(&admission, now, 100);
+    assert_eq!(other.refused(RetryReason::Overloaded), 0);
+
+    for Part { stream, questions, .. } in parked.into_iter().chain(take(&admission, now, 1)) {
+        let cost = questions.len() as u64 * PAYMENT_COST;
+        stream.answer(defer(questions, OVERLOADED), cost);
+    }
+    admission.sweep(now + 2000 * MS);
+    assert_eq!(admission.held(), 0);
+    assert!(admission.state.lock().clients.is_empty());
+}
+
+#[test]
+fn a_rate_limit_spans_a_clients_streams() {
+    let (admission, now) = with_room_for(100_000);
+    let [first, mut second] = [1, 1].map(|client| Asker { rate_limit: Some(100), ..Asker::of(client) });
+    first.ask(&admission, now, 70);
+    second.ask(&admission, now, 70);
+    assert_eq!(second.refused(RetryReason::RateLimited), 40);
+
+    second.ask(&admission, now + 100 * MS, 70);
+    assert_eq!(second.refused(RetryReason::RateLimited), 60);
+}

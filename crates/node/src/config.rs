@@ -1,0 +1,301 @@
+//! `node.toml`.
+
+use std::net::ToSocketAddrs;
+use std::num::{NonZeroU8, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytesize::ByteSize;
+use serde::Deserialize;
+use tollgate_directory::{Profile, Role};
+use tollgate_payment::Backend;
+use toml::{Table, Value};
+
+use crate::{FOUNDING_DATA, process};
+
+const API_PORT: u16 = 7400;
+const PEER_PORT: u16 = 8400;
+
+/// Relative paths start from the folder that holds the file.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Nodes in one zone may fail together.
+    pub zone: String,
+    pub role: Role,
+    pub data_dir: PathBuf,
+    /// The folder of `ca.pem`, `node.pem` and `node.key`. The certificate gives the node its name.
+    pub certificates: PathBuf,
+    /// The name by which other machines know this one. With it, the node listens on every address by default.
+    pub host: Option<String>,
+    pub api_listen: Option<String>,
+    /// Where clients find the node, if not at `api_listen`.
+    pub api_address: Option<String>,
+    pub peer_listen: Option<String>,
+    /// Where other nodes find it, if not at `peer_listen`.
+    pub peer_address: Option<String>,
+    /// Peer addresses through which to join, if the data directory is empty.
+    pub seeds: Vec<String>,
+    /// TLS and credentials on the public API.
+    pub secure: bool,
+    /// Serves without them even where other machines can connect.
+    pub allow_insecure_api: bool,
+    /// What to size the threads for. All of the machine's by default.
+    pub cores: Option<NonZeroUsize>,
+    pub lanes: Option<NonZeroU8>,
+    pub signature_threads: Option<NonZeroUsize>,
+    pub network_threads: Option<NonZeroUsize>,
+    pub signature_backend: SignatureBackend,
+    /// Near it, the node refuses to hold more coins. That of the machine or control group by default.
+    pub memory_limit: Option<ByteSize>,
+    pub log_format: LogFormat,
+    /// A level, or a filter such as `info,tollgate_mesh=debug`.
+    pub log_level: String,
+    /// How many bytes a second a lane may send to replicas that are moving or catching up.
+    pub snapshot_rate: Option<ByteSize>,
+    /// How many bytes of checkpoints a second a lane may write.
+    pub checkpoint_rate: Option<ByteSize>,
+    /// A shard's log grows by at least this much between checkpoints.
+    pub checkpoint_after: Option<ByteSize>,
+    /// The log is freed a file at a time.
+    pub log_file_size: Option<ByteSize>,
+    pub mesh: tollgate_mesh::Tuning,
+    #[serde(skip)]
+    pub(crate) founding_data: PathBuf,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SignatureBackend {
+    Fastest,
+    Fallback,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            zone: "default".into(),
+            role: Role::Both,
+            data_dir: FOUNDING_DATA.into(),
+            certificates: ".".into(),
+            host: None,
+            api_listen: None,
+            api_address: None,
+            peer_listen: None,
+            peer_address: None,
+            seeds: Vec::new(),
+            secure: false,
+            allow_insecure_api: false,
+            cores: None,
+            lanes: None,
+            signature_threads: None,
+            network_threads: None,
+            signature_backend: SignatureBackend::Fastest,
+            memory_limit: None,
+            log_format: LogFormat::Text,
+            log_level: "info".into(),
+            snapshot_rate: None,
+            checkpoint_rate: None,
+            checkpoint_after: None,
+            log_file_size: None,
+            mesh: tollgate_mesh::Tuning::default(),
+            founding_data: FOUNDING_DATA.into(),
+        }
+    }
+}
+
+/// How many threads of each kind a node runs, besides storage's two.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Threads {
+    pub cores: usize,
+    pub lanes: usize,
+    pub signatures: usize,
+    pub network: usize,
+}
+
+impl Config {
+    /// Reads the file, if there is one, with `overrides` in place of what it says.
+    pub fn load(path: Option<&Path>, overrides: Table) -> Result<Self> {
+        let mut table = Table::new();
+        if let Some(path) = path {
+            let text =
+                std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            table = text.parse().with_context(|| format!("{} is not valid TOML", path.display()))?;
+        }
+        merge(&mut table, overrides);
+        let mut config = Self::from_table(table)?;
+        let folder = path.and_then(Path::parent).unwrap_or(Path::new(""));
+        config.data_dir = folder.join(&config.data_dir);
+        config.founding_data = folder.join(FOUNDING_DATA);
+        config.certificates = folder.join(&config.certificates);
+        Ok(config)
+    }
+
+    /// Checks all that can be checked away from the node's machine.
+    pub fn from_table(table: Table) -> Result<Self> {
+        let config: Self = serde_path_to_error::deserialize(table)
+            .map_err(|error| anyhow!("bad setting `{}`: {}", error.path(), error.inner().message()))?;
+        ensure!(!config.zone.is_empty(), "bad setting `zone`: it is empty");
+        let sizes = [
+            ("memory_limit", config.memory_limit),
+            ("snapshot_rate", config.snapshot_rate),
+            ("checkpoint_rate", config.checkpoint_rate),
+            ("checkpoint_after", config.checkpoint_after),
+            ("log_file_size", config.log_file_size),
+        ];
+        for (key, size) in sizes {
+            ensure!(
+                size.is_none_or(|size| size >= ByteSize::kib(1)),
+                "bad setting `{key}`: it is under 1KiB"
+            );
+        }
+        let addresses = [
+            ("api_listen", config.api_listen()),
+            ("peer_listen", config.peer_listen()),
+            ("api_address", config.api_address()),
+            ("peer_address", config.peer_address()),
+        ];
+        for (key, address) in addresses.into_iter().chain(config.seeds.iter().map(|it| ("seeds", it.clone())))
+        {
+            ensure!(host_of(&address).is_some(), "bad setting `{key}`: {address:?} is not host:port");
+        }
+        if matches!(host_of(&config.peer_address()), Some("0.0.0.0" | "::")) {
+            bail!("other nodes cannot connect to {}; set `host` or `peer_address`", config.peer_address());
+        }
+        Ok(config)
+    }
+
+    pub fn api_listen(&self) -> String {
+        self.api_listen.clone().unwrap_or_else(|| self.default_listen(API_PORT))
+    }
+
+    pub fn peer_listen(&self) -> String {
+        self.peer_listen.clone().unwrap_or_else(|| self.default_listen(PEER_PORT))
+    }
+
+    pub fn api_address(&self) -> String {
+        self.api_address.clone().unwrap_or_else(|| self.at_host(self.api_listen()))
+    }
+
+    pub fn peer_address(&self) -> String {
+        self.peer_address.clone().unwrap_or_else(|| self.at_host(self.peer_listen()))
+    }
+
+    fn default_listen(&self, port: u16) -> String {
+        format!("{}:{port}", if self.host.is_some() { "0.0.0.0" } else { "127.0.0.1" })
+    }
+
+    fn at_host(&self, listen: String) -> String {
+        match (&self.host, listen.rsplit_once(':')) {
+            (Some(host), Some((_, port))) => format!("{host}:{port}"),
+            _ => listen,
+        }
+    }
+
+    /// The names that its certificate needs.
+    pub fn hosts(&self) -> Vec<String> {
+        let (api, peer) = (self.api_address(), self.peer_address());
+        let hosts = [host_of(&api), host_of(&peer), Some("localhost"), Some("127.0.0.1")];
+        let hosts: std::collections::BTreeSet<&str> = hosts.into_iter().flatten().collect();
+        hosts.into_iter().map(String::from).collect()
+    }
+
+    pub fn profile(&self, name: &str) -> Profile {
+        Profile {
+            name: name.into(),
+            zone: self.zone.clone(),
+            peer_address: self.peer_address(),
+            api_address: format!("{}://{}", if self.secure { "https" } else { "http" }, self.api_address()),
+            role: self.role,
+        }
+    }
+
+    /// Refuses to serve strangers by accident.
+    pub(crate) fn check_exposure(&self) -> Result<()> {
+        let listen = self.api_listen();
+        let mut addresses = listen.to_socket_addrs().with_context(|| format!("cannot resolve {listen}"))?;
+        ensure!(
+            self.secure || self.allow_insecure_api || addresses.all(|address| address.ip().is_loopback()),
+            "refusing to serve {listen} without TLS and credentials: anyone who can connect would be an admin. \
+             Set `secure = true`, or if you mean it, `allow_insecure_api = true`"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn threads(&self) -> Threads {
+        let cores = self.cores.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+        let lanes = match cores {
+            ..=2 => 1,
+            3..=4 => 2,
+            5..=11 => 4,
+            _ => 8,
+        };
+        // Without IFMA a signature costs five times as much.
+        let cores_per_checker = if self.backend() == Backend::Ifma { 3 } else { 1 };
+        Threads {
+            cores,
+            lanes: self.lanes.map_or(lanes, |lanes| lanes.get().into()),
+            signatures: self.signature_threads.map_or(cores.div_ceil(cores_per_checker), usize::from),
+            network: self.network_threads.map_or(cores.div_ceil(4).min(8), usize::from),
+        }
+    }
+
+    pub(crate) fn backend(&self) -> Backend {
+        match self.signature_backend {
+            SignatureBackend::Fastest => Backend::fastest(),
+            SignatureBackend::Fallback => Backend::Fallback,
+        }
+    }
+
+    pub(crate) fn lane_tuning(&self) -> tollgate_lane::Tuning {
+        let mut tuning = tollgate_lane::Tuning::default();
+        set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
+        set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
+        set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);
+        tuning
+    }
+
+    pub(crate) fn storage_options(&self) -> tollgate_storage::Options {
+        let mut options = tollgate_storage::Options::default();
+        set_bytes(&mut options.log_file_bytes, self.log_file_size);
+        options
+    }
+
+    pub(crate) fn memory_limit_bytes(&self) -> u64 {
+        self.memory_limit.map_or_else(process::available_bytes, |limit| limit.as_u64())
+    }
+}
+
+/// Reads `key=value`, where a key may be dotted and a string needs no quotes.
+pub fn parse_setting(setting: &str) -> Result<Table> {
+    let (key, value) = setting.split_once('=').context("a setting is written KEY=VALUE")?;
+    let parsed = setting.parse().or_else(|_| format!("{key}={}", Value::from(value)).parse());
+    parsed.map_err(|_| anyhow!("{key:?} is not the name of a setting"))
+}
+
+/// Lays `overrides` over `table`, section by section.
+pub fn merge(table: &mut Table, overrides: Table) {
+    for (key, value) in overrides {
+        match (table.get_mut(&key), value) {
+            (Some(Value::Table(section)), Value::Table(overrides)) => merge(section, overrides),
+            (_, value) => _ = table.insert(key, value),
+        }
+    }
+}
+
+fn set_bytes(default: &mut u64, chosen: Option<ByteSize>) {
+    *default = chosen.map_or(*default, |size| size.as_u64());
+}
+
+fn host_of(address: &str) -> Option<&str> {
+    let (host, port) = address.rsplit_once(':')?;
+    let host = host.trim_matches(['[', ']']);
+    (port.parse::<u16>().is_ok() && !host.is_empty() && !host.contains('/')).then_some(host)
+}

@@ -1,0 +1,53 @@
+//! How a node with an empty data directory becomes a member: it asks a seed, which asks the directory.
+
+use std::{net::IpAddr, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use tollgate_directory::{Command, Outcome, Profile, Refusal, Reply, Welcome};
+use tollgate_pki::Identity;
+
+use crate::lanes::Lanes;
+
+const PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// Longer than the directory's agent keeps trying.
+const SEED_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Tries the seeds in turn until the cluster says yes or no.
+pub async fn join(identity: &Identity, from: IpAddr, seeds: &[String], profile: Profile) -> Result<Welcome> {
+    ensure!(
+        !seeds.is_empty(),
+        "the data directory is empty and there are no `seeds` to join through. \
+         A new cluster is formed with `tollgate init`"
+    );
+    let request = borsh::to_vec(&(profile, rand::random::<u64>()))?;
+    let mut pause = PAUSE;
+    loop {
+        for seed in seeds {
+            match ask(identity, from, seed, &request).await {
+                Ok(Ok(Reply::Joined(welcome))) => return Ok(*welcome),
+                Ok(Ok(reply)) => bail!("{seed} answered a request to join with {reply:?}"),
+                Ok(Err(Refusal::Unavailable)) => {
+                    tracing::warn!(seed, "cannot join yet: the directory is silent")
+                }
+                Ok(Err(refusal)) => bail!("the cluster refuses this node: {refusal}"),
+                Err(error) => tracing::warn!(seed, "cannot join yet: {error:#}"),
+            }
+        }
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
+
+async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<Outcome> {
+    let reply =
+        tokio::time::timeout(SEED_PATIENCE, tollgate_mesh::call(identity, from, seed, request)).await??;
+    borsh::from_slice(&reply).context("the seed's answer cannot be read")
+}
+
+/// The seed's side.
+pub async fn answer(lanes: &Lanes, request: &[u8]) -> Vec<u8> {
+    let Ok((profile, token)) = borsh::from_slice(request) else { return Vec::new() };
+    let outcome = lanes.command(Command::Join { profile, token }).await;
+    borsh::to_vec(&outcome).expect("a vector takes any bytes")
+}

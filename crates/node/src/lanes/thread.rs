@@ -1,0 +1,156 @@
+//! One lane's thread: take all the mail, poll once, hand on what comes out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use borsh::BorshSerialize;
+use tokio::sync::oneshot;
+use tollgate_directory::{Genesis, Origin, Outcome};
+use tollgate_lane::{Config, Inspection, Lane, Output};
+use tollgate_mesh::Options;
+use tollgate_replica::disk::Corrupt;
+use tollgate_storage::LaneDisk;
+use tollgate_topology::Now;
+
+use super::{Ask, Asks, Input, unanswered::Unanswered};
+use crate::{node::Node, process};
+
+struct Runner<'a> {
+    node: &'a Node,
+    lane: Lane<LaneDisk>,
+    output: Output,
+    unanswered: Unanswered,
+    commands: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
+    last_tag: u64,
+}
+
+/// Loads the lane's replicas, and then serves for good.
+pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
+    let lane = load(node, index, genesis).unwrap_or_else(|corrupt| {
+        let _ = tollgate_storage::mark_damaged(&node.config.data_dir, &corrupt.0);
+        process::die_of(corrupt.into())
+    });
+    let mut runner = Runner {
+        node,
+        lane,
+        output: Output::default(),
+        unanswered: Unanswered::default(),
+        commands: BTreeMap::new(),
+        inspections: BTreeMap::new(),
+        last_tag: 0,
+    };
+    let mut inputs = Vec::new();
+    loop {
+        node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        let now = node.started.elapsed();
+        inputs.drain(..).for_each(|input| runner.take(now, input));
+        runner.poll();
+    }
+}
+
+fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
+    let (lanes, count) = (node.lanes.clone(), node.lanes.count());
+    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([Input::Disk(done)]));
+    let config = Config {
+        origin: Origin {
+            node: node.id,
+            incarnation: node.incarnation,
+            lane: index as u8,
+            lanes: count as u8,
+        },
+        seed: rand::random(),
+        wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        tuning: node.config.lane_tuning(),
+    };
+    let known = node.view.borrow().clone();
+    Lane::start(config, &known, genesis, disk, node.started.elapsed())
+}
+
+impl Runner<'_> {
+    fn take(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Asks(asks) => self.ask(now, asks),
+            Input::FromPeer(message) => match borsh::from_slice(&message.payload) {
+                Ok(decoded) => self.lane.receive(now, message.from, decoded),
+                Err(error) => tracing::warn!(from = %message.from, %error, "dropping an unreadable message"),
+            },
+            Input::FromLane(message) => self.lane.receive(now, self.node.id, message),
+            Input::Disk(done) => self.lane.disk_done(now, done),
+            Input::Command(command, reply) => {
+                self.last_tag += 1;
+                self.commands.insert(self.last_tag, reply);
+                self.lane.command(now, self.last_tag, *command);
+            }
+            Input::Inspect(node, group, reply) => {
+                self.last_tag += 1;
+                self.inspections.retain(|_, earlier| !earlier.is_closed());
+                self.inspections.insert(self.last_tag, reply);
+                self.lane.inspect(self.last_tag, node, group);
+            }
+            Input::Stats(reply) => _ = reply.send(self.lane.stats()),
+            Input::Memory(memory) => self.lane.set_memory(memory),
+            Input::Vouch(duration) => self.lane.vouch(now, duration),
+            Input::HandOver => self.lane.hand_over(),
+        }
+    }
+
+    fn ask(&mut self, now: Now, Asks { stream, started, asks }: Asks) {
+        let waited = (self.node.started + now).saturating_duration_since(started);
+        self.node.meters.signatures.lock().record(waited, asks.len());
+        let (number, party) = (stream.number, stream.party);
+        self.unanswered.expect(stream, asks.len());
+        for Ask { tag, cost, question } in asks {
+            self.lane.ask(now, self.unanswered.add(now, number, tag, cost), party, question);
+        }
+    }
+
+    fn poll(&mut self) {
+        let now = self.node.started.elapsed();
+        self.lane.poll(now, &mut self.output);
+        self.send_messages();
+        self.unanswered.answer(now, &mut self.output.answers, &self.node.meters);
+        if !self.output.contested.is_empty() {
+            let mut spent = self.node.spent.write();
+            self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
+        }
+        reply(&mut self.commands, &mut self.output.outcomes);
+        reply(&mut self.inspections, &mut self.output.inspections);
+        if std::mem::take(&mut self.output.view_changed) {
+            self.publish_view();
+        }
+    }
+
+    fn send_messages(&mut self) {
+        let Node { id, lanes, mesh, .. } = self.node;
+        let mut batch = mesh.batch();
+        for (to, message) in self.output.messages.drain(..) {
+            if to == *id {
+                lanes.0[lanes.index_of(message.lane_key())].post([Input::FromLane(message)]);
+            } else {
+                let options = Options { urgent: message.is_urgent(), may_relay: message.may_relay() };
+                let write = |bytes: &mut Vec<u8>| message.serialize(bytes).expect("a vector takes any bytes");
+                batch.send(to, message.lane_key(), options, write);
+            }
+        }
+    }
+
+    /// Each lane has a view of its own. The node's is the newest of them.
+    fn publish_view(&self) {
+        let view = self.lane.view();
+        self.node.view.send_if_modified(|known| {
+            let is_newer = view.version > known.version;
+            if is_newer {
+                *known = Arc::new(view.clone());
+            }
+            is_newer
+        });
+    }
+}
+
+fn reply<T>(callers: &mut BTreeMap<u64, oneshot::Sender<T>>, replies: &mut Vec<(u64, T)>) {
+    for (tag, reply) in replies.drain(..) {
+        callers.remove(&tag).map(|caller| caller.send(reply));
+    }
+}

@@ -1,0 +1,34 @@
+//! A running node: the sockets, threads and clocks around the lanes that decide.
+//!
+//! ```text
+//!  clients ─► API ─► admission ─► signature threads ─► lanes ◄─► mesh ◄─► other nodes
+//!     ▲     (tokio)                                    │   ▲    (tokio)
+//!     └──────────────────── answers ───────────────────┘   └─► storage
+//! ```
+//!
+//! Every arrow carries batches, which are as large as whatever has gathered while the next stage was busy.
+//! So a busy node takes locks and wakes threads once for many payments, and an idle one does not wait.
+//!
+//! A node does not try to outlive its own faults. A failed disk or a panic ends the process, and the other
+//! replicas carry on.
+
+mod access;
+mod admission;
+mod audit;
+pub mod config;
+mod data_dir;
+mod join;
+mod lanes;
+mod life;
+mod meters;
+mod metrics;
+mod node;
+mod process;
+mod routes;
+mod signatures;
+mod spent;
+mod upkeep;
+
+pub use access::{check_name, new_token};
+pub use data_dir::{DataDir, FOUNDING_DATA};
+pub use life::run;

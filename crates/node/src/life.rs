@@ -1,0 +1,173 @@
+//! A node's life: starting, catching up, serving and stopping.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
+use tollgate_api::{Limits, Server};
+use tollgate_directory::Welcome;
+use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_mesh::Mesh;
+use tollgate_pki::{Credentials, Identity};
+use tollgate_topology::Incarnation;
+
+use crate::config::Config;
+use crate::node::{Node, Stage};
+use crate::{DataDir, access::Keyring, admission::Admission, join::join, meters::Meters};
+use crate::{lanes, lanes::Lanes, process, routes, signatures, upkeep};
+
+/// Unanswered questions may take this much, counted as `admission::cost`: about 25,000 payments a core.
+const ROOM_PER_CORE: u64 = 16 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A replica that is this few entries behind is as good as caught up.
+const CLOSE_BEHIND: u64 = 64;
+/// When the whole cluster stops at once, nobody takes a leadership.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
+/// Lets the last settles leave, and other nodes hear who leads now.
+const LINGER: Duration = Duration::from_millis(200);
+
+/// Runs a node until SIGTERM or SIGINT. The caller must then end the process.
+pub fn run(config: Config, on_ready: impl FnOnce()) -> Result<()> {
+    config.check_exposure()?;
+    process::die_with_any_task();
+    process::allow_many_files();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.threads().network)
+        .thread_name(process::NETWORK_THREAD)
+        .enable_all()
+        .build()?;
+    let ending = runtime.block_on(live(config, on_ready));
+    // Lanes run to the very end, and must find the mesh still there.
+    std::mem::forget(runtime);
+    ending
+}
+
+async fn live(config: Config, on_ready: impl FnOnce()) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+
+    let (node, api_listener) = tokio::select! {
+        started = start(config) => started?,
+        () = told_to_stop() => return Ok(()),
+    };
+    let (close_api, api_closing) = oneshot::channel::<()>();
+    let api = tokio::spawn(server(&node).serve(api_listener, async { _ = api_closing.await }));
+    let serve = async {
+        catch_up(&node).await;
+        on_ready();
+        std::future::pending::<()>().await;
+    };
+    tokio::select! { () = serve => {}, () = told_to_stop() => {} }
+
+    tracing::info!("stopping: handing over leaderships and finishing the work in flight");
+    *node.stage.write() = Stage::Stopping;
+    drop(close_api);
+    let finish = async {
+        _ = tokio::join!(api, timeout(HAND_OVER_WITHIN, hand_over(&node)));
+        sleep(LINGER).await;
+    };
+    tokio::select! { () = finish => {}, () = told_to_stop() => {} }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
+    let credentials =
+        Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
+    let identity = Identity::new(&credentials)?;
+    let api_listener = listen("api_listen", config.api_listen()).await?;
+    let peer_listener = listen("peer_listen", config.peer_listen()).await?;
+
+    let data_dir = DataDir(config.data_dir.clone());
+    let (Welcome { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
+        Some(opened) => opened,
+        None => {
+            let profile = config.profile(&identity.certificate().name);
+            let welcome = join(&identity, peer_listener.local_addr()?.ip(), &config.seeds, profile).await?;
+            data_dir.stamp(&welcome)?;
+            (welcome, data_dir.open(&config)?)
+        }
+    };
+
+    let threads = config.threads();
+    let (lanes, meters) = (Lanes::new(threads.lanes), Arc::new(Meters::default()));
+    let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
+    let mesh = tollgate_mesh::Config { ledger: ledger.id, node: id, address, tuning };
+    identity.set_revoked(view.revoked_names().map(String::from));
+    let node = Arc::new(Node {
+        id,
+        incarnation: Incarnation(rand::random()),
+        ledger,
+        started: Instant::now(),
+        memory_limit_bytes: config.memory_limit_bytes(),
+        stage: RwLock::new(Stage::Loading),
+        keyring: RwLock::new(Keyring::new(&view.credentials)),
+        view: watch::Sender::new(Arc::new(view)),
+        admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone()),
+        spent: RwLock::default(),
+        mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(lanes.clone()))?,
+        identity,
+        lanes,
+        storage,
+        meters,
+        config,
+    });
+    upkeep::start(&node, credentials)?;
+    tracing::info!(name = node.identity.certificate().name, %id, ledger = %ledger.id, ?threads, "starting");
+
+    let genesis = Arc::new(genesis);
+    for index in 0..threads.lanes {
+        let (node, genesis) = (node.clone(), genesis.clone());
+        process::spawn(format!("lane-{index}"), move || lanes::serve(&node, index, &genesis));
+    }
+    for index in 0..threads.signatures {
+        let node = node.clone();
+        process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
+    }
+    Ok((node, api_listener))
+}
+
+async fn listen(key: &str, address: String) -> Result<TcpListener> {
+    TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address} (`{key}`)"))
+}
+
+fn server(node: &Arc<Node>) -> Server {
+    let server = Server::new(node.clone()).routes(routes::router(node.clone()));
+    if node.config.secure {
+        return server.tls(node.identity.api_server_config());
+    }
+    // All callers are one client here, so only the limit on connections makes sense.
+    server.limits(Limits { streams_per_client: Limits::default().connections, ..Limits::default() })
+}
+
+async fn catch_up(node: &Node) {
+    let is_back = |ReplicaStats { status, .. }: &ReplicaStats| match status.phase {
+        Phase::Leading => true,
+        Phase::Following => {
+            status.lag < CLOSE_BEHIND && status.route.as_ref().is_some_and(|route| route.leader.is_some())
+        }
+        // A replica that is moving in has yet to count for anything.
+        Phase::Receiving { .. } => status.route.is_none(),
+        Phase::Rejoining { .. } => false,
+    };
+    let mut stats = node.lanes.stats().await;
+    *node.stage.write() = Stage::CatchingUp;
+    while !stats.replicas.iter().all(is_back) {
+        sleep(LOOK_EVERY).await;
+        stats = node.lanes.stats().await;
+    }
+    *node.stage.write() = Stage::Ready;
+    tracing::info!(api = node.config.api_address(), replicas = stats.replicas.len(), "ready");
+}
+
+async fn hand_over(node: &Node) {
+    node.lanes.hand_over();
+    while node.lanes.stats().await.replicas.iter().any(|replica| replica.status.phase == Phase::Leading) {
+        sleep(LOOK_EVERY).await;
+    }
+}

@@ -1,0 +1,263 @@
+//! A node's figures, gathered only when somebody asks: for Prometheus, and in brief as JSON.
+
+use std::fmt::{self, Debug};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::{collector::Collector, registry::Registry};
+use tollgate_admin::NodeStats;
+use tollgate_lane::{Phase, ReplicaStats};
+
+use crate::meters::Subject;
+use crate::node::{Node, Stage};
+use crate::process;
+
+pub struct Snapshot {
+    node: Arc<Node>,
+    lanes: tollgate_lane::Stats,
+    mesh: tollgate_mesh::Stats,
+    disk: tollgate_storage::Stats,
+}
+
+impl Snapshot {
+    pub async fn of(node: Arc<Node>) -> Self {
+        let storage = node.storage.clone();
+        let disk = tokio::task::spawn_blocking(move || storage.stats()).await.unwrap_or_default();
+        Self { lanes: node.lane_stats().await, mesh: node.mesh.stats(), disk, node }
+    }
+
+    pub fn stats(&self) -> NodeStats {
+        let Self { node, mesh, disk, .. } = self;
+        let answers = node.meters.answers.lock().clone();
+        let verdicts = answers.into_iter().filter(|((subject, _), _)| *subject == Subject::Submit);
+        let verdicts = verdicts.map(|((_, outcome), count)| {
+            let (answer, reason) = outcome.labels();
+            (reason.unwrap_or(answer).to_owned(), count)
+        });
+        NodeStats {
+            name: node.identity.certificate().name,
+            id: node.id.0,
+            ready: node.stage() == Stage::Ready,
+            uptime_s: node.started.elapsed().as_secs_f64(),
+            cpu_s: process::cpu_time().as_secs_f64(),
+            rss_bytes: process::resident_bytes(),
+            memory_limit_bytes: node.memory_limit_bytes,
+            signature_backend: format!("{:?}", node.config.backend()).to_lowercase(),
+            replicas: self.sum(|_| 1),
+            leaders: self.sum(|it| (it.status.phase == Phase::Leading).into()),
+            coins: self.sum(|it| it.coins),
+            claims: self.sum(|it| it.claims),
+            oldest_claim_s: self.longest_s(|it| it.shard.oldest_claim),
+            longest_claim_s: self.longest_s(|it| it.shard.longest_claim),
+            verdicts: verdicts.collect(),
+            shard_writes: self
+                .lanes
+                .replicas
+                .iter()
+                .map(|it| (it.status.group.to_string(), it.shard.writes))
+                .collect(),
+            packets_sent: mesh.packets_sent,
+            bytes_sent: mesh.bytes_sent,
+            disk_bytes: disk.log_disk_bytes + disk.checkpoint_disk_bytes + disk.history_disk_bytes,
+            disk_written_bytes: disk.log_written_bytes
+                + disk.log_rewritten_bytes
+                + disk.checkpoint_written_bytes
+                + disk.history_written_bytes,
+            log_disk_bytes: disk.log_disk_bytes,
+        }
+    }
+
+    pub fn into_metrics(self) -> String {
+        let (mut registry, mut page) = (Registry::with_prefix("tollgate"), String::new());
+        registry.register_collector(Box::new(self));
+        text::encode(&mut page, &registry).expect("a string takes any text");
+        page
+    }
+
+    fn sum(&self, figure: impl Fn(&ReplicaStats) -> u64) -> u64 {
+        self.lanes.replicas.iter().map(figure).sum()
+    }
+
+    fn longest_s(&self, age: impl Fn(&ReplicaStats) -> Duration) -> f64 {
+        self.lanes.replicas.iter().map(age).max().unwrap_or_default().as_secs_f64()
+    }
+
+    fn encode_process(&self, page: &mut Page) -> fmt::Result {
+        let stats = self.stats();
+        let expires = self.node.identity.certificate().expires.duration_since(SystemTime::UNIX_EPOCH);
+        page.gauge("ready", "Whether the node is ready", stats.ready.into())?;
+        page.seconds("uptime_seconds", "Since the node started", stats.uptime_s)?;
+        page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
+        page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
+        page.gauge("memory_limit_bytes", "Near this, growth is refused", stats.memory_limit_bytes)?;
+        page.gauge("certificate_expiry_seconds", "As a Unix time", expires.unwrap_or_default().as_secs())
+    }
+
+    fn encode_questions(&self, page: &mut Page) -> fmt::Result {
+        let Node { meters, admission, .. } = &*self.node;
+        let mut answers =
+            page.0.encode_descriptor("answers", "Answers to clients", None, MetricType::Counter)?;
+        for ((subject, outcome), count) in meters.answers.lock().clone() {
+            let (answer, reason) = outcome.labels();
+            let labels =
+                [("question", subject.label()), ("answer", answer), ("reason", reason.unwrap_or(""))];
+            ConstCounter::new(count).encode(answers.encode_family(&labels)?)?;
+        }
+
+        let help = "Time that questions spend in each stage";
+        let mut stages = page.0.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (stage, times) in
+            [("queue", &meters.queue), ("signatures", &meters.signatures), ("ledger", &meters.ledger)]
+        {
+            let (times, labels) = (times.lock().clone(), [("stage", stage)]);
+            let mut histogram = stages.encode_family(&labels)?;
+            histogram.encode_histogram::<NoLabelSet>(times.sum_s(), times.count(), &times.buckets(), None)?;
+        }
+
+        page.gauge("admission_queued_bytes", "Questions that wait their turn", admission.queued())?;
+        page.gauge("admission_held_bytes", "Questions that are unanswered", admission.held())?;
+        page.gauge("questions_in_flight", "Questions that lanes are working on", self.lanes.tasks as u64)
+    }
+
+    fn encode_replicas(&self, page: &mut Page) -> fmt::Result {
+        let phases = ["leading", "following", "receiving", "rejoining"].map(|phase| {
+            (phase, ConstGauge::new(self.sum(|it| (phase_label(&it.status.phase) == phase).into())))
+        });
+        page.family("replicas", "Replicas on this node", "phase", phases)?;
+        let each = |figure: fn(&ReplicaStats) -> u64| {
+            self.lanes.replicas.iter().map(move |it| (it.status.group.to_string(), figure(it)))
+        };
+        let gauges = |figure| each(figure).map(|(shard, value)| (shard, ConstGauge::new(value)));
+        let counters = |figure| each(figure).map(|(shard, value)| (shard, ConstCounter::new(value)));
+        page.family("coins", "Unspent coins", "shard", gauges(|it| it.coins))?;
+        page.family("claims", "Claims not yet settled or released", "shard", gauges(|it| it.claims))?;
+        page.family("replication_lag_entries", "Log entries behind", "shard", gauges(|it| it.status.lag))?;
+        page.family("shard_requests", "Requests taken as leader", "shard", counters(|it| it.shard.requests))?;
+        page.family("shard_writes", "Requests put into the log", "shard", counters(|it| it.shard.writes))?;
+        page.gauge(
+            "shard_queued_bytes",
+            "Requests that wait for a log",
+            self.sum(|it| it.shard.queued_bytes as u64),
+        )?;
+        page.gauge(
+            "shard_parked_bytes",
+            "Requests that wait for a coin",
+            self.sum(|it| it.shard.parked_bytes as u64),
+        )?;
+        page.seconds(
+            "oldest_claim_seconds",
+            "Age of the oldest claim",
+            self.longest_s(|it| it.shard.oldest_claim),
+        )
+    }
+
+    fn encode_mesh(&self, page: &mut Page) -> fmt::Result {
+        let mesh = &self.mesh;
+        page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
+        let bytes = [("sent", mesh.bytes_sent), ("received", mesh.bytes_received)];
+        page.family("peer_bytes", "Between nodes", "direction", bytes.map(counted))?;
+        let messages = [
+            ("sent", mesh.messages_sent),
+            ("received", mesh.messages_received),
+            ("relayed", mesh.messages_relayed),
+            ("dropped", mesh.messages_dropped),
+        ];
+        page.family("peer_messages", "Between nodes", "fate", messages.map(counted))?;
+        page.gauge("peer_links", "Links that are up", mesh.links_up)?;
+        page.gauge("peer_using_grid", "Whether requests go through relays", mesh.using_grid.into())
+    }
+
+    fn encode_disk(&self, page: &mut Page) -> fmt::Result {
+        let disk = &self.disk;
+        let (log, checkpoints, history) = ("log", "checkpoints", "history");
+        let sizes = [
+            (log, disk.log_disk_bytes),
+            (checkpoints, disk.checkpoint_disk_bytes),
+            (history, disk.history_disk_bytes),
+        ];
+        page.family(
+            "disk_bytes",
+            "On disk",
+            "part",
+            sizes.map(|(part, size)| (part, ConstGauge::new(size))),
+        )?;
+        let written = [
+            (log, disk.log_written_bytes + disk.log_rewritten_bytes),
+            (checkpoints, disk.checkpoint_written_bytes),
+            (history, disk.history_written_bytes),
+        ];
+        page.family("disk_written_bytes", "Written to disk", "part", written.map(counted))?;
+        page.counter("log_syncs", "Syncs of the log", disk.log_syncs)?;
+        page.one(
+            "log_sync_seconds",
+            "Time that they took",
+            ConstCounter::new(disk.log_sync_time.as_secs_f64()),
+        )
+    }
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let page = &mut Page(encoder);
+        self.encode_process(page)?;
+        self.encode_questions(page)?;
+        self.encode_replicas(page)?;
+        self.encode_mesh(page)?;
+        self.encode_disk(page)
+    }
+}
+
+impl Debug for Snapshot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.stats().fmt(f)
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.one(name, help, ConstGauge::new(value))
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.one(name, help, ConstGauge::new(value))
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.one(name, help, ConstCounter::new(value))
+    }
+
+    fn one(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn family(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        members: impl IntoIterator<Item = (impl AsRef<str>, impl EncodeMetric)>,
+    ) -> fmt::Result {
+        let mut members = members.into_iter().peekable();
+        let Some((_, first)) = members.peek() else { return Ok(()) };
+        let mut family = self.0.encode_descriptor(name, help, None, first.metric_type())?;
+        members
+            .try_for_each(|(value, metric)| metric.encode(family.encode_family(&[(label, value.as_ref())])?))
+    }
+}
+
+fn counted((label, count): (&str, u64)) -> (&str, ConstCounter) {
+    (label, ConstCounter::new(count))
+}
+
+fn phase_label(phase: &Phase) -> &'static str {
+    match phase {
+        Phase::Leading => "leading",
+        Phase::Following => "following",
+        Phase::Receiving { .. } => "receiving",
+        Phase::Rejoining { .. } => "rejoining",
+    }
+}

@@ -1,0 +1,103 @@
+//! What a node's threads share, and the faces that it shows to the API and the mesh.
+
+use std::{sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use tollgate_api::{Caller, Denied, Replier, Role, Service};
+use tollgate_directory::View;
+use tollgate_lane::Stats;
+use tollgate_mesh::{Handler, Mesh, Message};
+use tollgate_payment::{Ledger, Retry, RetryReason};
+use tollgate_pki::Identity;
+use tollgate_storage::Storage;
+use tollgate_topology::{Incarnation, NodeId};
+
+use crate::access::{ANYONE, Keyring};
+use crate::admission::{Admission, Asked};
+use crate::{config::Config, join, lanes::Lanes, meters::Meters, spent::SpentCoins};
+
+pub struct Node {
+    pub config: Config,
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub ledger: Ledger,
+    /// The zero of the lanes' clock.
+    pub started: Instant,
+    pub memory_limit_bytes: u64,
+    pub stage: RwLock<Stage>,
+    pub view: watch::Sender<Arc<View>>,
+    pub identity: Identity,
+    pub keyring: RwLock<Keyring>,
+    pub admission: Admission,
+    pub spent: RwLock<SpentCoins>,
+    pub lanes: Lanes,
+    pub mesh: Mesh,
+    pub storage: Storage,
+    pub meters: Arc<Meters>,
+}
+
+/// Where a node is in its life. It only goes forward.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Its lanes are reading their replicas from disk.
+    Loading,
+    /// It validates payments, but not all of its replicas are back in their groups.
+    CatchingUp,
+    /// It stays ready whatever happens to other nodes, or one shard's trouble would take every node out of use.
+    Ready,
+    Stopping,
+}
+
+impl Node {
+    pub fn stage(&self) -> Stage {
+        *self.stage.read()
+    }
+
+    /// Empty while the lanes are too busy loading to say.
+    pub async fn lane_stats(&self) -> Stats {
+        if self.stage() == Stage::Loading { Stats::default() } else { self.lanes.stats().await }
+    }
+
+    fn why_not_now(&self) -> Option<RetryReason> {
+        match self.stage() {
+            _ if !self.config.role.validates() => Some(RetryReason::NotValidating),
+            Stage::Loading => Some(RetryReason::NotValidating),
+            Stage::CatchingUp | Stage::Ready => None,
+            Stage::Stopping => Some(RetryReason::ShuttingDown),
+        }
+    }
+}
+
+impl Service for Node {
+    fn ledger(&self) -> Ledger {
+        self.ledger
+    }
+
+    fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
+        match self.config.secure {
+            true => self.keyring.read().authenticate(bearer_token),
+            false => Ok(Caller { client: ANYONE, role: Role::Admin }),
+        }
+    }
+
+    fn ask(&self, caller: Caller, questions: Vec<Asked>, replier: Replier) {
+        if let Some(reason) = self.why_not_now() {
+            return self.admission.refuse(questions, Retry { reason, after_ms: 50 }, &replier);
+        }
+        let rate_limit = self.keyring.read().rate_limit(caller.client);
+        self.admission.offer(Instant::now(), caller.client, rate_limit, questions, &replier);
+    }
+}
+
+impl Handler for Lanes {
+    fn deliver(&self, messages: std::vec::Drain<'_, Message>) {
+        self.post_from_peers(messages);
+    }
+
+    fn answer(&self, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
+        Box::pin(async move { join::answer(self, &request).await })
+    }
+}

@@ -1,0 +1,82 @@
+//! The process and its machine: what it uses, what it may use, and how it ends when it must.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::{fmt::Display, fs, path::Path, thread, time::Duration};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tollgate_storage::{Failure, FailureKind};
+
+/// The name of tokio's threads.
+pub const NETWORK_THREAD: &str = "network";
+
+/// Ends the process at once. Whatever was acknowledged is on disk, so there is nothing to tidy.
+pub fn die(reason: impl Display) -> ! {
+    tracing::error!("this node is out of service: {reason}");
+    std::process::exit(1)
+}
+
+pub fn die_of(failure: Failure) -> ! {
+    match failure.kind {
+        FailureKind::Corrupt => {
+            die(format_args!("{failure}. At its next start it sets the data aside and joins anew"))
+        }
+        _ => die(failure),
+    }
+}
+
+/// Starts a thread that the node cannot do without.
+pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
+    let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+        let _ = panic::catch_unwind(AssertUnwindSafe(work));
+        die(format_args!("its thread {name} has ended"))
+    });
+    thread.unwrap_or_else(|error| die(format_args!("cannot start a thread: {error}")));
+}
+
+/// Tokio would carry on without a task that panics. Other threads unwind, so that storage can tell why.
+pub fn die_with_any_task() {
+    panic::set_hook(Box::new(|panic| {
+        tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
+        if thread::current().name() == Some(NETWORK_THREAD) {
+            die("a task has panicked");
+        }
+    }));
+}
+
+/// Lets other threads go before this one when the processors are all busy.
+pub fn yield_to_other_threads() {
+    // Elsewhere, niceness belongs to the whole process.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(5);
+    }
+}
+
+/// The usual 1,024 are too few for a node's clients, peers and files.
+pub fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Zero where there is no `/proc`.
+pub fn resident_bytes() -> u64 {
+    number_in("/proc/self/statm", 1).unwrap_or(0) * rustix::param::page_size() as u64
+}
+
+/// The machine's memory, or the tightest limit of a control group around the process. Zero if unknown.
+pub fn available_bytes() -> u64 {
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let root = Path::new("/sys/fs/cgroup");
+    let limits = Path::new(group).ancestors().map(|group| root.join(group).join("memory.max"));
+    let limits = limits.chain([root.join("memory/memory.limit_in_bytes")]).filter_map(|it| number_in(it, 0));
+    limits.chain(number_in("/proc/meminfo", 1).map(|kib| kib << 10)).min().unwrap_or(0)
+}
+
+fn number_in(path: impl AsRef<Path>, word: usize) -> Option<u64> {
+    fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
+}

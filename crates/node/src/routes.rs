@@ -1,0 +1,158 @@
+//! The operator's routes. `tollgate-admin` has their types, and a client.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router, middleware::from_extractor, response::IntoResponse};
+use tollgate_admin::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
+use tollgate_api::{Admin, ApiError, Caller};
+use tollgate_directory::{ClusterStatus, Command, Credential, Refusal, Reply, Settings};
+use tollgate_topology::NodeId;
+
+use crate::metrics::Snapshot;
+use crate::node::{Node, Stage};
+use crate::{access, audit};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+type ThisNode = State<Arc<Node>>;
+type Body<T> = std::result::Result<Json<T>, JsonRejection>;
+type Result<T = StatusCode> = std::result::Result<T, ApiError>;
+
+pub fn router(node: Arc<Node>) -> Router {
+    let for_admins = Router::new()
+        .route("/v1/admin/status", get(status))
+        .route("/v1/admin/audit", get(audit))
+        .route("/v1/admin/settings", put(configure))
+        .route("/v1/admin/nodes/{node}", delete(remove))
+        .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
+        .route("/v1/admin/credentials", get(credentials).post(issue))
+        .route("/v1/admin/credentials/{name}", delete(revoke))
+        .route("/v1/admin/vouch", post(vouch))
+        .route("/v1/node/vouch/{seconds}", put(vouch_here))
+        .route_layer(from_extractor::<Admin>());
+    // So that a monitoring system needs no admin's token.
+    let for_any_credential = Router::new()
+        .route("/v1/node", get(stats))
+        .route("/metrics", get(metrics))
+        .route_layer(from_extractor::<Caller>());
+    let for_all = Router::new().route("/livez", get("alive\n")).route("/readyz", get(ready));
+    for_admins.merge(for_any_credential).merge(for_all).with_state(node)
+}
+
+async fn ready(node: ThisNode) -> Result<&'static str> {
+    let why_not = match node.stage() {
+        Stage::Ready => return Ok("ready\n"),
+        Stage::Loading => "the node is reading its replicas from disk",
+        Stage::CatchingUp => "some of the node's replicas have yet to rejoin their groups and catch up",
+        Stage::Stopping => "the node is stopping",
+    };
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
+}
+
+async fn stats(State(node): ThisNode) -> Json<NodeStats> {
+    Json(Snapshot::of(node).await.stats())
+}
+
+async fn metrics(State(node): ThisNode) -> impl IntoResponse {
+    let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, format)], Snapshot::of(node).await.into_metrics())
+}
+
+async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
+    match node.lanes.command(Command::Status).await.map_err(refused)? {
+        Reply::Status(status) => Ok(Json(*status)),
+        other => unreachable!("{other:?} answers another command"),
+    }
+}
+
+async fn audit(node: ThisNode) -> Result<Json<Audit>> {
+    let Json(status) = status(node.clone()).await?;
+    Ok(Json(audit::audit(&node.lanes, status).await))
+}
+
+async fn configure(node: ThisNode, settings: Body<Settings>) -> Result {
+    order(&node, Command::Configure(read(settings)?)).await
+}
+
+async fn drain(node: ThisNode, name: Path<String>) -> Result {
+    order(&node, Command::Drain(find(&node, &name)?)).await
+}
+
+async fn undrain(node: ThisNode, name: Path<String>) -> Result {
+    order(&node, Command::Undrain(find(&node, &name)?)).await
+}
+
+async fn remove(node: ThisNode, name: Path<String>) -> Result {
+    order(&node, Command::Remove(find(&node, &name)?)).await
+}
+
+async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
+    let Vouch { node: name, seconds } = read(vouch)?;
+    order(&node, Command::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds }).await
+}
+
+async fn vouch_here(node: ThisNode, Path(seconds): Path<u32>) -> StatusCode {
+    tracing::warn!(seconds, "an admin vouches for this node's disk");
+    node.lanes.vouch(Duration::from_secs(seconds.into()));
+    StatusCode::NO_CONTENT
+}
+
+async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
+    let describe = |Credential { name, access, expires_unix_s, rate_limit, .. }| CredentialInfo {
+        name,
+        access,
+        expires_unix_s,
+        rate_limit,
+    };
+    Json(node.view.borrow().credentials.iter().cloned().map(describe).collect())
+}
+
+async fn issue(node: ThisNode, wanted: Body<CredentialInfo>) -> Result<Json<Issued>> {
+    let CredentialInfo { name, access, expires_unix_s, rate_limit } = read(wanted)?;
+    access::check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
+    let token = access::new_token();
+    let credential = Credential { expires_unix_s, rate_limit, ..Credential::new(&name, access, &token) };
+    order(&node, Command::Issue(credential)).await?;
+    Ok(Json(Issued { name, token }))
+}
+
+async fn revoke(node: ThisNode, Path(name): Path<String>) -> Result {
+    order(&node, Command::Revoke(name)).await
+}
+
+async fn order(node: &Node, command: Command) -> Result {
+    match &command {
+        Command::Issue(credential) => {
+            tracing::info!(name = credential.name, "an admin asks for a credential")
+        }
+        command => tracing::info!(?command, "an admin gives a command"),
+    }
+    node.lanes.command(command).await.map_err(refused)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn read<T>(body: Body<T>) -> Result<T> {
+    body.map(|Json(body)| body).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
+}
+
+fn find(node: &Node, name: &str) -> Result<NodeId> {
+    let unknown = || ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("there is no node {name}"));
+    node.view.borrow().find_node(name).map(|found| found.id).ok_or_else(unknown)
+}
+
+fn refused(refusal: Refusal) -> ApiError {
+    match refusal {
+        Refusal::Unavailable => {
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", refusal)
+                .retry_after(RETRY_AFTER)
+        }
+        Refusal::UnknownNode(_) | Refusal::UnknownCredential(_) => {
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
+        }
+        _ => ApiError::new(StatusCode::CONFLICT, "refused", refusal),
+    }
+}

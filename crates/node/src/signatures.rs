@@ -1,0 +1,130 @@
+//! The signature threads: they take a batch from admission, check it, and deal it out to the lanes.
+
+use std::{sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use tollgate_api::Tag;
+use tollgate_payment::{Answer, PaymentId, Question, Rejection, SignedPayment, Verdict, Verifier};
+
+use crate::admission::{Part, Stream, cost};
+use crate::lanes::{Ask, Asks};
+use crate::{node::Node, process, spent::SpentCoins};
+
+/// A [`Part`] on its way through the checks.
+struct Checking {
+    stream: Arc<Stream>,
+    is_suspect: bool,
+    passed: Vec<(Tag, u64, Question<SignedPayment>)>,
+    rejected: Vec<(Tag, Answer)>,
+    rejected_cost: u64,
+}
+
+pub fn serve(node: &Node) {
+    // Work that finishes payments goes before work that starts them.
+    process::yield_to_other_threads();
+    let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
+    loop {
+        let parts = node.admission.next_batch();
+        let started = Instant::now();
+        let mut waits = node.meters.queue.lock();
+        parts.iter().for_each(|part| waits.record(started - part.arrived, part.questions.len()));
+        drop(waits);
+
+        let spent = node.spent.read();
+        let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
+        drop(spent);
+        verify(&mut verifier, &mut batch);
+        deal(node, batch, started);
+    }
+}
+
+/// A forgery makes its whole batch several times dearer, so a suspect's payments are each checked alone.
+fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
+    let trusted = batch.iter().filter(|part| !part.is_suspect).flat_map(Checking::payments);
+    let mut results = verifier.verify(trusted).into_iter();
+    for part in batch {
+        if part.is_suspect {
+            part.drop_forgeries(|payment| verifier.verify([payment])[0]);
+        } else {
+            part.drop_forgeries(|_| results.next().expect("there is a result for each payment"));
+        }
+    }
+}
+
+/// A question goes to the lane that runs its home shard. So each lane makes batches for only some shards,
+/// a local shard is on the same thread, and a chain of payments stays in order.
+fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
+    let view = node.view.borrow().clone();
+    let lane_of = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
+    let mut hands: Vec<Vec<Asks>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
+    for Checking { stream, passed, rejected, rejected_cost, .. } in batch {
+        stream.answer(rejected, rejected_cost);
+        let expected = passed.len().div_ceil(hands.len());
+        for (tag, cost, question) in passed {
+            let (home, question) = match question {
+                Question::Submit(signed) => (signed.id(), Question::Submit(signed.into_payment())),
+                Question::Status(id) => (id, Question::Status(id)),
+                Question::Coin(coin) => (coin.payment, Question::Coin(coin)),
+            };
+            let hand = &mut hands[lane_of(home)];
+            if hand.last().is_none_or(|last| last.stream.number != stream.number) {
+                hand.push(Asks { stream: stream.clone(), started, asks: Vec::with_capacity(expected) });
+            }
+            hand.last_mut().expect("it was just made").asks.push(Ask { tag, cost, question });
+        }
+    }
+    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand));
+}
+
+impl Checking {
+    fn decode(Part { stream, questions, .. }: Part, spent: &SpentCoins) -> Self {
+        let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(questions.len()));
+        let mut part = Self { stream, is_suspect, passed, rejected: Vec::new(), rejected_cost: 0 };
+        for (tag, question) in questions {
+            let cost = cost(&question);
+            match decode(question, spent) {
+                Ok(question) => part.passed.push((tag, cost, question)),
+                Err(rejection) => {
+                    part.rejected.push((tag, Answer::Submit(Verdict::Rejected(rejection))));
+                    part.rejected_cost += cost;
+                }
+            }
+        }
+        part
+    }
+
+    fn payments(&self) -> impl Iterator<Item = &SignedPayment> {
+        self.passed.iter().filter_map(|(_, _, question)| match question {
+            Question::Submit(payment) => Some(payment),
+            Question::Status(_) | Question::Coin(_) => None,
+        })
+    }
+
+    fn drop_forgeries(&mut self, mut check: impl FnMut(&SignedPayment) -> Result<(), Rejection>) {
+        let (mut genuine, mut forged) = (0, 0);
+        self.passed.retain(|(tag, cost, question)| {
+            let Question::Submit(payment) = question else { return true };
+            let Err(rejection) = check(payment) else {
+                genuine += 1;
+                return true;
+            };
+            forged += 1;
+            self.rejected.push((*tag, Answer::Submit(Verdict::Rejected(rejection))));
+            self.rejected_cost += cost;
+            false
+        });
+        self.stream.judge(genuine, forged);
+    }
+}
+
+fn decode(question: Question<Bytes>, spent: &SpentCoins) -> Result<Question<SignedPayment>, Rejection> {
+    Ok(match question {
+        Question::Submit(bytes) => {
+            let signed = SignedPayment::decode(bytes)?;
+            spent.screen(signed.payment())?;
+            Question::Submit(signed)
+        }
+        Question::Status(id) => Question::Status(id),
+        Question::Coin(coin) => Question::Coin(coin),
+    })
+}

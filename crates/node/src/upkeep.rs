@@ -1,0 +1,100 @@
+//! Chores that keep a node in step with its cluster, its files and its memory.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tollgate_directory::{Memory, Standing, View};
+use tollgate_pki::Credentials;
+
+use crate::{DataDir, access::Keyring, node::Node, process};
+
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
+const READ_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
+const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
+
+pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
+    let view = node.view.borrow().clone();
+    check_profile(node, &view)?;
+    adopt(node, &view);
+    tokio::spawn(follow_view(node.clone()));
+    tokio::spawn(save_view(node.clone()));
+    tokio::spawn(follow_certificate(node.clone(), credentials));
+    tokio::spawn(measure(node.clone()));
+    Ok(())
+}
+
+/// The cluster plans by what it was told when the node joined, and would not notice a change.
+fn check_profile(node: &Node, view: &View) -> Result<()> {
+    let (ours, Some(known)) = (node.config.profile(&node.identity.certificate().name), view.node(node.id))
+    else {
+        return Ok(());
+    };
+    let known = &known.profile;
+    if ours.name != known.name {
+        bail!("the data directory is that of {}, but the certificate is that of {}", known.name, ours.name);
+    }
+    if (&ours.zone, &ours.peer_address, ours.role) != (&known.zone, &known.peer_address, known.role) {
+        tracing::warn!(?known, "a new zone, role or peer address takes effect only when a node joins empty");
+    }
+    Ok(())
+}
+
+async fn follow_view(node: Arc<Node>) {
+    let mut views = node.view.subscribe();
+    views.mark_changed();
+    while views.changed().await.is_ok() {
+        let view = views.borrow_and_update().clone();
+        adopt(&node, &view);
+    }
+}
+
+fn adopt(node: &Node, view: &View) {
+    if view.node(node.id).is_some_and(|it| it.standing == Standing::Removed) {
+        process::die("it has been removed from the cluster");
+    }
+    // A replaced node's address is its successor's.
+    let members = view.nodes.iter().filter(|it| !it.standing.is_retired());
+    node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
+    node.identity.set_revoked(view.revoked_names().map(String::from));
+    *node.keyring.write() = Keyring::new(&view.credentials);
+}
+
+async fn save_view(node: Arc<Node>) {
+    let mut views = node.view.subscribe();
+    views.mark_changed();
+    while views.changed().await.is_ok() {
+        let (view, data_dir) = (views.borrow_and_update().clone(), DataDir(node.config.data_dir.clone()));
+        let _ =
+            spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| process::die_of(it))).await;
+        sleep(SAVE_VIEW_EVERY).await;
+    }
+}
+
+async fn follow_certificate(node: Arc<Node>, mut last_read: Credentials) {
+    loop {
+        sleep(READ_CERTIFICATE_EVERY).await;
+        let folder = node.config.certificates.clone();
+        let Ok(Ok(read)) = spawn_blocking(move || Credentials::load(&folder)).await else { continue };
+        if read != last_read {
+            match node.identity.replace(&read) {
+                Ok(()) => {
+                    tracing::info!(serial = node.identity.certificate().serial, "using a new certificate")
+                }
+                Err(error) => tracing::warn!(%error, "keeping the old certificate"),
+            }
+            last_read = read;
+        }
+    }
+}
+
+async fn measure(node: Arc<Node>) {
+    loop {
+        let used_bytes = process::resident_bytes();
+        node.lanes.set_memory(Memory { used_bytes, limit_bytes: node.memory_limit_bytes });
+        node.admission.sweep(Instant::now());
+        sleep(MEASURE_EVERY).await;
+    }
+}

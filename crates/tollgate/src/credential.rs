@@ -1,0 +1,90 @@
+//! `tollgate credential`: who may use the public API.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use tollgate_admin::{Access, CredentialInfo};
+use tollgate_client::ConnectArgs;
+
+use crate::operate::{connect, print_json};
+use crate::status::print_table;
+
+/// Issue, list and revoke the tokens of clients and admins
+///
+/// Every node learns of a change within about a second.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a token and print it. The cluster keeps only its hash
+    Issue {
+        name: String,
+        /// Let it use the admin calls too
+        #[arg(long)]
+        admin: bool,
+        /// How long it lasts; say, 90days [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        valid_for: Option<Duration>,
+        /// Payments and look-ups a second, at each node [default: no limit]
+        #[arg(long, value_name = "N")]
+        rate_limit: Option<u32>,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        to: ConnectArgs,
+    },
+    /// Make a token stop working, on open streams too
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        to: ConnectArgs,
+    },
+    /// List the credentials, without their tokens
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        to: ConnectArgs,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Issue { name, admin, valid_for, rate_limit, json, to } => {
+            let now = SystemTime::UNIX_EPOCH.elapsed()?;
+            let expires_unix_s = valid_for.map(|life| now.saturating_add(life).as_secs());
+            let access = if admin { Access::Admin } else { Access::Client };
+            let wanted = CredentialInfo { name, access, expires_unix_s, rate_limit };
+            let issued = connect(&to).await?.issue(&wanted).await?;
+            if json {
+                return print_json(&issued);
+            }
+            eprintln!("This is the token of {}. It cannot be shown again.", issued.name);
+            println!("{}", issued.token);
+        }
+        Command::Revoke { name, to } => {
+            connect(&to).await?.revoke(&name).await?;
+            println!("{name} is revoked.");
+        }
+        Command::List { json, to } => {
+            let credentials = connect(&to).await?.credentials().await?;
+            if json {
+                return print_json(&credentials);
+            }
+            print_table(["NAME", "ACCESS", "EXPIRES", "RATE LIMIT"], credentials.into_iter().map(row));
+        }
+    }
+    Ok(())
+}
+
+fn row(credential: CredentialInfo) -> [String; 4] {
+    /// The end of the year 9999, beyond which no date can be written.
+    const LAST_S: u64 = 253_402_300_799;
+    let date = |s: u64| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(s));
+    [
+        credential.name,
+        crate::status::label(credential.access),
+        credential.expires_unix_s.map_or("never".into(), |s| date(s.min(LAST_S)).to_string()),
+        credential.rate_limit.map_or("none".into(), |limit| format!("{limit}/s")),
+    ]
+}

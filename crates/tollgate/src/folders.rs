@@ -1,0 +1,98 @@
+//! The operator's folder of secrets, and the nodes' folders that are made from it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use tollgate_node::check_name;
+use tollgate_node::config::{Config, merge};
+use tollgate_pki::{Authority, Credentials};
+use toml::Table;
+
+use crate::settings::SettingFlags;
+
+/// In the operator's folder: the settings that every node starts from.
+pub const SHARED_SETTINGS: &str = "shared.toml";
+const NODE_SETTINGS: &str = "node.toml";
+pub const CERTIFICATE_LIFE: &str = "2years";
+
+/// Prepare a folder for one more node: its certificate and node.toml
+///
+/// Copy the folder to the new machine and run `tollgate node` in it. The node joins by itself, and the
+/// cluster moves work to it.
+#[derive(clap::Args)]
+pub struct NewArgs {
+    /// A name that no node of this cluster has had
+    name: String,
+    /// Where to write the folder [default: ./NAME]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    authority: AuthorityArgs,
+    #[command(flatten)]
+    settings: SettingFlags,
+}
+
+/// Replace the key and certificate in a node's folder
+///
+/// A running node takes up node.pem and node.key within a second of their changing, with no downtime.
+#[derive(clap::Args)]
+pub struct RenewArgs {
+    /// The folder of its node.toml
+    folder: PathBuf,
+    #[command(flatten)]
+    authority: AuthorityArgs,
+}
+
+#[derive(clap::Args)]
+struct AuthorityArgs {
+    /// The `admin` folder that `tollgate init` wrote
+    #[arg(long, env = "TOLLGATE_ADMIN_DIR", value_name = "DIR", default_value = "admin")]
+    admin_dir: PathBuf,
+    /// How long the certificate lasts
+    #[arg(long, value_name = "TIME", default_value = CERTIFICATE_LIFE, value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+}
+
+impl AuthorityArgs {
+    fn issue(&self, name: &str, config: &Config) -> Result<Credentials> {
+        let authority =
+            Authority::load(&self.admin_dir).context("--admin-dir holds no certificate authority")?;
+        Ok(authority.issue(name, &config.hosts(), SystemTime::now() + self.valid_for)?)
+    }
+}
+
+pub fn new(args: NewArgs) -> Result<()> {
+    check_name(&args.name)?;
+    let folder = args.out.unwrap_or_else(|| args.name.clone().into());
+    let mut settings = read_table(&args.authority.admin_dir.join(SHARED_SETTINGS))
+        .context("--admin-dir is not a folder that `tollgate init` wrote")?;
+    merge(&mut settings, args.settings.into_table()?);
+    let credentials = args.authority.issue(&args.name, &Config::from_table(settings.clone())?)?;
+    write_node(&folder, &settings, &credentials)?;
+    println!("Wrote {}. On its machine, run: tollgate node --config {NODE_SETTINGS}", folder.display());
+    Ok(())
+}
+
+pub fn renew(args: RenewArgs) -> Result<()> {
+    let config = Config::load(Some(&args.folder.join(NODE_SETTINGS)), Table::new())?;
+    let name = Credentials::load(&config.certificates)?.certificate()?.name;
+    let credentials = args.authority.issue(&name, &config)?;
+    credentials.save(&config.certificates)?;
+    let expires = humantime::format_rfc3339_seconds(credentials.certificate()?.expires);
+    println!("{name} has a new certificate, valid until {expires}.");
+    Ok(())
+}
+
+pub fn write_node(folder: &Path, settings: &Table, credentials: &Credentials) -> Result<()> {
+    let path = folder.join(NODE_SETTINGS);
+    ensure!(!path.exists(), "{} already exists", path.display());
+    credentials.save(folder)?;
+    fs::write(&path, settings.to_string()).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn read_table(path: &Path) -> Result<Table> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    text.parse().with_context(|| format!("{} is not valid TOML", path.display()))
+}

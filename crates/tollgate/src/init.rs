@@ -1,0 +1,197 @@
+//! `tollgate init`: forms a cluster on paper, without touching any of its machines.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use tollgate_directory::{Access, Credential, Genesis, Settings, Welcome};
+use tollgate_node::config::{Config, merge, parse_setting};
+use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
+use tollgate_payment::{Ledger, LedgerId, PublicKey, SecretKey};
+use tollgate_pki::{Authority, write_private};
+use toml::{Table, Value};
+
+use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node};
+
+const ADMIN: &str = "admin";
+/// Enough that one of them is up, whatever else is down.
+const SEEDS: usize = 9;
+
+const EXAMPLES: &str = r#"Examples:
+  tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north
+  tollgate init --from cluster.toml
+
+cluster.toml:
+  replicas = 3
+  memory_limit = "24GiB"    # any key of node.toml, for every node
+
+  [cluster]                 # as in `tollgate configure`
+  grace_s = 120
+
+  [[nodes]]
+  name = "a"
+  host = "a.example.com"    # any key of node.toml, for this node
+  zone = "east""#;
+
+/// Form a new cluster: write a folder for each node, and one of secrets for you
+///
+/// It works offline. Copy each node's folder to its machine, anywhere, and run `tollgate node` in it.
+/// The public API gets TLS and credentials unless you say otherwise.
+#[derive(clap::Args)]
+#[command(after_long_help = EXAMPLES)]
+pub struct Args {
+    /// A founding node. Repeat it for each
+    #[arg(long = "node", value_name = "[NAME=]HOST[/ZONE]", required_unless_present = "from")]
+    nodes: Vec<String>,
+    /// A TOML file that describes the cluster
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// Where to write the folders
+    #[arg(long, value_name = "DIR", default_value = "tollgate-cluster")]
+    out: PathBuf,
+    /// Copies of each shard: 1, 3 or 5 [default: 3]
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// The public key that may mint and redeem [default: a new one, saved as admin/issuer.key]
+    #[arg(long, value_name = "KEY")]
+    issuer: Option<PublicKey>,
+    /// Serve the public API without TLS and credentials: anyone who can connect is then an admin
+    #[arg(long)]
+    allow_insecure_api: bool,
+    /// A key of node.toml, for every node
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
+    set: Vec<Table>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Plan {
+    replicas: Option<u8>,
+    cluster: Settings,
+    nodes: Vec<Table>,
+    #[serde(flatten)]
+    shared: Table,
+}
+
+struct Founder {
+    name: String,
+    settings: Table,
+    config: Config,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let admin = args.out.join(ADMIN);
+    ensure!(!admin.exists(), "{} already holds a cluster; choose another --out", args.out.display());
+    let mut plan = Plan::read(&args)?;
+    let founders =
+        plan.nodes.iter().map(|node| Founder::new(&plan.shared, node)).collect::<Result<Vec<_>>>()?;
+
+    let issuer_seed: [u8; 32] = rand::random();
+    let issuer = args.issuer.unwrap_or_else(|| SecretKey::from_seed(&issuer_seed).public());
+    let ledger = Ledger { id: LedgerId(rand::random()), issuer };
+    let tokens = [("admin", Access::Admin, new_token()), ("client", Access::Client, new_token())];
+    let credentials = tokens.iter().map(|(name, access, token)| Credential::new(*name, *access, token));
+    let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();
+    let genesis =
+        Genesis::lay_out(ledger, profiles, plan.replicas.unwrap_or(3), credentials.collect(), plan.cluster)?;
+
+    let authority = Authority::generate()?;
+    authority.save(&admin)?;
+    for (name, _, token) in &tokens {
+        write_private(&admin.join(format!("{name}.token")), &format!("{token}\n"))?;
+    }
+    if args.issuer.is_none() {
+        write_private(&admin.join("issuer.key"), &format!("{}\n", hex::encode(issuer_seed)))?;
+    }
+    fs::write(admin.join("ledger.json"), serde_json::to_string_pretty(&ledger)?)?;
+    plan.shared.entry("seeds").or_insert_with(|| seeds(&genesis, None));
+    fs::write(admin.join(SHARED_SETTINGS), plan.shared.to_string())?;
+    write_founders(&args.out, founders, &genesis, &authority)?;
+    explain(&args.out, &genesis);
+    Ok(())
+}
+
+impl Plan {
+    fn read(args: &Args) -> Result<Self> {
+        let mut plan = match &args.from {
+            Some(path) => {
+                read_table(path)?.try_into().with_context(|| format!("cannot use {}", path.display()))?
+            }
+            None => Self::default(),
+        };
+        plan.replicas = args.replicas.or(plan.replicas);
+        plan.nodes.extend(args.nodes.iter().map(|node| parse_node(node)));
+        args.set.iter().for_each(|setting| merge(&mut plan.shared, setting.clone()));
+        if args.allow_insecure_api {
+            merge(&mut plan.shared, toml::toml! { secure = false allow_insecure_api = true });
+        }
+        plan.shared.entry("secure").or_insert(true.into());
+        Ok(plan)
+    }
+}
+
+fn parse_node(flag: &str) -> Table {
+    let (name, place) = flag.split_once('=').map_or((None, flag), |(name, place)| (Some(name), place));
+    let (host, zone) = place.split_once('/').map_or((place, None), |(host, zone)| (host, Some(zone)));
+    let keys = [("name", name), ("host", Some(host)), ("zone", zone)];
+    keys.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?.into()))).collect()
+}
+
+impl Founder {
+    fn new(shared: &Table, own: &Table) -> Result<Self> {
+        let mut settings = shared.clone();
+        merge(&mut settings, own.clone());
+        let name = settings.remove("name").or_else(|| settings.get("host").cloned());
+        let name = name.as_ref().and_then(Value::as_str).context("each node needs a `name` or a `host`")?;
+        check_name(name)?;
+        ensure!(name != ADMIN, "a node cannot be called {ADMIN}");
+        let config = Config::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
+        Ok(Self { name: name.into(), settings, config })
+    }
+}
+
+fn write_founders(
+    out: &Path,
+    founders: Vec<Founder>,
+    genesis: &Genesis,
+    authority: &Authority,
+) -> Result<()> {
+    let expires = SystemTime::now() + humantime::parse_duration(CERTIFICATE_LIFE)?;
+    let mut welcome = Welcome { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
+    for (Founder { name, mut settings, config }, node) in founders.into_iter().zip(&genesis.nodes) {
+        let folder = out.join(&name);
+        settings.entry("seeds").or_insert_with(|| seeds(genesis, Some(&name)));
+        write_node(&folder, &settings, &authority.issue(&name, &config.hosts(), expires)?)?;
+        welcome.node = node.id;
+        DataDir(folder.join(FOUNDING_DATA)).stamp(&welcome)?;
+    }
+    Ok(())
+}
+
+fn seeds(genesis: &Genesis, but: Option<&str>) -> Value {
+    let others = genesis.nodes.iter().map(|node| &node.profile).filter(|it| Some(it.name.as_str()) != but);
+    Vec::from_iter(others.take(SEEDS).map(|profile| profile.peer_address.as_str())).into()
+}
+
+fn explain(out: &Path, genesis: &Genesis) {
+    let (out, first) = (out.display(), &genesis.nodes[0].profile);
+    println!(
+        "Formed ledger {}: {} nodes, {} shards, {} replicas of each.
+
+1. Move each node's folder in {out} to its machine, and there run:
+     tollgate node --config {}/node.toml
+2. Keep {out}/{ADMIN} safe and to yourself. It can add nodes and mint coins.
+3. Look at the cluster:
+     export TOLLGATE_ENDPOINTS={}
+     export TOLLGATE_CA={out}/{ADMIN}/ca.pem TOLLGATE_TOKEN_FILE={out}/{ADMIN}/admin.token
+     tollgate status",
+        genesis.ledger.id,
+        genesis.nodes.len(),
+        genesis.shards.len(),
+        genesis.replication,
+        first.name,
+        first.api_address,
+    );
+}

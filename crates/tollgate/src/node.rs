@@ -1,0 +1,83 @@
+//! `tollgate node`: runs one node, or looks after one.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tollgate_node::config::{Config, LogFormat};
+use tracing_subscriber::EnvFilter;
+
+use crate::operate::{self, DrainArgs, NodeArgs};
+use crate::{block_on, folders, settings::SettingFlags};
+
+const EXAMPLES: &str = "Examples:
+  tollgate node --config node-1/node.toml
+  tollgate node --join a.example.com:8400 --certificates ./certs --host d.example.com --zone east --secure";
+
+/// Run a node, or add, drain or remove one
+///
+/// A node with an empty data directory joins through its seeds. SIGTERM makes it hand over its leaderships
+/// and finish its work before it exits.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, after_long_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The node's settings [default: ./node.toml, if there is one]
+    #[arg(long, short, env = "TOLLGATE_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// For a parent process: exit when standard input closes, and create a file `ready` beside node.toml
+    #[arg(long, hide = true, requires = "config")]
+    supervised: bool,
+    #[command(flatten)]
+    settings: SettingFlags,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    New(Box<folders::NewArgs>),
+    Renew(folders::RenewArgs),
+    Drain(DrainArgs),
+    /// Call off a drain, so that the node gets work again
+    Undrain(NodeArgs),
+    /// Forget a node that is drained or dead for good, and revoke its certificate
+    Remove(NodeArgs),
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.command {
+        None => serve(args),
+        Some(Command::New(args)) => folders::new(*args),
+        Some(Command::Renew(args)) => folders::renew(args),
+        Some(Command::Drain(args)) => block_on(operate::drain(args)),
+        Some(Command::Undrain(args)) => block_on(operate::undrain(args)),
+        Some(Command::Remove(args)) => block_on(operate::remove(args)),
+    }
+}
+
+fn serve(args: Args) -> Result<()> {
+    let path = args.config.as_deref().or(Some(Path::new("node.toml")).filter(|path| path.exists()));
+    let config = Config::load(path, args.settings.into_table()?)?;
+    start_logging(&config)?;
+    let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
+    if args.supervised {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(1);
+        });
+    }
+    tollgate_node::run(config, move || _ = ready_file.map(std::fs::File::create))
+}
+
+fn start_logging(config: &Config) -> Result<()> {
+    // The libraries under storage tell of every file that they open.
+    let filter = format!("raft_engine=warn,fjall=warn,lsm_tree=warn,{}", config.log_level);
+    let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logs = logs.log_internal_errors(false);
+    match config.log_format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Commands that act on a running cluster's nodes and settings, and check its books.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tollgate_admin::{Admin, Audit, Error, NodeState, NodeStatus, Settings, Vouch};
+use tollgate_client::ConnectArgs;
+use tollgate_node::config::{merge, parse_setting};
+use toml::Table;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+const VOUCH_RISK: &str = "\
+A replica that restarts waits to hear from the others of its shard, because its disk may have gone back in
+time without showing it. Vouching lets it go on without those that stay silent.
+
+If a disk that you vouch for was restored from a backup or a snapshot, or lost writes that it had synced,
+ACKNOWLEDGED PAYMENTS CAN BE LOST AND THEIR COINS SPENT AGAIN. Bring the missing node back instead, if you can.";
+
+/// The first of the endpoints that answers at all.
+pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
+    let mut unreachable = None;
+    for endpoint in args.endpoints()? {
+        let admin = Admin::new(endpoint)?;
+        match admin.stats().await {
+            Err(Error::Unreachable(error)) => unreachable = Some(error),
+            Ok(_) | Err(Error::Refused { .. }) => return Ok(admin),
+        }
+    }
+    Err(unreachable.context("there is no endpoint")?)
+        .context("cannot reach the cluster; start one with `tollgate up`, or give --endpoints")
+}
+
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    println!("{}", serde_json::to_string(value)?);
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The node's name or ID, as in `tollgate status`
+    node: String,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+/// Move everything off a node, so that it can be switched off
+///
+/// Payments go on meanwhile. A drain that would leave a shard unsafe is refused, with the reason.
+#[derive(clap::Args)]
+pub struct DrainArgs {
+    /// Return once the drain has begun
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    target: NodeArgs,
+}
+
+pub async fn drain(DrainArgs { no_wait, target: NodeArgs { node, connect: to } }: DrainArgs) -> Result<()> {
+    let admin = connect(&to).await?;
+    admin.drain(&node).await?;
+    println!("Draining {node}. It goes on without this command.");
+    if no_wait { Ok(()) } else { watch_drain(&admin, &node).await }
+}
+
+async fn watch_drain(admin: &Admin, node: &str) -> Result<()> {
+    let is_it = |it: &&NodeStatus| it.name == node || it.id.0.to_string() == node.trim_start_matches('n');
+    let mut shown = None;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let status = match admin.status().await {
+            Err(Error::Refused { retry: true, .. }) => continue,
+            status => status?,
+        };
+        let found = status.nodes.iter().rfind(is_it).with_context(|| format!("{node} has been removed"))?;
+        ensure!(found.state != NodeState::Active, "the drain was called off");
+        if found.state == NodeState::Drained {
+            println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
+            return Ok(());
+        }
+        if shown.replace(found.replicas) != Some(found.replicas) {
+            println!("{} replicas left", found.replicas);
+        }
+    }
+}
+
+pub async fn undrain(args: NodeArgs) -> Result<()> {
+    connect(&args.connect).await?.undrain(&args.node).await?;
+    println!("{} takes work again.", args.node);
+    Ok(())
+}
+
+pub async fn remove(args: NodeArgs) -> Result<()> {
+    connect(&args.connect).await?.remove(&args.node).await?;
+    println!("{} is removed, and its certificate no longer works.", args.node);
+    Ok(())
+}
+
+/// Let a stalled shard go on, on your word that disks have not gone back in time
+#[derive(clap::Args)]
+#[command(after_long_help = VOUCH_RISK, group(clap::ArgGroup::new("whom").required(true)))]
+pub struct VouchArgs {
+    /// Vouch for this node's disk
+    #[arg(group = "whom")]
+    node: Option<String>,
+    /// Vouch for every node's disk, as when nodes must restart while a zone is out
+    #[arg(long, group = "whom")]
+    all: bool,
+    /// Vouch for the disks of the nodes at --endpoints. It works when the directory is itself stalled
+    #[arg(long, group = "whom")]
+    here: bool,
+    /// For how long
+    #[arg(long = "for", value_name = "TIME", default_value = "5min", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// I have read what this risks
+    #[arg(long)]
+    accept_risk: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn vouch(args: VouchArgs) -> Result<()> {
+    eprintln!("{VOUCH_RISK}\n");
+    ensure!(args.accept_risk, "nothing was done; to go ahead, add --accept-risk");
+    let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
+    if args.here {
+        for endpoint in args.connect.endpoints()? {
+            Admin::new(endpoint)?.vouch_here(seconds).await?;
+        }
+    } else {
+        let vouched = connect(&args.connect).await?.vouch(&Vouch { node: args.node, seconds }).await;
+        vouched.context("the directory did not take it; if the directory is stalled too, use --here")?;
+    }
+    println!("Vouched, for {}.", humantime::format_duration(args.duration));
+    Ok(())
+}
+
+/// Check the books of a quiet ledger
+///
+/// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
+/// the shards must cover every ID. Exits with an error if not.
+#[derive(clap::Args)]
+pub struct AuditArgs {
+    /// How long to keep looking while the last payments settle
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn audit(args: AuditArgs) -> Result<()> {
+    let audit = connect(&args.connect).await?.audit_when_quiet(args.wait).await?;
+    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, problems } = &audit;
+    if args.json {
+        print_json(&audit)?;
+    } else {
+        println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
+        println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
+        problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
+        if problems.is_empty() {
+            println!("The books balance, no claim is left, and all replicas agree.");
+        }
+    }
+    ensure!(problems.is_empty(), "the audit failed; it can pass only while no payments are being made");
+    Ok(())
+}
+
+/// Show or change the settings of the whole cluster
+#[derive(clap::Args)]
+#[command(after_long_help = "Settings:
+  balancing          whether to even out the work; drains and repairs go on regardless
+  split_coins        a shard with more coins than this is split
+  grace_s            how long a node may be silent before its replicas are rebuilt elsewhere
+  moves_per_node     how many replicas a node may send, and receive, at once
+  replicas_per_node  how finely to divide the work, if not by the size of the cluster")]
+pub struct ConfigureArgs {
+    #[arg(value_name = "KEY=VALUE", value_parser = parse_setting)]
+    changes: Vec<Table>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn configure(args: ConfigureArgs) -> Result<()> {
+    let admin = connect(&args.connect).await?;
+    let before = admin.status().await?.settings;
+    let mut table = Table::try_from(before)?;
+    args.changes.into_iter().for_each(|change| merge(&mut table, change));
+    let settings: Settings = table.clone().try_into()?;
+    if settings != before {
+        admin.configure(&settings).await?;
+    }
+    if args.json {
+        return print_json(&settings);
+    }
+    print!("{table}");
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! The flags that stand for keys of `node.toml`.
+
+use std::path::{PathBuf, absolute};
+
+use anyhow::Result;
+use serde::Serialize;
+use tollgate_node::config::{merge, parse_setting};
+use toml::Table;
+
+#[derive(clap::Args, Serialize)]
+#[command(next_help_heading = "Settings (each overrides the key of the same name in node.toml)")]
+pub struct SettingFlags {
+    /// The name by which other machines know this one. The node then listens on every address
+    #[arg(long)]
+    host: Option<String>,
+    /// Nodes in one zone may fail together, so a shard's replicas are kept in different zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// Whether to validate payments, hold shards, or both [default: both]
+    #[arg(long, value_parser = ["both", "validator", "shards"])]
+    role: Option<String>,
+    /// The peer address of any node of the cluster, through which to join if the data directory is empty
+    #[arg(long = "seed", visible_alias = "join", value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Option<Vec<String>>,
+    /// [default: `data`, beside node.toml]
+    #[arg(long, value_name = "DIR", value_parser = from_here)]
+    data_dir: Option<PathBuf>,
+    /// The folder of ca.pem, node.pem and node.key [default: that of node.toml]
+    #[arg(long, value_name = "DIR", value_parser = from_here)]
+    certificates: Option<PathBuf>,
+    /// Where to listen for clients [default: port 7400]
+    #[arg(long, value_name = "HOST:PORT")]
+    api_listen: Option<String>,
+    /// Where to listen for other nodes [default: port 8400]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_listen: Option<String>,
+    /// Where other nodes find this one, if not at its host and peer port
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<String>,
+    /// Require TLS and credentials on the public API
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    secure: Option<bool>,
+    /// Serve without TLS and credentials, even where other machines can connect
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    allow_insecure_api: Option<bool>,
+    /// How many cores to size the threads for [default: all]
+    #[arg(long)]
+    cores: Option<u16>,
+    /// Near this, the node refuses to hold more coins; say, 16GiB [default: all]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<String>,
+    #[arg(long, value_parser = ["text", "json"])]
+    log_format: Option<String>,
+    /// Any other key; say, --set mesh.routing=grid
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
+    #[serde(skip)]
+    set: Vec<Table>,
+}
+
+impl SettingFlags {
+    pub fn into_table(self) -> Result<Table> {
+        let mut table = Table::try_from(&self)?;
+        self.set.into_iter().for_each(|setting| merge(&mut table, setting));
+        Ok(table)
+    }
+}
+
+/// A path in a flag starts from the working directory, not from `node.toml`.
+fn from_here(path: &str) -> std::io::Result<PathBuf> {
+    absolute(path)
+}

@@ -1,0 +1,118 @@
+//! `tollgate status`.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use comfy_table::{Table, presets::NOTHING};
+use serde::Serialize;
+use tollgate_admin::{ClusterStatus, NodeStatus, ShardStatus};
+use tollgate_client::ConnectArgs;
+use tollgate_topology::NodeId;
+
+use crate::operate::{connect, print_json};
+
+/// Beyond this many, shards are listed only on request.
+const FEW_SHARDS: usize = 32;
+
+/// Show the cluster: nodes, shards, leaders, balance, moves and alarms
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every shard, however many there are
+    #[arg(long)]
+    shards: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status = connect(&args.connect).await?.status().await?;
+    if args.json {
+        return print_json(&status);
+    }
+    print_summary(&status);
+    println!();
+    let header =
+        ["NODE", "ID", "ZONE", "ROLE", "STATE", "REPLICAS", "LEADS", "COINS", "LOAD", "MEMORY", "API"];
+    print_table(header, status.nodes.iter().map(node_row));
+    if args.shards || status.shards.len() <= FEW_SHARDS {
+        println!();
+        let rows = status.shards.iter().chain([&status.directory]).map(shard_row);
+        print_table(["SHARD", "LEADER", "REPLICAS", "COINS", "SIZE", "LOAD", "LAG"], rows);
+    }
+    if !status.moves.is_empty() {
+        println!();
+        let rows = status.moves.iter().map(|it| {
+            let copied = format!("{} of about {}", ByteSize(it.copied_bytes), ByteSize(it.total_bytes));
+            [it.group.to_string(), or_dash(it.from), it.to.to_string(), copied]
+        });
+        print_table(["MOVING", "FROM", "TO", "COPIED"], rows);
+    }
+    if !status.alarms.is_empty() {
+        println!();
+        status.alarms.iter().for_each(|alarm| println!("ALARM {}: {}", label(alarm.kind), alarm.message));
+    }
+    Ok(())
+}
+
+fn print_summary(status: &ClusterStatus) {
+    let up = status.nodes.iter().filter(|node| node.up).count();
+    let led = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
+    let coins: u64 = status.shards.iter().map(|shard| shard.coins).sum();
+    let load: u64 = status.shards.iter().map(|shard| u64::from(shard.load)).sum();
+    println!("nodes    {up} of {} up, in {} zones", status.nodes.len(), status.zones.len());
+    println!(
+        "shards   {led} of {} have a leader; {} replicas of each",
+        status.shards.len(),
+        status.replication
+    );
+    println!("ledger   {coins} coins; {load} requests/s");
+    let work = if status.settled { "settled".into() } else { format!("{} moves to go", status.moves_left) };
+    println!("balance  the busiest node has {:.2} times the mean load; {work}", status.balance);
+}
+
+fn node_row(node: &NodeStatus) -> [String; 11] {
+    let silence = if node.up { String::new() } else { format!(", DOWN for {} s", node.silent_s) };
+    [
+        node.name.clone(),
+        node.id.to_string(),
+        node.zone.clone(),
+        label(node.role),
+        label(node.state) + &silence,
+        node.replicas.to_string(),
+        node.leaders.to_string(),
+        node.coins.to_string(),
+        format!("{}/s", node.load),
+        ByteSize(node.memory.used_bytes).to_string(),
+        node.api_address.clone(),
+    ]
+}
+
+fn shard_row(shard: &ShardStatus) -> [String; 7] {
+    [
+        shard.group.to_string(),
+        or_dash(shard.leader),
+        Vec::from_iter(shard.voters.iter().map(NodeId::to_string)).join(" "),
+        shard.coins.to_string(),
+        ByteSize(shard.bytes).to_string(),
+        format!("{}/s", shard.load),
+        shard.lag.to_string(),
+    ]
+}
+
+fn or_dash(node: Option<NodeId>) -> String {
+    node.map_or("-".into(), |node| node.to_string())
+}
+
+/// The word for a variant that JSON uses too.
+pub fn label(variant: impl Serialize) -> String {
+    serde_json::to_string(&variant).unwrap_or_default().replace('"', "")
+}
+
+pub fn print_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) {
+    let mut table = Table::new();
+    table.load_style(NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    println!("{}", table.trim_fmt());
+}

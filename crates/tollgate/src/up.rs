@@ -1,0 +1,127 @@
+//! `tollgate up`: a cluster on this machine, until Ctrl-C.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+use tollgate_local::{Addresses, LocalCluster, Spec};
+
+const DEFAULT_NODES: usize = 3;
+const DEFAULT_PORT: u16 = 7400;
+
+/// Start a cluster on this machine, and run it until Ctrl-C
+///
+/// Each node is a process of its own, with real sockets, disks and certificates, on loopback only.
+/// The data is kept, so the next `up` carries on from where this one stopped.
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes. More than last time adds nodes to the running cluster [default: 3]
+    #[arg(long, short, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: Option<u16>,
+    /// Where to keep the cluster
+    #[arg(long, default_value = "tollgate-data")]
+    dir: PathBuf,
+    /// The first node's port. The others follow it, and peers use those 1,000 higher [default: 7400]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    port: Option<u16>,
+    /// Require TLS and credentials on the public API, as in production
+    #[arg(long)]
+    secure: bool,
+    /// A key of node.toml, for every node, during this run
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut cluster = prepare(&args)?;
+    tokio::select! {
+        failure = serve(&mut cluster, &args) => failure?,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    println!("\nStopping. The data stays in {}.", args.dir.display());
+    tokio::select! {
+        () = cluster.stop() => {}
+        _ = interrupt.recv() => {}
+    }
+    Ok(())
+}
+
+fn prepare(args: &Args) -> Result<LocalCluster> {
+    let mut cluster = match LocalCluster::open(&args.dir)? {
+        Some(cluster) => cluster,
+        None => {
+            let addresses = Addresses::OwnPorts { first: args.port.unwrap_or(DEFAULT_PORT) };
+            let spec = Spec::new(args.nodes.map_or(DEFAULT_NODES, usize::from));
+            LocalCluster::create(&args.dir, Spec { addresses, secure: args.secure, ..spec })?
+        }
+    };
+    let (dir, nodes, port) = (args.dir.display(), cluster.nodes().len(), cluster.node(0).api_address.port());
+    let wanted = args.nodes.map_or(nodes, usize::from);
+    ensure!(
+        wanted >= nodes,
+        "the cluster in {dir} has {nodes} nodes; choose another --dir for a smaller one"
+    );
+    ensure!(
+        args.port.is_none_or(|it| it == port),
+        "the cluster in {dir} uses port {port}; choose another --dir"
+    );
+    ensure!(
+        !args.secure || cluster.spec().secure,
+        "the cluster in {dir} is not secure; choose another --dir"
+    );
+    for _ in nodes..wanted {
+        cluster.add_node()?;
+    }
+    for setting in &args.set {
+        let Some((key, value)) = setting.split_once('=') else { bail!("a setting is written KEY=VALUE") };
+        cluster.nodes_mut().iter_mut().for_each(|node| node.set(key, value));
+    }
+    Ok(cluster)
+}
+
+/// Returns only if the cluster cannot start, or once every node has gone.
+async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
+    println!("Starting {} nodes in {} ...", cluster.nodes().len(), args.dir.display());
+    cluster.start().await?;
+    welcome(cluster, args);
+    while cluster.nodes().iter().any(|node| node.pid().is_some()) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        for node in cluster.nodes_mut() {
+            if let Some(status) = node.exit_status() {
+                node.kill();
+                let config = node.dir().join("node.toml");
+                println!(
+                    "{} has ended ({status}). To start it: tollgate node -c {}",
+                    node.name,
+                    config.display()
+                );
+            }
+        }
+    }
+    bail!("every node has ended")
+}
+
+fn welcome(cluster: &LocalCluster, args: &Args) {
+    println!();
+    for node in cluster.nodes() {
+        println!(
+            "  {}  {}  {}  pid {}",
+            node.name,
+            node.zone,
+            node.endpoint(),
+            node.pid().unwrap_or_default()
+        );
+    }
+    let (admin, first) = (args.dir.join("admin"), cluster.node(0));
+    let admin = admin.display();
+    println!("\nReady. In another terminal, try:\n");
+    if cluster.spec().secure || first.api_address.port() != DEFAULT_PORT {
+        println!("  export TOLLGATE_ENDPOINTS={}", first.endpoint());
+    }
+    if cluster.spec().secure {
+        println!("  export TOLLGATE_CA={admin}/ca.pem TOLLGATE_TOKEN_FILE={admin}/admin.token");
+    }
+    println!("  tollgate status\n  tollgate audit\n\nCtrl-C stops the cluster.");
+}
