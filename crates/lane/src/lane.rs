@@ -7,7 +7,7 @@ use tollgate_directory::{Agent, Command, Directory, Event, Genesis, Memory, Orig
 use tollgate_ledger::{Reply, Request, Requester, Shard};
 use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
 use tollgate_replica::disk::{Corrupt, Disk, Done, History};
-use tollgate_replica::{Founding, Host};
+use tollgate_replica::{Founding, Host, Status};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, Order, Route};
 use tollgate_validator::{Dispatch, Validator};
 
@@ -336,6 +336,10 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// Whether it could stop now without failing a request or causing an election.
     pub fn is_idle(&self) -> bool {
         self.validator.tasks() == 0 && !self.host.leads_any()
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.host.statuses()
     }
 
     pub fn stats(&self) -> Stats {

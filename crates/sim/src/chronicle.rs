@@ -1,0 +1,130 @@
+//! What has truly become of each Raft group, pieced together by watching every disk and every replica.
+//!
+//! It checks that nothing is applied before a majority has synced it, and that replicas agree. It also
+//! knows which disks have forgotten something, so that the faults can stay within what is promised.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_lane::{Audit, Lane, Phase};
+use tollgate_replica::{Status, disk::Position};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, ReplicaId, Route};
+
+use crate::disk::LaneDisk;
+
+/// Replicas are compared at every index that this divides. An audit is too slow to do at each.
+const AUDIT_EVERY: u64 = 16;
+
+#[derive(Default)]
+pub struct Chronicle {
+    pub groups: BTreeMap<GroupId, Group>,
+    /// Who has ever synced each entry, by its group, index and term.
+    synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
+}
+
+/// A group as of the last entry that anybody has applied.
+pub struct Group {
+    pub applied: u64,
+    pub range: IdRange,
+    pub membership: Membership,
+    /// The entry after a change may have been committed by the members from before it.
+    earlier_membership: Membership,
+    /// Members whose disks are old or gone. Once one has rejoined, this holds the index that it must reach.
+    forgetful: BTreeMap<ReplicaId, Option<u64>>,
+    audits: BTreeMap<u64, (Audit, BTreeSet<NodeId>)>,
+}
+
+impl Chronicle {
+    pub fn synced(&mut self, node: NodeId, group: GroupId, Position { term, index }: Position) {
+        self.synced.entry((group, index, term)).or_default().insert(node);
+    }
+
+    /// Looks at a lane that has just been polled.
+    pub fn watch(&mut self, node: NodeId, lane: &Lane<LaneDisk>) {
+        for Status { group: id, route, phase, applied, .. } in lane.statuses() {
+            let Some(route) = route else { continue };
+            if self.groups.get(&id).is_none_or(|group| applied > group.applied) {
+                self.advance(&route, applied);
+            }
+            let group = self.groups.get_mut(&id).expect("it was just added");
+            if applied == group.applied {
+                assert_eq!(
+                    (route.range, &route.membership),
+                    (group.range, &group.membership),
+                    "{id} on {node}"
+                );
+            }
+            if applied.is_multiple_of(AUDIT_EVERY) && id != GroupId::DIRECTORY {
+                group.compare(node, applied, || lane.inspection(id).expect("it has a state").audit);
+            }
+            if !group.forgetful.is_empty() && matches!(phase, Phase::Following | Phase::Leading) {
+                group.note_progress(route.membership.on(node).expect("it is a member").id, applied);
+            }
+        }
+    }
+
+    fn advance(&mut self, route: &Route, applied: u64) {
+        let Route { group: id, range, membership, .. } = route.clone();
+        let Some(group) = self.groups.get_mut(&id) else {
+            // Whoever has forgotten the parent may have forgotten the child.
+            let parent =
+                self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, parent)| parent);
+            let forgetful = parent.map(|parent| parent.forgetful.clone()).unwrap_or_default();
+            let (earlier_membership, audits) = Default::default();
+            self.groups
+                .insert(id, Group { applied, range, membership, earlier_membership, forgetful, audits });
+            return;
+        };
+        for index in group.applied + 1..=applied {
+            let is_majority = |nodes: &BTreeSet<NodeId>, membership: &Membership| {
+                2 * membership.voters().filter(|voter| nodes.contains(&voter.node)).count()
+                    > membership.voters().count()
+            };
+            let memberships = [&group.earlier_membership, &group.membership, &membership];
+            let mut candidates = self.synced.range((id, index, 0)..(id, index + 1, 0));
+            let durable = candidates.any(|(_, nodes)| memberships.iter().any(|it| is_majority(nodes, it)));
+            assert!(durable, "entry {index} of {id} was applied before a majority had synced it");
+        }
+        (group.applied, group.range) = (applied, range);
+        if membership != group.membership {
+            group.forgetful.retain(|&replica, _| !membership.has_removed(replica));
+            group.earlier_membership = std::mem::replace(&mut group.membership, membership);
+        }
+    }
+
+    /// Notes that the node's disk is about to be rolled back or lost, unless some group would then be left
+    /// without a majority that remembers.
+    pub fn try_to_forget(&mut self, node: NodeId) -> bool {
+        let bears_it = |group: &Group| {
+            let others = group.forgetful.keys().filter(|replica| replica.node != node).count();
+            group.membership.on(node).is_none() || 2 * (others + 1) < group.membership.voters().count()
+        };
+        let bearable = self.groups.values().all(bears_it);
+        for group in self.groups.values_mut().filter(|_| bearable) {
+            group.forgetful.extend(group.membership.on(node).map(|member| (member.id, None)));
+        }
+        bearable
+    }
+
+    /// Whether the node's disk holds all that it ever promised to the groups that it is in.
+    pub fn is_current(&self, node: NodeId) -> bool {
+        self.groups.values().flat_map(|group| group.forgetful.keys()).all(|replica| replica.node != node)
+    }
+}
+
+impl Group {
+    fn compare(&mut self, node: NodeId, applied: u64, audit: impl FnOnce() -> Audit) {
+        if self.audits.get(&applied).is_some_and(|(_, nodes)| nodes.contains(&node)) {
+            return;
+        }
+        let audit = audit();
+        let (first, nodes) = self.audits.entry(applied).or_insert((audit, BTreeSet::new()));
+        assert_eq!(audit, *first, "{node} disagrees with {nodes:?} at index {applied}");
+        nodes.insert(node);
+    }
+
+    fn note_progress(&mut self, replica: ReplicaId, applied: u64) {
+        if self.forgetful.get_mut(&replica).is_some_and(|goal| applied >= *goal.get_or_insert(self.applied)) {
+            self.forgetful.remove(&replica);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A node's monotonic clock, which may run fast or slow, and leap ahead.
+
+use std::time::Duration;
+
+use tollgate_topology::Now;
+
+use crate::agenda::Time;
+
+pub struct Clock {
+    set_at: Time,
+    reading_then: Now,
+    /// How far it moves while true time moves by a hundred.
+    pace: u32,
+}
+
+impl Clock {
+    pub const TRUE_PACE: u32 = 100;
+
+    pub fn start(time: Time) -> Self {
+        Self { set_at: time, reading_then: Now::ZERO, pace: Self::TRUE_PACE }
+    }
+
+    pub fn read(&self, time: Time) -> Now {
+        self.reading_then + (time - self.set_at) * self.pace / Self::TRUE_PACE
+    }
+
+    /// The true time that must pass before it reads `deadline` or more.
+    pub fn until(&self, time: Time, deadline: Now) -> Duration {
+        let left = deadline.saturating_sub(self.read(time)).min(Duration::from_secs(3600));
+        left * Self::TRUE_PACE / self.pace + Duration::from_micros(1)
+    }
+
+    pub fn set_pace(&mut self, time: Time, pace: u32) {
+        *self = Self { set_at: time, reading_then: self.read(time), pace };
+    }
+
+    pub fn leap(&mut self, by: Duration) {
+        self.reading_then += by;
+    }
+}

@@ -1,0 +1,246 @@
+//! What goes wrong, to whom, and for how long.
+
+use std::time::Duration;
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::clock::Clock;
+use crate::disk::Image;
+use crate::network::Cut;
+use crate::server::Input;
+use crate::world::{Event, World};
+
+/// An aimed fault that has found no step to strike at gives way to a later one.
+const MOST_AIMED: usize = 2;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Fault {
+    Crash,
+    /// Several nodes, or all, at the same instant.
+    Blackout,
+    /// A crash, and a return on a copy of the disk from earlier.
+    Rollback,
+    /// A crash, and a return with an empty disk, as a new node.
+    Wipe,
+    /// A crash for good. Another machine is bought.
+    Death,
+    /// A graceful stop.
+    Restart,
+    Pause,
+    /// The victim cannot hear, or cannot be heard, or both.
+    Isolation,
+    Partition,
+    /// One link, one way.
+    BrokenLink,
+    /// One group's replicas cannot talk to each other. As often as not, it is the directory.
+    SilencedGroup,
+    StalledDisk,
+    ClockLeap,
+    ClockPace,
+}
+
+impl Fault {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::Blackout,
+        Self::Rollback,
+        Self::Rollback,
+        Self::Wipe,
+        Self::Death,
+        Self::Restart,
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::BrokenLink,
+        Self::SilencedGroup,
+        Self::StalledDisk,
+        Self::ClockLeap,
+        Self::ClockPace,
+    ];
+}
+
+/// What ends a fault.
+#[derive(Debug)]
+pub enum Remedy {
+    Start(usize),
+    /// The end of a graceful stop.
+    Restart(usize),
+    Resume(usize),
+    Mend(Cut),
+}
+
+impl World {
+    /// Strikes now, or lies in wait for a step of the protocol.
+    pub fn next_fault(&mut self) {
+        let fault = self.dice.pick(&self.mix.faults);
+        if self.aimed.len() < MOST_AIMED && self.dice.chance(self.mix.aimed_share) {
+            self.aimed.push(fault);
+        } else if let Some(victim) = self.any_running() {
+            self.strike(fault, victim);
+        }
+    }
+
+    /// Lets a waiting fault strike at what the server has just done. The rarer the step, the likelier.
+    pub fn take_aim(&mut self, server: usize) {
+        let marks = tollgate_probe::take_reached();
+        let mut hit = None;
+        for step in self.steps.drain(..).chain(marks.keys().copied()) {
+            let taken = self.steps_taken.entry(step).or_default();
+            *taken += marks.get(step).unwrap_or(&1);
+            if !self.aimed.is_empty() && self.dice.chance(0.25 / *taken as f64) {
+                hit = Some(step);
+            }
+        }
+        if let Some(step) = hit {
+            tracing::info!(step, "aiming");
+            let fault = self.aimed.remove(0);
+            self.strike(fault, server);
+        }
+    }
+
+    fn strike(&mut self, fault: Fault, victim: usize) {
+        let node = self.servers[victim].node.expect("it runs");
+        tracing::info!(?fault, %node, "striking");
+        self.faults += 1;
+        let time = self.agenda.now();
+        let outage = self.outage();
+        let process = self.servers[victim].process.as_mut().expect("it runs");
+        match fault {
+            Fault::Crash => self.crash_for(victim, outage),
+            Fault::Blackout => {
+                let share = self.dice.pick(&[0.5, 1.0]);
+                for server in 0..self.servers.len() {
+                    if server == victim || self.dice.chance(share) {
+                        let outage = self.dice.up_to(outage);
+                        self.crash_for(server, outage);
+                    }
+                }
+            }
+            Fault::Rollback | Fault::Wipe | Fault::Death => {
+                self.crash_for(victim, outage);
+                if self.chronicle.try_to_forget(node) {
+                    self.lose_disk(fault, victim);
+                }
+            }
+            Fault::Restart => {
+                self.feed_all(victim, || Input::HandOver);
+                self.remedy(outage, Remedy::Restart(victim));
+            }
+            Fault::Pause => {
+                process.backlog.get_or_insert_default();
+                self.remedy(outage, Remedy::Resume(victim));
+            }
+            Fault::Isolation => self.separate(|_, other| other == node, outage),
+            Fault::Partition => self.separate(|world, other| other == node || world.dice.chance(0.3), outage),
+            Fault::BrokenLink => {
+                let mut ends = [vec![node], vec![self.dice.pick(&self.nodes())]];
+                self.dice.shuffle(&mut ends);
+                let [from, to] = ends;
+                self.cut(Cut::OneWay { from, to }, outage);
+            }
+            Fault::SilencedGroup => {
+                let shard = self.any_group().filter(|_| self.dice.chance(0.5));
+                self.cut(Cut::Group(shard.unwrap_or(GroupId::DIRECTORY)), outage);
+            }
+            Fault::StalledDisk => {
+                let queue = self.dice.number(0..=1);
+                for until in process.threads.iter_mut().map(|thread| &mut thread.disk_busy_until[queue]) {
+                    *until = (*until).max(self.mix.storm.min(time + outage));
+                }
+            }
+            Fault::ClockLeap => {
+                process.clock.leap(self.dice.millis(100.0..=100_000.0));
+                self.feed_all(victim, || Input::Nudge);
+            }
+            Fault::ClockPace => process.clock.set_pace(time, self.dice.pick(&[10, 50, 200, 500])),
+        }
+    }
+
+    fn outage(&mut self) -> Duration {
+        if self.dice.chance(0.3) { self.dice.millis(1.0..=200.0) } else { self.dice.up_to(self.mix.outage) }
+    }
+
+    fn crash_for(&mut self, server: usize, outage: Duration) {
+        self.crash(server);
+        self.remedy(outage, Remedy::Start(server));
+    }
+
+    fn lose_disk(&mut self, fault: Fault, victim: usize) {
+        let server = &mut self.servers[victim];
+        if let Fault::Rollback = fault {
+            reached("fault: a disk rolled back");
+            let reach = self.dice.pick(&[1, 4, usize::MAX]);
+            let recent = server.backups.len().saturating_sub(reach)..=server.backups.len() - 1;
+            let backup = self.dice.number(recent);
+            tracing::info!(node = ?server.node, backup, "rolled back");
+            let (image, view) = server.backups[backup].clone();
+            server.drive.borrow_mut().restore(image);
+            server.view = view;
+            return;
+        }
+        reached("fault: a disk lost");
+        tracing::info!(node = ?server.node, "lost its disk");
+        server.drive.borrow_mut().restore(Image::default());
+        (server.node, server.gone, server.backups) = (None, matches!(fault, Fault::Death), Vec::new());
+        if server.gone {
+            let zone = server.profile.zone.clone();
+            self.buy_server(zone);
+        }
+    }
+
+    /// Copies a disk, for a rollback to come.
+    pub fn back_up(&mut self, server: usize) {
+        let server = &mut self.servers[server];
+        let view = server.lanes().next().map_or(&server.view, |lane| lane.view()).clone();
+        tracing::debug!(node = ?server.node, backup = server.backups.len(), "backed up");
+        server.backups.push((server.drive.borrow().backup(), view));
+    }
+
+    fn separate(&mut self, mut is_inside: impl FnMut(&mut Self, NodeId) -> bool, outage: Duration) {
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.nodes().into_iter().partition(|&it| is_inside(self, it));
+        let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        if mute {
+            self.cut(Cut::OneWay { from: inside.clone(), to: outside.clone() }, outage);
+        }
+        if deaf {
+            self.cut(Cut::OneWay { from: outside, to: inside }, outage);
+        }
+    }
+
+    fn cut(&mut self, cut: Cut, outage: Duration) {
+        tracing::info!(?cut, ?outage);
+        self.cuts.push(cut.clone());
+        self.remedy(outage, Remedy::Mend(cut));
+    }
+
+    /// No fault outlasts the storm.
+    fn remedy(&mut self, after: Duration, remedy: Remedy) {
+        self.agenda.plan(after.min(self.mix.storm.saturating_sub(self.agenda.now())), Event::Remedy(remedy));
+    }
+
+    pub fn recover(&mut self, remedy: Remedy) {
+        match remedy {
+            Remedy::Start(server) => self.start(server),
+            Remedy::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
+            Remedy::Resume(server) => self.resume(server),
+            Remedy::Mend(mended) => self.cuts.retain(|cut| *cut != mended),
+        }
+    }
+
+    /// Ends the faults that have no remedy of their own.
+    pub fn calm_down(&mut self) {
+        tracing::info!("the storm is over");
+        self.is_stormy = false;
+        self.aimed.clear();
+        self.mix.weather.clear_up();
+        for server in 0..self.servers.len() {
+            if let Some(process) = &mut self.servers[server].process {
+                process.clock.set_pace(self.agenda.now(), Clock::TRUE_PACE);
+            }
+            self.start(server);
+            self.resume(server);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! A whole cluster in one thread, on simulated time, networks and disks.
+//!
+//! It runs the lanes that ship: validator, ledger, replicas, directory and Raft. Everything else follows
+//! from a seed, so whatever goes wrong goes wrong again, the same way, with a trace.
+//!
+//! - `mix` draws the kind of run, and `script` plays it;
+//! - `server`, `network`, `disk` and `clock` stand in for the machines;
+//! - `workload` and `clients` ask, `faults` breaks things, and `operator` reshapes the cluster;
+//! - `books` judges every answer, and `chronicle` every replica.
+//!
+//! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
+
+mod agenda;
+mod books;
+mod chronicle;
+mod clients;
+mod clock;
+mod dice;
+mod disk;
+mod faults;
+mod mix;
+mod network;
+mod operator;
+mod report;
+mod script;
+mod server;
+mod workload;
+mod world;
+
+pub use report::{Report, Violation, run, run_all};

@@ -1,0 +1,83 @@
+//! The `tollgate-sim` command.
+
+use std::{ops::Range, process::ExitCode};
+
+use anyhow::{Context, ensure};
+use clap::Parser;
+use indicatif::ProgressBar;
+use tollgate_sim::Report;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Tollgate's own code on simulated time, networks and disks, under faults, and checks its promises.
+#[derive(Parser)]
+#[command(version)]
+struct Args {
+    /// One seed, or FROM..TO, which leaves out TO.
+    #[arg(long, default_value = "0..1000", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// Tell what happens in one seed: faults and leaders (info), questions too (debug), or all (trace).
+    #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
+    trace: Option<tracing::Level>,
+    /// Start no more seeds once this many have failed.
+    #[arg(long, value_name = "VIOLATIONS", default_value_t = 100)]
+    stop_after: usize,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// List how often each rare branch was reached.
+    #[arg(long)]
+    reached: bool,
+    /// End with the report as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((from, to)) => from.parse()?..to.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("too large")?,
+    };
+    ensure!(!seeds.is_empty(), "that is no seed at all");
+    Ok(seeds)
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let args = Args::parse();
+    let count = args.seeds.end - args.seeds.start;
+    if let Some(level) = args.trace {
+        ensure!(count == 1, "--trace takes a single seed");
+        tracing_subscriber::fmt()
+            .with_max_level(level)
+            .without_time()
+            .with_target(false)
+            .with_ansi(false)
+            .init();
+    } else {
+        // A panic is reported as its seed's violation. A trace also shows where it was.
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
+
+    let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
+    let report = tollgate_sim::run_all(args.seeds, args.stop_after, |report| {
+        report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
+        progress.inc(1);
+    });
+    progress.finish_and_clear();
+
+    if args.reached {
+        report.reached.iter().for_each(|(branch, count)| println!("{count:>12}  {branch}"));
+    }
+    let Report { seeds, accepted, faults, violations, simulated_s, .. } = report;
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!(
+            "{seeds} seeds, {simulated_s} simulated seconds, {accepted} payments accepted, {faults} faults"
+        );
+        println!("{violations} violations");
+    }
+    Ok(if violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,103 @@
+//! What kind of run a seed makes: the cluster, its tuning, the weather and the faults.
+//!
+//! Sizes are tiny, so that a few hundred payments are enough to cause checkpoints, snapshots, splits and
+//! full queues. Timeouts are those that ship, since the 10 s promise rests on them.
+
+use std::time::Duration;
+
+use tollgate_directory::Settings;
+use tollgate_lane::{LedgerTuning, ReplicaTuning, Tuning};
+
+use crate::{dice::Dice, faults::Fault, network::Weather, operator::Change};
+
+#[derive(Debug)]
+pub struct Mix {
+    pub replication: u8,
+    pub founders: usize,
+    pub zones: usize,
+    /// Each start of a node draws its number of lanes, up to this.
+    pub most_lanes: usize,
+    pub settings: Settings,
+    pub tuning: Tuning,
+    pub weather: Weather,
+    /// Events that arrive within this time of each other may share a poll.
+    pub poll_lag: Duration,
+    pub log_delay: Duration,
+    pub bulk_delay: Duration,
+    /// How wrong a wall clock may be, either way.
+    pub skew: Duration,
+    /// How long the faults go on.
+    pub storm: Duration,
+    /// The longest waits between episodes of the workload, faults, and changes by the operator.
+    pub episode_gap: Duration,
+    pub fault_gap: Duration,
+    pub change_gap: Duration,
+    /// The longest that one fault lasts.
+    pub outage: Duration,
+    pub faults: Vec<Fault>,
+    pub changes: Vec<Change>,
+    /// The share of faults that wait for some step of the protocol, and strike whoever takes it.
+    pub aimed_share: f64,
+    /// The share of clients that never ask again.
+    pub quitter_share: f64,
+}
+
+impl Mix {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let replication = dice.pick(&[3, 3, 3, 5]);
+        Self {
+            replication,
+            founders: usize::from(replication) + dice.number(0..=3),
+            zones: dice.pick(&[1, replication.into()]),
+            most_lanes: dice.pick(&[1, 1, 2, 3]),
+            settings: Settings {
+                balancing: dice.chance(0.7),
+                split_coins: dice.pick(&[150, 400, 100_000]),
+                grace_s: dice.pick(&[2, 4, 8]),
+                moves_per_node: dice.pick(&[1, 2]),
+                replicas_per_node: Some(dice.pick(&[1, 2, 3])),
+            },
+            tuning: draw_tuning(dice),
+            weather: Weather::draw(dice),
+            poll_lag: dice.millis(0.02..=2.0),
+            log_delay: dice.millis(0.1..=30.0),
+            bulk_delay: dice.millis(0.1..=30.0),
+            skew: dice.pick(&[0, 1, 3600]) * Duration::from_secs(1),
+            storm: dice.millis(8_000.0..=24_000.0),
+            episode_gap: dice.millis(40.0..=200.0),
+            fault_gap: dice.millis(400.0..=4_000.0),
+            change_gap: dice.millis(500.0..=4_000.0),
+            outage: dice.millis(500.0..=8_000.0),
+            faults: dice.menu(Fault::ALL),
+            changes: [dice.menu(Change::ALL), vec![Change::Split]].concat(),
+            aimed_share: dice.pick(&[0.1, 0.5, 0.9]),
+            quitter_share: dice.pick(&[0.0, 0.1, 0.5]),
+        }
+    }
+}
+
+fn draw_tuning(dice: &mut Dice) -> Tuning {
+    let replica = ReplicaTuning {
+        proposal_gap: dice.millis(0.1..=10.0),
+        max_uncommitted_entries: dice.pick(&[1, 4, 16]),
+        log_cache_bytes: dice.pick(&[0, 2_000, 1 << 20]),
+        min_checkpoint_log_bytes: dice.pick(&[1_000, 4_000, 16_000, 1 << 20]),
+        log_to_state_ratio: dice.pick(&[0.0, 0.5]),
+        piece_bytes: dice.pick(&[500, 2_000, 1 << 20]),
+        checkpoint_bytes_per_s: dice.pick(&[20_000, 1 << 20]),
+        snapshot_bytes_per_s: dice.pick(&[50_000, 1 << 20]),
+        ..ReplicaTuning::default()
+    };
+    let shipped = LedgerTuning::default();
+    let ledger = LedgerTuning {
+        // An impatient resolver races live validators, which a patient one seldom gets to do.
+        resolve_after: dice.pick(&[shipped.resolve_after, shipped.resolve_after, Duration::from_millis(250)]),
+        floor_interval: dice.millis(50.0..=10_000.0),
+        max_entry_bytes: dice.pick(&[300, 1 << 20, 1 << 20]),
+        max_queued_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
+        max_parked_bytes: dice.pick(&[4_000, 1 << 20, 1 << 20]),
+        remembered_spenders: dice.pick(&[1, 64]),
+        ..shipped
+    };
+    Tuning { replica, ledger, ..Tuning::default() }
+}

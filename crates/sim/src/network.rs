@@ -1,0 +1,115 @@
+//! A network that loses, copies, reorders and delays messages, and may be cut in one direction or both.
+
+use std::time::Duration;
+
+use tollgate_lane::Message;
+use tollgate_mesh::Grid;
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::dice::Dice;
+use crate::server::Input;
+use crate::world::{Event, World};
+
+/// The share of messages that go through their encoding. The rest are spared it for speed.
+const ENCODED_SHARE: f64 = 0.03;
+
+/// What happens to messages while no fault is aimed at them.
+#[derive(Debug, Clone, Copy)]
+pub struct Weather {
+    latency: Duration,
+    /// Added at random, so that messages overtake each other.
+    jitter: Duration,
+    lost_share: f64,
+    copied_share: f64,
+    /// Of messages and copies that take seconds: long enough to outlive their sender.
+    late_share: f64,
+    relayed: bool,
+}
+
+impl Weather {
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self {
+            latency: dice.millis(0.05..=5.0),
+            jitter: dice.millis(0.01..=20.0),
+            lost_share: dice.pick(&[0.0, 0.0, 0.002, 0.02, 0.1]),
+            copied_share: dice.pick(&[0.0, 0.01, 0.1]),
+            late_share: dice.pick(&[0.0, 0.002, 0.02, 0.05]),
+            relayed: dice.chance(0.3),
+        }
+    }
+
+    /// Messages that are late already still arrive.
+    pub fn clear_up(&mut self) {
+        (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
+    }
+}
+
+/// Messages that do not get through.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Cut {
+    OneWay {
+        from: Vec<NodeId>,
+        to: Vec<NodeId>,
+    },
+    /// Those among one group's replicas, so that it alone has no majority.
+    Group(GroupId),
+}
+
+#[derive(Debug, Clone)]
+pub struct Packet {
+    from: NodeId,
+    to: NodeId,
+    /// A relay that it has yet to pass.
+    via: Option<NodeId>,
+    message: Message,
+}
+
+impl World {
+    pub fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
+        if self.dice.chance(ENCODED_SHARE) {
+            let bytes = borsh::to_vec(&message).expect("writing to memory cannot fail");
+            let decoded: Message = borsh::from_slice(&bytes).expect("a message can be read back");
+            assert_eq!(borsh::to_vec(&decoded).ok(), Some(bytes), "a message changed on the wire");
+            message = decoded;
+        }
+        let via = if self.mix.weather.relayed && message.may_relay() { self.relay(from, to) } else { None };
+        self.transmit(from, Packet { from, to, via, message });
+    }
+
+    /// The mesh takes a while to notice that a relay is dead, and so loses messages to it.
+    fn relay(&self, from: NodeId, to: NodeId) -> Option<NodeId> {
+        let grid = Grid::new(self.servers.iter().filter_map(|server| server.node));
+        grid.corners(from, to).find(|&corner| self.seems_alive(corner))
+    }
+
+    fn transmit(&mut self, sender: NodeId, packet: Packet) {
+        let (weather, receiver) = (self.mix.weather, packet.via.unwrap_or(packet.to));
+        let is_cut = self.cuts.iter().any(|cut| match cut {
+            Cut::OneWay { from, to } => from.contains(&sender) && to.contains(&receiver),
+            Cut::Group(group) => matches!(&packet.message, Message::Replica(it) if it.group() == *group),
+        });
+        if sender != receiver && (is_cut || self.dice.chance(weather.lost_share)) {
+            return;
+        }
+        let copy = self.dice.chance(weather.copied_share).then(|| (packet.clone(), 5.0));
+        for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
+            let delay = match self.dice.chance(lateness * weather.late_share) {
+                true => self.dice.millis(50.0..=12_000.0),
+                false => weather.latency + self.dice.up_to(weather.jitter),
+            };
+            self.agenda.plan(delay, Event::Arrive(packet));
+        }
+    }
+
+    pub fn arrive(&mut self, packet: Packet) {
+        let Some(server) = self.server_of(packet.via.unwrap_or(packet.to)) else { return };
+        match packet.via {
+            Some(relay) if self.servers[server].is_awake() => {
+                tollgate_probe::reached("network: relayed");
+                self.transmit(relay, Packet { via: None, ..packet });
+            }
+            Some(_) => tollgate_probe::reached("network: lost with its relay"),
+            None => self.feed(server, packet.message.lane_key(), Input::Message(packet.from, packet.message)),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The operator, who adds and drains machines, and vouches for disks. Unlike a real one, this one also gives
+//! random orders to groups, to cause the splits and moves that no planner would choose.
+
+use std::time::Duration;
+
+use tollgate_directory::{Command, Outcome, Profile, Reply, Role};
+use tollgate_lane::Phase;
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, NodeId, Order, Step};
+
+use crate::server::{Input, Server};
+use crate::world::World;
+
+const MOST_SERVERS: usize = 9;
+const MOST_GROUPS: usize = 10;
+/// The tag of a command whose outcome does not matter. That of a join is its token.
+const UNHEEDED: u64 = 0;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Change {
+    Move,
+    Split,
+    Lead,
+    /// Gives a replica up for dead, though it may not be.
+    Drop,
+    Grow,
+    Drain,
+    Undrain,
+    /// For any disk that is current, whether or not that is needed.
+    Vouch,
+}
+
+impl Change {
+    pub const ALL: &[Self] = &[
+        Self::Move,
+        Self::Split,
+        Self::Lead,
+        Self::Drop,
+        Self::Grow,
+        Self::Drain,
+        Self::Undrain,
+        Self::Vouch,
+    ];
+}
+
+pub fn profile(number: usize, zone: String) -> Profile {
+    let name = format!("server-{number}");
+    Profile {
+        peer_address: format!("{name}:1"),
+        api_address: format!("{name}:2"),
+        name,
+        zone,
+        role: Role::Both,
+    }
+}
+
+impl World {
+    pub fn next_change(&mut self) -> Option<()> {
+        let (change, node, id) =
+            (self.dice.pick(&self.mix.changes), self.dice.pick(&self.nodes()), self.any_group()?);
+        let group = &self.chronicle.groups[&id];
+        let member = self.dice.pick(&group.membership.members).id.node;
+        tracing::info!(?change, %node, group = %id, %member, "changing");
+        match change {
+            Change::Move => {
+                let outsiders = self.nodes().into_iter().filter(|&it| group.membership.on(it).is_none());
+                let to = self.dice.try_pick(&outsiders.collect::<Vec<_>>())?;
+                self.order(id, Step::Move { from: Some(member), to });
+            }
+            Change::Split if id != GroupId::DIRECTORY && self.chronicle.groups.len() < MOST_GROUPS => {
+                let at = self.dice.number(group.range.first as usize..=group.range.last as usize) as u32;
+                let between_slots = self.dice.chance(0.7);
+                self.order(id, Step::Split(if between_slots { at & 0xffff_0000 } else { at }));
+            }
+            Change::Lead => self.order(id, Step::Lead(member)),
+            Change::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
+                self.order(id, Step::Drop(member));
+            }
+            Change::Grow if self.servers.len() < MOST_SERVERS => {
+                let zone = self.dice.number(0..=self.mix.zones - 1);
+                self.buy_server(zone.to_string());
+            }
+            Change::Drain => self.command(UNHEEDED, Command::Drain(node)),
+            Change::Undrain => self.command(UNHEEDED, Command::Undrain(node)),
+            Change::Vouch => self.vouch_if_current(node),
+            Change::Split | Change::Drop | Change::Grow => {}
+        }
+        Some(())
+    }
+
+    pub fn buy_server(&mut self, zone: String) {
+        self.servers.push(Server::new(profile(self.servers.len(), zone), None, self.genesis.view()));
+    }
+
+    /// What needs doing every so often, in a storm or not.
+    pub fn do_chores(&mut self) {
+        for server in 0..self.servers.len() {
+            match &self.servers[server] {
+                Server { gone: true, .. } => {}
+                Server { node: None, .. } => self.join(server),
+                &Server { node: Some(node), .. } if self.waits_for_the_dead(server) => {
+                    self.vouch_if_current(node)
+                }
+                _ => {}
+            }
+        }
+        if let Some(server) = self.any_running().filter(|_| self.is_stormy) {
+            self.back_up(server);
+        }
+    }
+
+    fn join(&mut self, server: usize) {
+        let token = *self.joining.entry(server).or_insert_with(|| self.dice.bits());
+        self.command(token, Command::Join { profile: self.servers[server].profile.clone(), token });
+    }
+
+    pub fn commanded(&mut self, tag: u64, outcome: Outcome) {
+        let Ok(Reply::Joined(welcome)) = outcome else { return };
+        let Some((server, _)) = self.joining.extract_if(.., |_, token| *token == tag).next() else { return };
+        reached("operator: a node joined");
+        assert!(self.server_of(welcome.node).is_none(), "{} was given out twice", welcome.node);
+        (self.servers[server].node, self.servers[server].view) = (Some(welcome.node), welcome.view);
+        self.back_up(server);
+        self.start(server);
+    }
+
+    /// The one stall that is by design.
+    fn waits_for_the_dead(&self, server: usize) -> bool {
+        self.servers[server].lanes().flat_map(|lane| lane.statuses()).any(|status| {
+            matches!(status.phase, Phase::Rejoining { waiting_for }
+                if waiting_for.iter().any(|&node| self.server_of(node).is_none()))
+        })
+    }
+
+    fn vouch_if_current(&mut self, node: NodeId) {
+        if let Some(server) = self.server_of(node).filter(|_| self.chronicle.is_current(node)) {
+            tracing::info!(%node, "vouching");
+            self.feed_all(server, || Input::Vouch(Duration::from_secs(3)));
+        }
+    }
+
+    fn order(&mut self, group: GroupId, step: Step) {
+        let known = &self.chronicle.groups[&group];
+        let order = Order { group, range: known.range, version: known.membership.version, step };
+        (0..self.servers.len()).for_each(|server| self.feed(server, group.lane_key(), Input::Order(order)));
+    }
+
+    fn command(&mut self, tag: u64, command: Command) {
+        if let Some(server) = self.any_running() {
+            self.feed(server, 0, Input::Command(tag, command));
+        }
+    }
+}

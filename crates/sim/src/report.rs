@@ -1,0 +1,87 @@
+//! Running seeds, and adding up what came of them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{collections::BTreeMap, fmt, ops::Range};
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::world::World;
+
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct Report {
+    pub seeds: u64,
+    pub accepted: u64,
+    pub faults: u64,
+    pub violations: usize,
+    pub events: u64,
+    pub simulated_s: u64,
+    /// The same whenever the same code runs the same seeds.
+    pub fingerprint: u32,
+    /// How often each step of the protocol and each rare branch was taken.
+    pub reached: BTreeMap<&'static str, u64>,
+    pub failures: Vec<Violation>,
+}
+
+/// A check that failed, or any other panic.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Violation {
+    pub seed: u64,
+    pub at_ms: u128,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} at {} ms: {}", self.seed, self.at_ms, self.what)
+    }
+}
+
+pub fn run(seed: u64) -> Report {
+    tollgate_probe::take_reached();
+    let mut world = World::new(seed);
+    let violation = catch_unwind(AssertUnwindSafe(|| world.play())).err().map(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Violation { seed, at_ms: world.agenda.now().as_millis(), what: text.unwrap_or("a panic").to_owned() }
+    });
+    Report {
+        seeds: 1,
+        accepted: world.books.accepted().len() as u64,
+        faults: world.faults,
+        violations: violation.iter().len(),
+        events: world.events,
+        simulated_s: world.agenda.now().as_secs(),
+        fingerprint: world.fingerprint.finalize(),
+        reached: world.steps_taken,
+        failures: violation.into_iter().collect(),
+    }
+}
+
+/// Runs seeds on all cores, lowest first, and starts no more once `most_violations` have failed.
+pub fn run_all(seeds: Range<u64>, most_violations: usize, each: impl Fn(&Report) + Sync) -> Report {
+    let violations = AtomicUsize::new(0);
+    let seeds = seeds.take_while(|_| violations.load(Ordering::Relaxed) < most_violations);
+    let reports = seeds.par_bridge().map(run).inspect(|report| {
+        violations.fetch_add(report.violations, Ordering::Relaxed);
+        each(report);
+    });
+    let mut total = reports.reduce(Report::default, Report::merge);
+    total.failures.sort_by_key(|failure| failure.seed);
+    total
+}
+
+impl Report {
+    fn merge(mut self, other: Self) -> Self {
+        self.seeds += other.seeds;
+        self.accepted += other.accepted;
+        self.faults += other.faults;
+        self.violations += other.violations;
+        self.events += other.events;
+        self.simulated_s += other.simulated_s;
+        self.fingerprint ^= other.fingerprint;
+        other.reached.into_iter().for_each(|(name, count)| *self.reached.entry(name).or_default() += count);
+        self.failures.extend(other.failures);
+        self
+    }
+}

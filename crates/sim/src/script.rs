@@ -1,0 +1,125 @@
+//! The course of a run: a storm, and then what must come right once it is over.
+
+use std::time::Duration;
+
+use tollgate_lane::{Audit, Phase, ReplicaStats};
+use tollgate_payment::Kind;
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::world::World;
+
+/// Promise 3.
+const CLAIMS_END_WITHIN: Duration = Duration::from_secs(10);
+/// No promise names a time for these. They only tell slow from stuck.
+const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
+const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// What has not come right yet.
+type Unmet = Result<(), String>;
+
+impl World {
+    /// # Panics
+    /// At the first violation.
+    pub fn play(&mut self) {
+        tracing::info!(mix = ?self.mix);
+        self.begin();
+        self.run_until(self.mix.storm);
+        self.calm_down();
+
+        self.clients.hushed = true;
+        self.wait_for(CLAIMS_END_WITHIN, Self::no_claims);
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
+
+        let plan = self.workload.spend_everything(&self.books);
+        self.engage(plan);
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
+
+        self.wait_for(REPAIRS_END_WITHIN, |world| world.no_claims().and_then(|()| world.every_group_whole()));
+        self.audit();
+    }
+
+    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) {
+        let deadline = self.agenda.now() + limit;
+        while let Err(unmet) = condition(self) {
+            if self.agenda.now() >= deadline {
+                self.replicas().for_each(|(node, replica)| tracing::info!(%node, status = ?replica.status));
+                panic!("after {limit:?} without faults, {unmet}");
+            }
+            self.run_until(self.agenda.now() + LOOK_EVERY);
+        }
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {
+        self.servers.iter().flat_map(|server| {
+            server.lanes().flat_map(|lane| lane.stats().replicas).filter_map(|it| Some((server.node?, it)))
+        })
+    }
+
+    fn no_claims(&mut self) -> Unmet {
+        let leaders: Vec<_> = self.replicas().filter(|(_, it)| it.status.phase == Phase::Leading).collect();
+        for (id, group) in self.chronicle.groups.iter().filter(|(id, _)| **id != GroupId::DIRECTORY) {
+            let is_current =
+                |it: &&ReplicaStats| it.status.group == *id && it.status.applied == group.applied;
+            match leaders.iter().map(|(_, it)| it).find(is_current) {
+                None => return Err(format!("{id} has no leader")),
+                Some(leader) if leader.claims > 0 => {
+                    return Err(format!("{id} has {} claims", leader.claims));
+                }
+                Some(_) => {}
+            }
+        }
+        self.clients.calls.values().next().map_or(Ok(()), |call| Err(format!("{call:?} has no answer")))
+    }
+
+    fn every_client_answered(&mut self) -> Unmet {
+        self.wake_clients();
+        match self.clients.busy {
+            0 => Ok(()),
+            busy => Err(format!("{busy} clients wait, such as {:?}", self.clients.calls.values().next())),
+        }
+    }
+
+    /// No move is under way, no member is dead or behind, and no removed replica is left.
+    fn every_group_whole(&mut self) -> Unmet {
+        let replicas: Vec<_> = self.replicas().collect();
+        for (id, group) in &self.chronicle.groups {
+            let here = || replicas.iter().filter(|(_, it)| it.status.group == *id);
+            let is_current = |node| {
+                here().any(|(on, ReplicaStats { status, .. })| {
+                    let takes_part = matches!(status.phase, Phase::Following | Phase::Leading);
+                    *on == node && takes_part && status.applied == group.applied
+                })
+            };
+            let members = &group.membership;
+            if members.is_moving() || members.voters().count() != self.mix.replication.into() {
+                return Err(format!("{id} has {members:?}"));
+            } else if let Some(node) = members.nodes().find(|&node| !is_current(node)) {
+                return Err(format!("{node} has not caught up with {id}"));
+            } else if let Some((node, _)) = here().find(|(node, _)| members.on(*node).is_none()) {
+                return Err(format!("{node} keeps a replica of {id}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Replicas agree, and between them the shards hold just what the books say.
+    fn audit(&self) {
+        let mut shards: Vec<Audit> = Vec::new();
+        for &id in self.chronicle.groups.keys() {
+            let lanes = self.servers.iter().flat_map(|server| server.lanes());
+            let audits: Vec<Audit> = lanes.filter_map(|lane| Some(lane.inspection(id)?.audit)).collect();
+            assert!(audits.iter().all(|audit| *audit == audits[0]), "replicas of {id} disagree: {audits:?}");
+            shards.extend(audits.first());
+        }
+        let total = |figure: fn(&Audit) -> u128| shards.iter().map(figure).sum::<u128>();
+        assert_eq!(total(|it| u128::from(it.range.last - it.range.first) + 1), 1 << 32, "ranges do not meet");
+
+        let unspent =
+            self.books.coins().filter(|(_, spent)| !spent).map(|(coin, _)| u128::from(coin.amount.get()));
+        let mints = self.books.accepted().filter(|payment| payment.kind() == Kind::Mint);
+        assert_eq!(total(|it| it.minted), mints.map(|mint| u128::from(mint.output_sum())).sum(), "minted");
+        assert_eq!(total(|it| it.unspent), unspent.sum(), "unspent, by the shards and by the books");
+        assert_eq!(total(|it| it.unspent), total(|it| it.minted) - total(|it| it.redeemed), "the sums");
+    }
+}

@@ -1,0 +1,227 @@
+//! What clients ask: honest payments, and every kind of conflict and mistake.
+
+use std::time::Duration;
+
+use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey, Question};
+
+use crate::{books::Books, dice::Dice};
+
+/// A question, and how long from now a client will ask it.
+pub type Planned = (Duration, Question<Payment>);
+
+/// Each makes the questions of one episode, unless the purse is too empty for it.
+type Episode = fn(&mut Workload) -> Option<Vec<Planned>>;
+
+const EPISODES: &[Episode] = &[
+    Workload::pay,
+    Workload::pay,
+    Workload::pay_at_several_validators,
+    Workload::mint,
+    Workload::redeem,
+    Workload::rivals,
+    Workload::ring,
+    Workload::chain,
+    Workload::orphan,
+    Workload::misstate,
+    Workload::replay,
+    Workload::spend_again,
+    Workload::look_up,
+];
+
+pub struct Workload {
+    dice: Dice,
+    menu: Vec<Episode>,
+    scatter_share: f64,
+    /// Outputs of acknowledged payments, which no episode has used yet.
+    purse: Vec<Input>,
+    made: Vec<Payment>,
+}
+
+impl Workload {
+    pub fn new(mut dice: Dice) -> Self {
+        let (menu, scatter_share) = (dice.menu(EPISODES), dice.pick(&[0.1, 0.5, 0.9]));
+        Self { dice, menu, scatter_share, purse: Vec::new(), made: Vec::new() }
+    }
+
+    pub fn episode(&mut self) -> Vec<Planned> {
+        let episode = if self.purse.len() < 8 { Self::mint } else { self.dice.pick(&self.menu) };
+        episode(self).unwrap_or_default()
+    }
+
+    /// Puts the outputs in the purse, and checks at once that the payment is visible.
+    pub fn acknowledged(&mut self, payment: &Payment) -> Vec<Planned> {
+        self.purse.extend((0..payment.output_count()).map(|index| payment.spend(index)));
+        if self.dice.chance(0.3) { self.questions_about(payment) } else { Vec::new() }
+    }
+
+    /// Tries to spend every coin there ever was, and asks after every payment. Answers alone would miss a
+    /// spent coin that came back to life, or an unspent one that was lost.
+    pub fn spend_everything(&mut self, books: &Books) -> Vec<Planned> {
+        let (spent, unspent): (Vec<_>, Vec<_>) = books.coins().partition(|(_, spent)| *spent);
+        let mut plan: Vec<_> = books.submitted().map(|payment| now(Question::Status(payment.id()))).collect();
+        for coins in spent.chunks(1).chain(unspent.chunks(12)) {
+            let inputs = coins.iter().map(|(input, _)| *input).collect();
+            plan.push(submit(self.transfer(inputs)));
+        }
+        plan.iter_mut().for_each(|(delay, _)| *delay = self.dice.up_to(Duration::from_millis(50)));
+        plan
+    }
+
+    fn mint(&mut self) -> Option<Vec<Planned>> {
+        let count = self.dice.number(1..=12);
+        let outputs = self.share_out(1 << 32, count);
+        Some(vec![submit(self.seal(Draft::mint(0, outputs)))])
+    }
+
+    fn pay(&mut self) -> Option<Vec<Planned>> {
+        let count = self.dice.pick(&[1, 1, 2, 2, 3, 5]);
+        let inputs = self.take(count)?;
+        Some(vec![submit(self.transfer(inputs))])
+    }
+
+    fn pay_at_several_validators(&mut self) -> Option<Vec<Planned>> {
+        let (_, question) = self.pay()?.pop()?;
+        let spread = self.dice.millis(0.1..=2000.0);
+        Some((0..self.dice.number(2..=5)).map(|_| (self.dice.up_to(spread), question.clone())).collect())
+    }
+
+    fn redeem(&mut self) -> Option<Vec<Planned>> {
+        let inputs = self.take(2)?;
+        let count = self.dice.number(0..=1);
+        let change = self.share_out(inputs[0].amount.get(), count);
+        Some(vec![submit(self.seal(Draft::redeem(inputs, change)))])
+    }
+
+    /// Payments for one coin, some with coins of their own, and some sent twice.
+    fn rivals(&mut self) -> Option<Vec<Planned>> {
+        let prize = self.take(1)?;
+        let spread = self.dice.millis(0.1..=4000.0);
+        let mut plan = Vec::new();
+        for _ in 0..self.dice.pick(&[2, 2, 2, 3, 3, 5, 16]) {
+            let own = self.dice.number(0..=2);
+            let mut inputs = [prize.clone(), self.take(own).unwrap_or_default()].concat();
+            self.dice.shuffle(&mut inputs);
+            let rival = Question::Submit(self.transfer(inputs));
+            plan.extend((0..self.dice.number(1..=2)).map(|_| (self.dice.up_to(spread), rival.clone())));
+        }
+        Some(plan)
+    }
+
+    /// Each payment wants a coin of the next one's.
+    fn ring(&mut self) -> Option<Vec<Planned>> {
+        let size = self.dice.number(2..=6);
+        let coins = self.take(size)?;
+        Some((0..size).map(|n| submit(self.transfer(vec![coins[n], coins[(n + 1) % size]]))).collect())
+    }
+
+    /// Each link spends the last one's output without waiting for it: in order, backwards or anyhow.
+    fn chain(&mut self) -> Option<Vec<Planned>> {
+        let mut tip = self.take(1)?;
+        let mut links = Vec::new();
+        for _ in 0..self.dice.pick(&[2, 2, 3, 5, 12]) {
+            let receipts = self.dice.number(0..=1);
+            let inputs = [tip, self.take(receipts).unwrap_or_default()].concat();
+            let link = self.transfer(inputs);
+            tip = vec![link.spend(0)];
+            links.push(link);
+        }
+        match self.dice.number(0..=2) {
+            0 => links.reverse(),
+            1 => self.dice.shuffle(&mut links),
+            _ => {}
+        }
+        let gap = self.dice.millis(0.01..=500.0);
+        Some(links.into_iter().zip(0..).map(|(link, n)| (gap * n, Question::Submit(link))).collect())
+    }
+
+    /// A child whose parent is never sent. It must not keep its other input from a later payment.
+    fn orphan(&mut self) -> Option<Vec<Planned>> {
+        let own = self.take(1)?[0];
+        let outputs = self.share_out(100, 1);
+        let nonce = self.dice.bits();
+        let parent = Draft::mint(nonce, outputs).seal().expect("a mint is valid");
+        let mut inputs = vec![parent.spend(0), own];
+        self.dice.shuffle(&mut inputs);
+        self.purse.push(own);
+        Some(vec![submit(self.transfer(inputs))])
+    }
+
+    fn misstate(&mut self) -> Option<Vec<Planned>> {
+        let count = self.dice.number(1..=3);
+        let mut inputs = self.take(count)?;
+        self.purse.extend(&inputs);
+        let lie = &mut inputs[self.dice.number(0..=count - 1)];
+        match self.dice.number(0..=2) {
+            0 => lie.owner.0[31] ^= 1,
+            1 => lie.amount = Amount::new(lie.amount.get() + 1)?,
+            _ => lie.coin.index += 100,
+        }
+        Some(vec![submit(self.transfer(inputs))])
+    }
+
+    fn replay(&mut self) -> Option<Vec<Planned>> {
+        Some(vec![submit(self.earlier_payment()?)])
+    }
+
+    fn spend_again(&mut self) -> Option<Vec<Planned>> {
+        let used: Vec<Input> = self.earlier_payment()?.inputs().collect();
+        let input = self.dice.try_pick(&used)?;
+        Some(vec![submit(self.transfer(vec![input]))])
+    }
+
+    fn look_up(&mut self) -> Option<Vec<Planned>> {
+        let payment = self.earlier_payment()?;
+        Some(self.questions_about(&payment))
+    }
+
+    fn questions_about(&mut self, payment: &Payment) -> Vec<Planned> {
+        let output = payment.id().coin(self.dice.number(0..=2) as u16);
+        let coins = payment.inputs().map(|input| input.coin).take(2).chain([output]);
+        coins.map(Question::Coin).chain([Question::Status(payment.id())]).map(now).collect()
+    }
+
+    /// Mostly a recent one, which may still be in flight.
+    fn earlier_payment(&mut self) -> Option<Payment> {
+        let reach = self.dice.pick(&[3, 20, usize::MAX]);
+        self.dice.try_pick(&self.made[self.made.len().saturating_sub(reach)..])
+    }
+
+    fn take(&mut self, count: usize) -> Option<Vec<Input>> {
+        (self.purse.len() >= count).then(|| (0..count).map(|_| self.take_one()).collect())
+    }
+
+    fn take_one(&mut self) -> Input {
+        let newest = self.purse.len() - 1;
+        let place = if self.dice.chance(0.2) { newest } else { self.dice.number(0..=newest) };
+        self.purse.swap_remove(place)
+    }
+
+    fn transfer(&mut self, mut inputs: Vec<Input>) -> Payment {
+        let mut seen = std::collections::BTreeSet::new();
+        inputs.retain(|input| seen.insert(input.coin));
+        let count = self.dice.pick(&[1, 2, 2, 2, 3]);
+        let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);
+        let scatters = self.dice.chance(self.scatter_share);
+        let placement = if scatters { Placement::Scatter } else { Placement::Follow };
+        self.seal(Draft { placement, ..Draft::transfer(inputs, outputs) })
+    }
+
+    fn share_out(&mut self, total: u64, count: usize) -> Vec<Output> {
+        let shares = (0..count as u64).filter_map(|n| Amount::new((total + n) / count as u64));
+        shares.map(|amount| Output { owner: PublicKey([self.dice.bits() as u8; 32]), amount }).collect()
+    }
+
+    fn seal(&mut self, draft: Draft) -> Payment {
+        let payment = Draft { nonce: self.dice.bits(), ..draft }.seal().expect("the draft obeys the rules");
+        self.made.push(payment.clone());
+        payment
+    }
+}
+
+fn now(question: Question<Payment>) -> Planned {
+    (Duration::ZERO, question)
+}
+
+fn submit(payment: Payment) -> Planned {
+    now(Question::Submit(payment))
+}

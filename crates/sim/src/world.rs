@@ -1,0 +1,163 @@
+//! Everything in one run, and the loop that takes it from event to event.
+//!
+//! The other files each add one part of the world's behaviour to the same struct.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tollgate_directory::Genesis;
+use tollgate_payment::{Ledger, LedgerId, Payment, PublicKey, Question};
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::agenda::{Agenda, Time};
+use crate::books::Books;
+use crate::chronicle::Chronicle;
+use crate::clients::Clients;
+use crate::dice::Dice;
+use crate::disk::Queue;
+use crate::faults::{Fault, Remedy};
+use crate::mix::Mix;
+use crate::network::{Cut, Packet};
+use crate::operator::profile;
+use crate::server::{Place, Server};
+use crate::workload::Workload;
+
+const CHORE_GAP: Duration = Duration::from_millis(250);
+/// Some ten times what a long run needs.
+const MOST_EVENTS: u64 = 10_000_000;
+
+pub enum Event {
+    Arrive(Packet),
+    Poll(Place),
+    WorkDisk(Place, Queue),
+    Ask(Question<Payment>),
+    Remedy(Remedy),
+    Episode,
+    Fault,
+    Change,
+    Chores,
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub mix: Mix,
+    pub agenda: Agenda<Event>,
+    pub genesis: Genesis,
+    pub servers: Vec<Server>,
+    /// The token of each server that has asked to join.
+    pub joining: BTreeMap<usize, u64>,
+    pub cuts: Vec<Cut>,
+    pub workload: Workload,
+    pub clients: Clients,
+    pub books: Books,
+    pub chronicle: Chronicle,
+    pub is_stormy: bool,
+    /// Faults that wait for a step to strike at.
+    pub aimed: Vec<Fault>,
+    /// The steps that were taken just now, and how often each step and rare branch has been in all.
+    pub steps: Vec<&'static str>,
+    pub steps_taken: BTreeMap<&'static str, u64>,
+    pub faults: u64,
+    pub events: u64,
+    /// Of every answer, and the time of every event.
+    pub fingerprint: crc32fast::Hasher,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let mix = Mix::draw(&mut dice);
+        let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
+        let profiles = (0..mix.founders).map(|number| profile(number, (number % mix.zones).to_string()));
+        let genesis = Genesis::lay_out(ledger, profiles.collect(), mix.replication, Vec::new(), mix.settings)
+            .expect("the mix makes a valid cluster");
+        let founders =
+            genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
+        Self {
+            servers: founders.collect(),
+            workload: Workload::new(dice.fork()),
+            dice,
+            mix,
+            agenda: Agenda::new(),
+            genesis,
+            joining: BTreeMap::new(),
+            cuts: Vec::new(),
+            clients: Clients::default(),
+            books: Books::default(),
+            chronicle: Chronicle::default(),
+            is_stormy: true,
+            aimed: Vec::new(),
+            steps: Vec::new(),
+            steps_taken: BTreeMap::new(),
+            faults: 0,
+            events: 0,
+            fingerprint: crc32fast::Hasher::new(),
+        }
+    }
+
+    /// Starts the founders, and all that recurs.
+    pub fn begin(&mut self) {
+        for server in 0..self.servers.len() {
+            self.back_up(server);
+            self.start(server);
+        }
+        self.recur(self.mix.episode_gap, Event::Episode);
+        self.recur(self.mix.fault_gap, Event::Fault);
+        self.recur(self.mix.change_gap, Event::Change);
+        self.agenda.plan(CHORE_GAP, Event::Chores);
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        while let Some(event) = self.agenda.next_before(end) {
+            let _span = tracing::info_span!("", ms = self.agenda.now().as_micros() as f64 / 1e3).entered();
+            self.events += 1;
+            assert!(self.events < MOST_EVENTS, "something spins");
+            self.fingerprint.update(&self.agenda.now().subsec_nanos().to_le_bytes());
+            self.happen(event);
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Arrive(packet) => self.arrive(packet),
+            Event::Poll(place) => self.poll(place),
+            Event::WorkDisk(place, queue) => self.work_disk(place, queue),
+            Event::Ask(question) => self.ask(question),
+            Event::Remedy(remedy) => self.recover(remedy),
+            Event::Episode | Event::Fault | Event::Change if !self.is_stormy => {}
+            Event::Episode => {
+                let plan = self.workload.episode();
+                self.engage(plan);
+                self.recur(self.mix.episode_gap, event);
+            }
+            Event::Fault => {
+                self.next_fault();
+                self.recur(self.mix.fault_gap, event);
+            }
+            Event::Change => {
+                self.next_change();
+                self.recur(self.mix.change_gap, event);
+            }
+            Event::Chores => {
+                self.do_chores();
+                self.agenda.plan(CHORE_GAP, event);
+            }
+        }
+    }
+
+    fn recur(&mut self, longest_gap: Duration, event: Event) {
+        self.agenda.plan(self.dice.up_to(longest_gap), event);
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.servers.iter().filter_map(|server| server.node).collect()
+    }
+
+    pub fn any_running(&mut self) -> Option<usize> {
+        let running = (0..self.servers.len()).filter(|&server| self.servers[server].process.is_some());
+        self.dice.try_pick(&running.collect::<Vec<_>>())
+    }
+
+    pub fn any_group(&mut self) -> Option<GroupId> {
+        self.dice.try_pick(&self.chronicle.groups.keys().copied().collect::<Vec<_>>())
+    }
+}
