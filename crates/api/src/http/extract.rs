@@ -58,6 +58,10 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
 }
 
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
+    // Serde would also take an array, as a struct's fields in order.
+    if !json.trim_ascii_start().starts_with(b"{") {
+        return Err(ApiError::bad_request("the body must be a JSON object"));
+    }
     let mut reader = serde_json::Deserializer::from_slice(json);
     let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
         let bad = ApiError::bad_request(error.inner());

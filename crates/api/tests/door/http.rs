@@ -87,8 +87,9 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
         ("GET /v1/payments/xyz", "", (400, "bad_request")),
         ("GET /v1/coins/%ff", "", (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"} and more"#, (400, "bad_request")),
-        ("POST /v1/payments", &"[".repeat(100_000), (400, "bad_request")),
+        ("POST /v1/payments", &r#"{"fields":"#.repeat(10_000), (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"}"#, (422, "malformed")),
+        ("POST /v1/batches", "[[]]", (400, "bad_request")),
         ("DELETE /v1/ledger", "", (405, "wrong_method")),
         ("GET /v2/ledger", "", (404, "no_such_route")),
     ] {
