@@ -1,0 +1,36 @@
+"""Choosing coins and making change."""
+
+from collections.abc import Iterable
+
+from .errors import InsufficientFunds
+from .payment import MAX_INPUTS, Coin, Output, Payment
+
+
+def choose_coins(coins: Iterable[Coin], amount: int) -> list[Coin]:
+    """The fewest coins that cover `amount`: the largest until one more will do, then the smallest that does."""
+    rest = sorted(coins, key=lambda coin: coin.amount)
+    chosen: list[Coin] = []
+    missing = amount
+    while rest and len(chosen) < MAX_INPUTS:
+        if rest[-1].amount >= missing:
+            return [*chosen, next(coin for coin in rest if coin.amount >= missing)]
+        chosen.append(rest.pop())
+        missing -= chosen[-1].amount
+    raise InsufficientFunds(f"{amount} is needed, and {len(chosen)} coins give only {amount - missing}")
+
+
+def pay(
+    coins: Iterable[Coin], payees: Iterable[Output], *, change_to: str, reference: bytes = b""
+) -> Payment:
+    """A transfer from some of `coins`. Its outputs are `payees`, in order, and then any change."""
+    outputs = list(payees)
+    amount = sum(output.amount for output in outputs)
+    inputs = choose_coins(coins, amount)
+    if change := sum(coin.amount for coin in inputs) - amount:
+        outputs.append(Output(change_to, change))
+    return Payment.transfer(inputs, outputs, reference)
+
+
+def sweep_link(head: Coin, receipt: Coin) -> Payment:
+    """The link of a sweep chain that adds `receipt` to `head`."""
+    return Payment.transfer([head, receipt], [Output(head.owner, head.amount + receipt.amount)])

@@ -1,0 +1,51 @@
+"""Signing keys, and the exact message that they sign. Public keys and IDs are lowercase hexadecimal."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+_DOMAIN = b"tollgate/payment/v1"
+
+
+@dataclass(frozen=True)
+class Ledger:
+    """What one must know of a ledger to sign for it. It never changes."""
+
+    id: str
+    issuer: str
+
+    def signed_message(self, digest: bytes) -> bytes:
+        namespace = _DOMAIN + bytes.fromhex(self.id)
+        return bytes([len(namespace)]) + namespace + digest
+
+
+class SecretKey:
+    """An Ed25519 key. It never prints its secret."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public: str = self._key.public_key().public_bytes_raw().hex()
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(os.urandom(32))
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads a key file, such as a wallet's or the issuer's."""
+        return cls(bytes.fromhex(Path(path).read_text()))
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes a file that only its owner can read. It never replaces one."""
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
+            os.fsync(file)
+
+    def sign(self, ledger: Ledger, digest: bytes) -> bytes:
+        return self._key.sign(ledger.signed_message(digest))
+
+    def __repr__(self) -> str:
+        return f"SecretKey(of {self.public})"

@@ -1,0 +1,254 @@
+"""Payments: their rules and their one encoding, as docs/protocol.md describes them."""
+
+import hashlib
+import re
+import secrets
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import cached_property
+from typing import Self
+
+from .errors import InvalidPayment
+from .keys import Ledger, SecretKey
+
+MAX_INPUTS = 2048
+MAX_OUTPUTS = 2048
+MAX_REFERENCE_BYTES = 64
+MAX_AMOUNT = 2**64 - 1
+
+_VERSION = 1
+_HEADER = struct.Struct(">BBBBHHQ")
+_INPUT = struct.Struct(">32sH32sQ")
+_OUTPUT = struct.Struct(">32sQ")
+_SIGNATURE_BYTES = 64
+_MOST_OUTPUTS_THAT_FOLLOW = 8
+
+
+class Kind(IntEnum):
+    TRANSFER = 0
+    MINT = 1
+    REDEEM = 2
+
+
+class Placement(IntEnum):
+    """Where the payment's record and outputs go. Only a hint for speed."""
+
+    SCATTER = 0
+    FOLLOW = 1
+
+
+@dataclass(frozen=True)
+class CoinId:
+    """One output of one payment. Written `<payment ID>:<index>`."""
+
+    payment: str
+    index: int
+
+    def __post_init__(self) -> None:
+        check_hex(self.payment, "a payment ID")
+        if not 0 <= self.index < 2**16:
+            raise ValueError("an output's index is from 0 to 65535")
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        if not (match := re.fullmatch(r"(\w+):([0-9]+)", text)):
+            raise ValueError("a coin ID is a payment ID, a colon and an output index")
+        return cls(match[1].lower(), int(match[2]))
+
+    def __str__(self) -> str:
+        return f"{self.payment}:{self.index}"
+
+
+@dataclass(frozen=True)
+class Output:
+    owner: str
+    amount: int
+
+    def __post_init__(self) -> None:
+        _check_holding(self.owner, self.amount)
+
+
+@dataclass(frozen=True)
+class Coin:
+    """An output that was created, as a later payment names it among its inputs."""
+
+    id: CoinId
+    owner: str
+    amount: int
+
+    def __post_init__(self) -> None:
+        _check_holding(self.owner, self.amount)
+
+
+@dataclass(frozen=True)
+class Payment:
+    """A payment that obeys the rules: making one that does not raises `InvalidPayment`."""
+
+    kind: Kind
+    placement: Placement
+    inputs: tuple[Coin, ...]
+    outputs: tuple[Output, ...]
+    nonce: int = 0
+    reference: bytes = b""
+
+    @classmethod
+    def transfer(cls, inputs: Iterable[Coin], outputs: Iterable[Output], reference: bytes = b"") -> Self:
+        """Follows its first input, unless it is a wide payout."""
+        outputs = tuple(outputs)
+        placement = Placement.SCATTER if len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW else Placement.FOLLOW
+        return cls(Kind.TRANSFER, placement, tuple(inputs), outputs, reference=reference)
+
+    @classmethod
+    def mint(cls, outputs: Iterable[Output], nonce: int | None = None, reference: bytes = b"") -> Self:
+        """Mints that are alike in every field are one mint. The nonce is random, unless you give one."""
+        nonce = secrets.randbits(64) if nonce is None else nonce
+        return cls(Kind.MINT, Placement.SCATTER, (), tuple(outputs), nonce, reference)
+
+    @classmethod
+    def redeem(cls, inputs: Iterable[Coin], change: Iterable[Output] = (), reference: bytes = b"") -> Self:
+        """Removes from the ledger what `inputs` hold beyond `change`."""
+        return cls(Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), reference=reference)
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.nonce < 2**64:
+            raise InvalidPayment("malformed", "a nonce is from 0 to 2**64 - 1")
+        _check_sizes(len(self.reference), len(self.inputs), len(self.outputs))
+        self._check_shape()
+        self._check_amounts()
+
+    @cached_property
+    def body(self) -> bytes:
+        """The canonical encoding."""
+        sizes = len(self.reference), len(self.inputs), len(self.outputs)
+        parts = [_HEADER.pack(_VERSION, self.kind, self.placement, *sizes, self.nonce)]
+        for coin in self.inputs:
+            parent, owner = bytes.fromhex(coin.id.payment), bytes.fromhex(coin.owner)
+            parts.append(_INPUT.pack(parent, coin.id.index, owner, coin.amount))
+        parts += (_OUTPUT.pack(bytes.fromhex(output.owner), output.amount) for output in self.outputs)
+        return b"".join(parts) + self.reference
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.body).digest()
+
+    @cached_property
+    def id(self) -> str:
+        if self.placement == Placement.FOLLOW:
+            return self.inputs[0].id.payment[:4] + self.digest[2:].hex()
+        return self.digest.hex()
+
+    @cached_property
+    def coins(self) -> tuple[Coin, ...]:
+        """The coins that it creates, one for each output. They are known before it is sent."""
+        return tuple(Coin(CoinId(self.id, i), out.owner, out.amount) for i, out in enumerate(self.outputs))
+
+    def signers(self, ledger: Ledger) -> list[str]:
+        """Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed."""
+        owners = list(dict.fromkeys(coin.owner for coin in self.inputs))
+        return owners if self.kind == Kind.TRANSFER else [*owners, ledger.issuer]
+
+    def sign(self, ledger: Ledger, *keys: SecretKey) -> "SignedPayment":
+        """Signs with those of `keys` that are needed."""
+        by_owner = {key.public: key for key in keys}
+        signers = self.signers(ledger)
+        if missing := [signer for signer in signers if signer not in by_owner]:
+            raise ValueError(f"no secret key was given for {missing[0]}")
+        return SignedPayment(self, tuple(by_owner[signer].sign(ledger, self.digest) for signer in signers))
+
+    def _check_shape(self) -> None:
+        if self.kind == Kind.MINT and (self.inputs or self.placement == Placement.FOLLOW):
+            raise InvalidPayment("bad_mint", "a mint has no inputs, and scatters")
+        if self.kind != Kind.MINT and not self.inputs:
+            raise InvalidPayment("no_inputs", "there are no inputs")
+        if self.kind != Kind.REDEEM and not self.outputs:
+            raise InvalidPayment("no_outputs", "there are no outputs")
+        first_positions: dict[CoinId, int] = {}
+        for position, coin in enumerate(self.inputs):
+            if first_positions.setdefault(coin.id, position) != position:
+                raise InvalidPayment("repeated_input", f"input {position} repeats an earlier one", position)
+
+    def _check_amounts(self) -> None:
+        inputs, outputs = [coin.amount for coin in self.inputs], [output.amount for output in self.outputs]
+        if 0 in inputs or 0 in outputs:
+            raise InvalidPayment("zero_amount", "an amount is zero", inputs.index(0) if 0 in inputs else None)
+        spent, created = sum(inputs), sum(outputs)
+        if max(spent, created) > MAX_AMOUNT:
+            raise InvalidPayment("overflow", f"the amounts add up to more than {MAX_AMOUNT}")
+        if not {Kind.TRANSFER: spent == created, Kind.MINT: True, Kind.REDEEM: spent > created}[self.kind]:
+            raise InvalidPayment("unbalanced", f"the inputs add up to {spent} and the outputs to {created}")
+
+
+@dataclass(frozen=True)
+class SignedPayment:
+    """What a client submits. The signatures may be made elsewhere, in the order of `Payment.signers`."""
+
+    payment: Payment
+    signatures: tuple[bytes, ...]
+
+    def __post_init__(self) -> None:
+        expected = len({coin.owner for coin in self.payment.inputs}) + (self.payment.kind != Kind.TRANSFER)
+        if [len(signature) for signature in self.signatures] != [_SIGNATURE_BYTES] * expected:
+            raise InvalidPayment("signature_count", f"exactly {expected} signatures must follow the payment")
+
+    @property
+    def id(self) -> str:
+        return self.payment.id
+
+    def encode(self) -> bytes:
+        """Save these bytes before you submit, so that you can submit them again after a crash."""
+        return self.payment.body + b"".join(self.signatures)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        """Checks every rule but that the signatures verify."""
+        payment = _decode_body(data)
+        starts = range(len(payment.body), len(data), _SIGNATURE_BYTES)
+        return cls(payment, tuple(data[start : start + _SIGNATURE_BYTES] for start in starts))
+
+
+def check_hex(text: str, what: str) -> None:
+    if not re.fullmatch("[0-9a-f]{64}", text):
+        raise ValueError(f"{what} is 64 lowercase hexadecimal digits")
+
+
+def _check_holding(owner: str, amount: int) -> None:
+    check_hex(owner, "a public key")
+    if type(amount) is not int or amount < 0:
+        raise ValueError("an amount is a positive int, in minor units")
+
+
+def _check_sizes(reference_bytes: int, inputs: int, outputs: int) -> None:
+    if reference_bytes > MAX_REFERENCE_BYTES:
+        raise InvalidPayment("reference_too_long", f"the reference is over {MAX_REFERENCE_BYTES} bytes")
+    if inputs > MAX_INPUTS:
+        raise InvalidPayment("too_many_inputs", f"there are more than {MAX_INPUTS} inputs")
+    if outputs > MAX_OUTPUTS:
+        raise InvalidPayment("too_many_outputs", f"there are more than {MAX_OUTPUTS} outputs")
+
+
+def _decode_body(data: bytes) -> Payment:
+    if len(data) < _HEADER.size:
+        raise InvalidPayment("malformed", "the payment is cut short")
+    version, kind, placement, reference_bytes, input_count, output_count, nonce = _HEADER.unpack_from(data)
+    if version != _VERSION:
+        raise InvalidPayment("unsupported_version", f"encoding version {version} is not supported")
+    if kind > max(Kind) or placement > max(Placement):
+        raise InvalidPayment("malformed", "the kind or the placement is unknown")
+    _check_sizes(reference_bytes, input_count, output_count)
+
+    outputs_at = _HEADER.size + input_count * _INPUT.size
+    reference_at = outputs_at + output_count * _OUTPUT.size
+    if len(data) < reference_at + reference_bytes:
+        raise InvalidPayment("malformed", "the payment is cut short")
+    inputs = _INPUT.iter_unpack(data[_HEADER.size : outputs_at])
+    outputs = _OUTPUT.iter_unpack(data[outputs_at:reference_at])
+    return Payment(
+        Kind(kind),
+        Placement(placement),
+        tuple(Coin(CoinId(parent.hex(), i), owner.hex(), amount) for parent, i, owner, amount in inputs),
+        tuple(Output(owner.hex(), amount) for owner, amount in outputs),
+        nonce,
+        data[reference_at : reference_at + reference_bytes],
+    )
