@@ -1,0 +1,28 @@
+"""Runs the examples of docs/guide.md as they are written."""
+
+import os
+import re
+import subprocess
+import sys
+
+from conftest import BINARY, ROOT, up
+
+
+def examples(language: str) -> str:
+    blocks = re.findall(
+        rf"^```{language}\n(.*?)^```", (ROOT / "docs/guide.md").read_text(), re.MULTILINE | re.DOTALL
+    )
+    assert blocks
+    return "\n".join(blocks)
+
+
+def test_the_guide() -> None:
+    with up() as cluster:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("TOLLGATE_")}
+        environment["TOLLGATE_ENDPOINTS"] = cluster.endpoints[0]
+        environment["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
+        for command in (
+            [sys.executable, "-c", examples("python")],
+            ["bash", "-euo", "pipefail", "-c", examples("sh")],
+        ):
+            subprocess.run(command, cwd=cluster.folder, env=environment, check=True)
