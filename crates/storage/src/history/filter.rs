@@ -27,6 +27,8 @@ impl Filter {
         self.0[line].0.iter_mut().zip(bits_of(key)).for_each(|(word, bit)| *word |= bit);
     }
 
+    /// Inlined and without branches, so that the cache misses of several filters can overlap.
+    #[inline]
     pub fn may_have(&self, key: Key) -> bool {
         let words = self.0[self.line_of(key)].0.iter();
         words.zip(bits_of(key)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
@@ -41,6 +43,7 @@ impl Filter {
     }
 }
 
+#[inline]
 fn bits_of(key: Key) -> [u64; 8] {
     key[3].to_le_bytes().map(|byte| 1 << (byte % 64))
 }
