@@ -59,14 +59,18 @@ impl Worker {
     pub fn is_running(&self) -> bool {
         self.0.as_ref().is_some_and(|thread| !thread.is_finished())
     }
-}
 
-impl Drop for Worker {
-    fn drop(&mut self) {
+    pub fn wait(&mut self) {
         if let Some(thread) = self.0.take() {
             // If it failed, it has raised the alarm already.
             let _ = thread.join();
         }
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.wait();
     }
 }
 
@@ -78,7 +82,7 @@ pub fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
         let mentions = |words: &[&str]| words.iter().any(|word| text.contains(word));
         let kind = if mentions(&["StorageFull", "QuotaExceeded", "FileTooLarge"]) {
             FailureKind::Full
-        } else if mentions(&["Corruption", "has a hole"]) {
+        } else if mentions(&["Corruption", "has a hole", "ompress"]) {
             FailureKind::Corrupt
         } else {
             FailureKind::Io

@@ -75,7 +75,6 @@ impl Checkpoints {
         for path in dir::list(dir)? {
             let Some(&group) = groups.get(&path) else {
                 fs::remove_file(&path).at(&path)?;
-                dir::sync_parent(&path)?;
                 continue;
             };
             let (file, summary) = SealedFile::open::<Summary>(&path, FORMAT_VERSION)?;
@@ -84,6 +83,8 @@ impl Checkpoints {
             }
             by_group.insert(group, Arc::new(Checkpoint { file, summary }));
         }
+        // For those deletions, and for a checkpoint that a killed process had only just put in place.
+        dir::sync(dir)?;
         Ok(Self { dir: dir.to_owned(), by_group: Mutex::new(by_group) })
     }
 
@@ -105,7 +106,7 @@ impl Checkpoints {
     pub fn delete(&self, group: GroupId) -> Result<()> {
         let Some(checkpoint) = self.by_group.lock().remove(&group) else { return Ok(()) };
         checkpoint.file.delete()?;
-        dir::sync_parent(&path_of(&self.dir, group))
+        dir::sync(&self.dir)
     }
 }
 

@@ -33,8 +33,11 @@ pub fn create(dir: &Path) -> Result<()> {
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub fn sync_parent(path: &Path) -> Result<()> {
-    let parent = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-    File::open(parent).and_then(|parent| parent.sync_all()).at(parent)
+    sync(path.parent().filter(|parent| *parent != "").unwrap_or(Path::new(".")))
+}
+
+pub fn sync(dir: &Path) -> Result<()> {
+    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
 }
 
 pub fn list(dir: &Path) -> Result<Vec<PathBuf>> {
@@ -52,7 +55,7 @@ pub fn mark_damaged(dir: &Path, reason: &str) -> Result<()> {
     if !marker.exists() {
         fs::write(&marker, reason).at(&marker)?;
     }
-    sync_parent(&marker)
+    sync(dir)
 }
 
 pub fn check_unmarked(dir: &Path) -> Result<()> {
@@ -82,8 +85,8 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
             fs::rename(&path, aside.join(name)).at(&path)?;
         }
     }
-    sync_parent(&marker)?;
+    sync(dir)?;
     fs::rename(&marker, aside.join(MARKER)).at(&marker)?;
-    sync_parent(&marker)?;
+    sync(dir)?;
     Ok(aside)
 }

@@ -75,7 +75,7 @@ impl HistoryStore {
         let (_, Manifest { next_number, runs, forgotten }) =
             SealedFile::open(&manifest_path, FORMAT_VERSION)?;
         // A killed process may have left the manifest in place but not durably so.
-        dir::sync_parent(&manifest_path)?;
+        dir::sync(dir)?;
         for path in dir::list(dir)? {
             if path != manifest_path && !runs.iter().any(|&number| run::path_of(dir, number) == path) {
                 fs::remove_file(&path).at(&path)?;

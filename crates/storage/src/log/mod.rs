@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, io::ErrorKind, ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use raft_engine::{Config, Engine, MessageExt, ReadableSize, RecoveryMode};
+use raft_engine::{Config, Engine, Error, MessageExt, ReadableSize, RecoveryMode};
 use tollgate_replica::disk::{Corrupt, Entry, Stored};
 use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
@@ -122,16 +122,15 @@ impl Log {
                 limit,
                 &mut entries,
             )?;
-            Ok::<_, raft_engine::Error>(entries)
+            Ok::<_, Error>(entries)
         };
         // A purge may move an entry and delete its file between the engine's look-up and its read.
-        fetch().or_else(|_| fetch()).map_err(|error| {
-            let Failure { kind, message } = error.into();
-            Failure::new(
-                kind,
-                format!("{}: entries {indexes:?} of group {group}: {message}", self.engine.path()),
-            )
-        })
+        match fetch().or_else(|_| fetch()) {
+            Err(Error::EntryCompacted | Error::EntryNotFound) => {
+                panic!("group {group} has no entries {indexes:?}")
+            }
+            entries => entries.at(self.engine.path().as_ref()),
+        }
     }
 }
 
@@ -144,9 +143,8 @@ fn load<T: BorshDeserialize>(
     value.transpose().map_err(|error| Corrupt(format!("a record of the log does not parse: {error}")))
 }
 
-impl From<raft_engine::Error> for Failure {
-    fn from(error: raft_engine::Error) -> Self {
-        use raft_engine::Error;
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
         match error {
             // The engine takes a bad last write of any file for a torn one, and then fails to cut it off
             // because it opened the older files read-only.
@@ -158,6 +156,8 @@ impl From<raft_engine::Error> for Failure {
             Error::Io(error) => error.into(),
             Error::TryAgain(_) => Self::new(FailureKind::Full, "no room for the log"),
             Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => Self::corrupt(error),
+            // We never compress, but the flag that says so is outside the checksums.
+            Error::Other(_) if error.to_string().contains("ompress") => Self::corrupt(error),
             _ => Self::new(FailureKind::Io, error),
         }
     }

@@ -50,6 +50,7 @@ pub struct LogWriter {
     active_file: u64,
     /// Whether a file has filled up or entries were dropped since the last look at purging.
     purge_due: bool,
+    purger: Worker,
 
     // The write that is being put together.
     batch: LogBatch,
@@ -105,7 +106,6 @@ impl LogWriter {
     }
 
     pub fn serve(mut self, shared: Arc<Shared>, jobs: Receiver<LogJob>) -> Result<()> {
-        let mut purger = Worker::default();
         while let Ok(first) = jobs.recv() {
             let mut taken = Vec::new();
             for LogJob { sequence, writes, on_done } in [first].into_iter().chain(jobs.try_iter()) {
@@ -133,8 +133,8 @@ impl LogWriter {
                 }
             }
 
-            if !purger.is_running() && mem::take(&mut self.purge_due) {
-                purger = self.start_purge(&shared);
+            if !self.purger.is_running() && mem::take(&mut self.purge_due) {
+                self.purger = self.start_purge(&shared);
             }
         }
         Ok(())
@@ -156,6 +156,10 @@ impl LogWriter {
         let (number, Region { outline, .. }) = self.touch(group);
         let held = outline.indexes.clone();
         assert!(held.is_empty() || first <= held.end, "entry {first} of {group} does not follow {held:?}");
+        if first < held.end {
+            // The engine panics if entries are replaced while a purge is copying them.
+            self.purger.wait();
+        }
         if first < held.start {
             // The engine refuses to overwrite its way below its first entry.
             self.batch.add_command(number, DROP_ALL_ENTRIES);

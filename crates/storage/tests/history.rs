@@ -5,6 +5,8 @@ use tollgate_topology::IdRange;
 
 use crate::harness::*;
 
+mod harness;
+
 fn make_durable(node: &Node) {
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(0, 1)]).unwrap();
 }

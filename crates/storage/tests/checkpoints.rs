@@ -4,6 +4,8 @@ use tollgate_topology::{GroupId, IdRange};
 
 use crate::harness::*;
 
+mod harness;
+
 fn loaded(node: &Node, group: GroupId) -> Vec<Piece> {
     let mut pieces = Vec::new();
     node.disk.load_checkpoint(group, &mut |piece| pieces.push(Piece::State(piece.to_vec().into()))).unwrap();

@@ -7,6 +7,8 @@ use tollgate_replica::disk::{Disk, Done, Job, LogWrite};
 
 use crate::harness::*;
 
+mod harness;
+
 #[test]
 fn random_writes_outlive_merging_purging_and_restarts() {
     for seed in 0..4 {

@@ -9,6 +9,8 @@ use tollgate_topology::IdRange;
 
 use crate::harness::*;
 
+mod harness;
+
 const STEP_BYTES: usize = 20_000;
 const STEP_ROWS: u64 = 500;
 

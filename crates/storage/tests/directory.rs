@@ -6,6 +6,8 @@ use tollgate_storage::{FailureKind, mark_damaged, set_aside, small_file};
 
 use crate::harness::*;
 
+mod harness;
+
 #[test]
 fn a_directory_in_use_is_neither_opened_nor_set_aside() {
     let dir = tempdir().unwrap();

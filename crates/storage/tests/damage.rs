@@ -1,6 +1,6 @@
 //! Damages every stored file in every way, and checks that what is read back is never wrong.
 //!
-//! `DAMAGE_ROUNDS=500 cargo test --release -p tollgate-storage damage` fuzzes for longer.
+//! `DAMAGE_ROUNDS=500 cargo test --release -p tollgate-storage --test damage` fuzzes for longer.
 
 use std::{
     env, fs,
@@ -16,6 +16,8 @@ use tollgate_storage::FailureKind;
 use tollgate_topology::{GroupId, IdRange};
 
 use crate::harness::*;
+
+mod harness;
 
 const CHECKPOINTED: GroupId = GroupId::DIRECTORY;
 

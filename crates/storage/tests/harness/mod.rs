@@ -1,5 +1,7 @@
 //! A one-lane node that waits for its jobs, and a model of the log.
 
+#![allow(dead_code, reason = "each test file uses a part")]
+
 use std::{
     collections::BTreeMap,
     fs,
