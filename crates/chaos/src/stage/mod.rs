@@ -30,6 +30,8 @@ use crate::traffic::Traffic;
 use crate::witness::Witness;
 
 const WARM_UP_S: f64 = 2.0;
+/// So that even a short run holds checkpoints, truncated logs, and replicas that must catch up by snapshot.
+const HURRY: [(&str, &str); 2] = [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB")];
 
 pub struct Stage {
     pub cluster: LocalCluster,
@@ -50,9 +52,10 @@ pub struct Stage {
 /// Plays one scenario on a cluster of its own, and judges the record.
 pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     let machine = std::thread::available_parallelism()?.get();
+    let hurry = HURRY.map(|(key, value)| (key.to_owned(), value.to_owned()));
     let mut spec = Spec {
         proxied: true,
-        settings: args.node_settings.clone(),
+        settings: hurry.into_iter().chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (scenario.nodes + scenario.spare_nodes)).max(1)),
         ..Spec::new(scenario.nodes)
     };
