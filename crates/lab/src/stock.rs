@@ -3,9 +3,12 @@
 //! Everything follows from a seed, so 200 million coins take no memory, and separate machines agree on
 //! them without talking. Coin number `n` belongs to owner `n % owners` and is an output of mint `n / 2`.
 
+use std::sync::OnceLock;
+
 use anyhow::{Result, ensure};
+use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use rayon::prelude::*;
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 use tollgate_payment::{
     Amount, CoinId, Draft, Input, Ledger, Output, Payment, PaymentId, PublicKey, SecretKey,
 };
@@ -28,28 +31,35 @@ pub(crate) struct Coin {
     pub amount: Amount,
 }
 
+/// An owner's key pair, in one cache line.
+#[repr(align(64))]
+pub(crate) struct Keys {
+    pub public: PublicKey,
+    pub secret: Scalar,
+}
+
 pub struct Stock {
     ledger: Ledger,
     seed: u64,
     coins: u64,
-    secret_keys: Vec<SecretKey>,
-    /// A second copy, ten times as dense as the secret keys, since every payment looks up several.
-    public_keys: Vec<PublicKey>,
+    owners: Vec<Keys>,
+    secret_keys: OnceLock<Vec<SecretKey>>,
 }
 
 impl Stock {
-    /// Makes the owners' keys, which takes all cores about ten CPU-seconds for a million.
+    /// Makes the owners' keys, on all cores: about ten CPU-seconds for a million.
     pub fn new(ledger: Ledger, workload: &Workload, coins: u64, seed: u64) -> Result<Self> {
         let each = u64::from(workload.inputs.most().max(FEWEST_COINS_PER_OWNER));
         ensure!(coins >= 2 * each, "this workload needs at least {} coins", 2 * each);
         let owners = (coins / each).min(workload.owners.into());
-        let key = |owner: u64| {
-            let secret = Sha256::digest([seed.to_be_bytes(), owner.to_be_bytes()].as_flattened());
-            SecretKey::from_seed(&secret.into())
+        let expand = |owner| {
+            let key = key_seed(seed, owner as Owner);
+            let half = *Sha512::digest(key).first_chunk().expect("a digest has 64 bytes");
+            let secret = Scalar::from_bytes_mod_order(clamp_integer(half));
+            Keys { public: SecretKey::from_seed(&key).public(), secret }
         };
-        let secret_keys: Vec<_> = (0..owners).into_par_iter().map(key).collect();
-        let public_keys = secret_keys.iter().map(SecretKey::public).collect();
-        Ok(Self { ledger, seed, coins, secret_keys, public_keys })
+        let owners = (0..owners as usize).into_par_iter().map(expand).collect();
+        Ok(Self { ledger, seed, coins, owners, secret_keys: OnceLock::new() })
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -62,7 +72,8 @@ impl Stock {
 
     /// The key of every owner. Between them they hold all that a load ever spends or creates.
     pub fn keys(&self) -> &[SecretKey] {
-        &self.secret_keys
+        let key = |owner| SecretKey::from_seed(&key_seed(self.seed, owner));
+        self.secret_keys.get_or_init(|| (0..self.owners()).into_par_iter().map(key).collect())
     }
 
     pub fn mints(&self) -> u64 {
@@ -93,11 +104,15 @@ impl Stock {
     }
 
     pub(crate) fn owners(&self) -> u32 {
-        self.public_keys.len() as u32
+        self.owners.len() as u32
     }
 
     pub(crate) fn public_key(&self, owner: Owner) -> PublicKey {
-        self.public_keys[owner as usize]
+        self.keys_of(owner).public
+    }
+
+    pub(crate) fn keys_of(&self, owner: Owner) -> &Keys {
+        &self.owners[owner as usize]
     }
 
     pub(crate) fn input(&self, coin: &Coin) -> Input {
@@ -128,4 +143,8 @@ impl Stock {
     fn scramble(&self, number: u64) -> u64 {
         (number ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32
     }
+}
+
+fn key_seed(seed: u64, owner: Owner) -> [u8; 32] {
+    Sha256::digest([seed, owner.into()].map(u64::to_be_bytes).as_flattened()).into()
 }

@@ -64,9 +64,6 @@ pub(super) struct Options {
     /// Threads that send [default: one for each eight cores, up to four]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Memory for signatures that are made before the start; any others are made along the way
-    #[arg(long, default_value_t = 3072, value_name = "MIB")]
-    pub sign_ahead_mib: u32,
     /// Kept with the results, and names their curve in a report
     #[arg(long, default_value = "", hide_default_value = true)]
     pub label: String,
@@ -127,10 +124,10 @@ pub(super) struct Remote {
     /// Note in this file which coins are left; if it exists, go on from those and import nothing
     #[arg(long, value_name = "FILE", requires_all = ["seed", "endpoints"])]
     pub resume: Option<PathBuf>,
-    /// When the first warm-up begins, the same for every part. Leave time for the import and the signing
+    /// When the first warm-up begins, the same for every part. Leave time for the set-up
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
-    /// With --start-at and several rates: the time between runs, for last answers and for signing
-    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    /// With --start-at and several rates: the time between runs, for the last answers
+    #[arg(long, default_value_t = 20, value_name = "SECONDS")]
     pub pause: u64,
 }

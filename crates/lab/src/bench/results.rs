@@ -29,7 +29,7 @@ pub struct Setup {
     pub workload_definition: Workload,
     pub nodes: usize,
     pub coins: u64,
-    pub owners: usize,
+    pub owners: u32,
     pub seed: u64,
     pub ledger: LedgerId,
     /// Of the coins. There are several in merged results.

@@ -55,7 +55,7 @@ pub async fn run(options: &Options) -> Result<Results> {
         workload_definition: workload,
         nodes: session.count_nodes().await,
         coins: options.coins,
-        owners: stock.keys().len(),
+        owners: stock.owners(),
         seed,
         ledger: ledger.id,
         parts: vec![options.remote.part.to_string()],
@@ -140,16 +140,14 @@ impl<'a> Session<'a> {
     }
 
     fn plan(&self, rate: u64, earlier_runs: u64) -> Plan {
-        let Options { seconds, warm_up, sign_ahead_mib, ref remote, .. } = *self.options;
+        let Options { seconds, warm_up, ref remote, .. } = *self.options;
         let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
-            sign_ahead_bytes: u64::from(sign_ahead_mib) << 20,
-            signing: bar("Signing ahead", 100),
             ..Plan::new(rate, seconds)
         };
-        // Half of a pause is left for signing the next run.
+        // Half of a pause is left for connecting again.
         let pause = Duration::from_secs(remote.pause);
         Plan { patience: if plan.start_at.is_some() { pause / 2 } else { plan.patience }, ..plan }
     }

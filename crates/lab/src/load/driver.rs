@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use super::purses::Purses;
 use super::schedule::Schedule;
 use super::script::{OutOfCoins, Script};
-use super::signer::Signatures;
 use super::tally::{Second, Tally};
 use super::traffic::{Decision, Traffic};
 
@@ -35,7 +34,6 @@ pub(super) struct Board {
 
 pub(super) struct Driver {
     script: Script,
-    signatures: Signatures,
     traffic: Traffic,
     schedule: Schedule,
     board: Arc<Board>,
@@ -49,28 +47,10 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(
-        script: Script,
-        signatures: Signatures,
-        traffic: Traffic,
-        schedule: Schedule,
-        board: Arc<Board>,
-    ) -> Self {
+    pub fn new(script: Script, traffic: Traffic, schedule: Schedule, board: Arc<Board>) -> Self {
         let (sent, decided, accepted, window, latest) = Default::default();
         let second_ends = schedule.start + Duration::from_secs(1);
-        Self {
-            script,
-            signatures,
-            traffic,
-            schedule,
-            board,
-            sent,
-            decided,
-            accepted,
-            window,
-            latest,
-            second_ends,
-        }
+        Self { script, traffic, schedule, board, sent, decided, accepted, window, latest, second_ends }
     }
 
     /// Returns when every question has its final answer, or `patience` after the window.
@@ -106,16 +86,16 @@ impl Driver {
         if turns == 0 || self.traffic.undecided() >= MOST_UNDECIDED {
             return Ok(0);
         }
-        while self.sent < first + turns && !self.signatures.are_late() {
+        while self.sent < first + turns {
             let planned = self.schedule.time_of(self.sent);
-            self.traffic.play(self.script.next_turn()?, &mut self.signatures, planned);
+            self.traffic.play(self.script.next_turn()?, planned);
             self.sent += 1;
         }
         let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
         if let Some(second) = self.second_at(now) {
             second.send_lag_ms = second.send_lag_ms.max(lag_ms);
         }
-        Ok(self.sent - first)
+        Ok(turns)
     }
 
     fn count(&mut self, Decision { planned, decided, accepted }: Decision) {

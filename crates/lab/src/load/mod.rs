@@ -4,7 +4,7 @@
 //! latency runs from then until its final answer, through every retry and failover.
 //!
 //! Each thread has coins of its own and shares nothing. Its `script` makes payments from its `purses`, its
-//! `signer` signs them ahead of time, its `driver` keeps to the `schedule`, and `traffic` checks the answers.
+//! `signer` signs them, its `driver` keeps to the `schedule`, and `traffic` checks the answers.
 
 mod driver;
 mod purses;
@@ -21,16 +21,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use indicatif::ProgressBar;
 use tokio::task::JoinHandle;
 use tollgate_client::Endpoint;
-use tollgate_payment::{LedgerId, Signature};
+use tollgate_payment::LedgerId;
 
 use self::driver::{Board, Driver};
 use self::purses::Purses;
 use self::schedule::Schedule;
 use self::script::{OutOfCoins, Script};
-use self::signer::Signatures;
 pub use self::tally::{Latencies, Mix, NEVER_MS, Second, Tally};
 use self::traffic::Traffic;
 use crate::courier::Courier;
@@ -60,10 +58,6 @@ pub struct Plan {
     pub start_at: Option<SystemTime>,
     /// How long after the window to wait for the last answers.
     pub patience: Duration,
-    /// This much is signed before the start, and the rest along the way.
-    pub sign_ahead_bytes: u64,
-    /// Shows how far the signing before the start has got, in percent.
-    pub signing: ProgressBar,
     pub observer: Option<Observer>,
 }
 
@@ -94,8 +88,6 @@ impl Plan {
             warm_up_s: 0,
             start_at: None,
             patience: Duration::from_secs(60),
-            sign_ahead_bytes: 4 << 20,
-            signing: ProgressBar::hidden(),
             observer: None,
         }
     }
@@ -133,12 +125,11 @@ impl Load {
         self.start(endpoints, plan).await?.finish().await
     }
 
-    /// Signs ahead, connects to every endpoint, and sets the load going.
+    /// Connects to every endpoint, and sets the load going.
     pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<Run> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
-        let scripts = self.sign_ahead(&plan).await;
         let couriers =
-            join_all(scripts.iter().map(|_| Courier::connect(endpoints, plan.observer.clone()))).await;
+            join_all(self.purses.iter().map(|_| Courier::connect(endpoints, plan.observer.clone()))).await;
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
@@ -146,7 +137,7 @@ impl Load {
             None => Duration::from_millis(10),
         };
 
-        let threads = scripts.len();
+        let threads = self.purses.len();
         let (start, Plan { rate, seconds, warm_up_s, patience, .. }) = (Instant::now() + wait, plan);
         let board = Arc::new(Board {
             seconds: seconds.into(),
@@ -155,40 +146,18 @@ impl Load {
             latest: vec![Default::default(); threads].into(),
         });
         let mut drivers = Vec::new();
-        for (((script, signatures), courier), thread) in scripts.into_iter().zip(couriers).zip(0..) {
+        self.runs += 1;
+        for ((purses, courier), thread) in self.purses.drain(..).zip(couriers).zip(0..) {
+            let seed = self.stock.seed() ^ (self.runs << 48) ^ (purses.part().nth(0) << 32);
+            let turns_per_s = rate as f64 / threads as f64;
+            let script = Script::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
             let traffic = Traffic::new(self.workload.clone(), self.stock.clone(), courier);
-            let driver = Driver::new(script, signatures, traffic, schedule, board.clone());
+            let driver = Driver::new(script, traffic, schedule, board.clone());
             drivers.push(tokio::task::spawn_blocking(move || driver.run(patience)));
         }
         let window_starts = start + Duration::from_secs(warm_up_s);
         Ok(Run { load: self, window_starts, board: AbandonOnDrop(board), drivers })
-    }
-
-    /// Hands the purses to a script for each thread, and waits until their signers have a head start.
-    async fn sign_ahead(&mut self, plan: &Plan) -> Vec<(Script, Signatures)> {
-        self.runs += 1;
-        let threads = self.purses.len() as u64;
-        let turns = plan.rate.saturating_mul(plan.warm_up_s.saturating_add(plan.seconds)).div_ceil(threads);
-        let bytes_per_turn = size_of::<Signature>() as f64 * (1.0 + self.workload.two_owners);
-        let turns_ahead = (plan.sign_ahead_bytes as f64 / bytes_per_turn) as u64 / threads;
-        let begin = |purses: Purses| {
-            let seed = self.stock.seed() ^ (self.runs << 48) ^ (purses.part().nth(0) << 32);
-            let turns_per_s = plan.rate as f64 / threads as f64;
-            let script = Script::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
-            let signatures = Signatures::start(script.clone(), self.stock.clone(), turns, turns_ahead);
-            (script, signatures)
-        };
-        let scripts: Vec<_> = self.purses.drain(..).map(begin).collect();
-        loop {
-            let signed = scripts.iter().map(|(_, signatures)| signatures.head_start()).fold(1.0, f64::min);
-            plan.signing.set_position((100.0 * signed) as u64);
-            if signed >= 1.0 {
-                plan.signing.finish_and_clear();
-                return scripts;
-            }
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
     }
 
     fn identity(&self) -> (LedgerId, u64, u64, u32) {

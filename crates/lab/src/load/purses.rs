@@ -13,7 +13,7 @@ use crate::{Part, Stock};
 const EVEN_DRAWS: u32 = 4;
 const MOST_DRAWS: u32 = 1024;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Purses {
     /// The owners whose starting coins are ours. Earned coins are ours whoever owns them.
     part: Part,

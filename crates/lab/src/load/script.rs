@@ -1,18 +1,20 @@
 //! The payments of a run, one turn after another, as the workload describes them.
 //!
-//! A script depends on no answer: an ID leaves out signatures, so a payment's outputs are known before it
-//! is signed or sent. A copy of a script therefore yields the same payments, and can run ahead to sign them.
+//! A script depends on no answer: it takes each payment's outputs for granted, and leaves it to the sender
+//! to hold back a payment whose parent is not acked yet. So a seed always gives the same payments.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use thiserror::Error;
-use tollgate_payment::{Amount, Draft, Output, Payment};
+use tollgate_payment::{Amount, Draft, Output, Payment, Signature};
 
 use super::purses::Purses;
+use super::signer::Signer;
 use super::tally::Mix;
 use crate::stock::{Coin, Owner};
 use crate::{Stock, Workload};
@@ -29,22 +31,18 @@ pub struct OutOfCoins;
 
 /// One planned payment, and what is sent along with it.
 pub(super) struct Turn {
-    pub payment: Unsigned,
-    pub rival: Option<Unsigned>,
-    pub forgery: Option<Unsigned>,
-}
-
-pub(super) struct Unsigned {
     pub payment: Payment,
-    pub signers: SmallVec<[Owner; 2]>,
+    pub submission: Bytes,
+    pub rival: Option<Bytes>,
+    pub forgery: Option<Bytes>,
 }
 
-#[derive(Clone)]
 pub(super) struct Script {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
     purses: Purses,
     random: Xoshiro256PlusPlus,
+    signer: Signer,
     merchants: Zipf<f64>,
     turns_per_s: f64,
     /// The outputs of the last second, each with its turn. Those spent already have left a gap.
@@ -55,13 +53,6 @@ pub(super) struct Script {
 
 type Coins = SmallVec<[Coin; 6]>;
 
-impl Turn {
-    /// In the order in which they are signed.
-    pub fn payments(&self) -> impl Iterator<Item = &Unsigned> {
-        [&self.payment].into_iter().chain(&self.rival).chain(&self.forgery)
-    }
-}
-
 impl Script {
     pub fn new(
         workload: Arc<Workload>,
@@ -71,10 +62,12 @@ impl Script {
         seed: u64,
     ) -> Self {
         purses.make_room();
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let merchants = Zipf::new(stock.owners().into(), workload.merchant_zipf);
         Self {
             merchants: merchants.expect("the workload was checked"),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            signer: Signer::new(&mut random),
+            random,
             workload,
             stock,
             purses,
@@ -98,18 +91,21 @@ impl Script {
 
         let mut inputs = self.draw_inputs(self.fresh_owed > 0)?;
         let (payment, outputs) = self.pay(&inputs);
+        let signers = owners_of(&inputs);
+        let submission = self.sign(&payment, &signers);
         let rival = if self.random.random_bool(self.workload.extra.rivals) {
             // Reversed, the inputs are claimed from another home. Nobody spends the outputs of either
             // payment, since the script cannot know the winner.
             inputs.reverse();
-            Some(self.pay(&inputs).0)
+            let (rival, _) = self.pay(&inputs);
+            Some(self.sign(&rival, &owners_of(&inputs)))
         } else {
             self.fresh.extend(outputs.into_iter().map(|coin| (self.mix.payments, Some(coin))));
             None
         };
         let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge());
-        let turn = Turn { payment, rival, forgery: forgery.transpose()? };
-        self.count(&turn);
+        let turn = Turn { payment, submission, rival, forgery: forgery.transpose()? };
+        self.count(&turn, signers.len());
         Ok(turn)
     }
 
@@ -166,7 +162,7 @@ impl Script {
     }
 
     /// A payment of `inputs` to merchants, with change, and the coins that it creates.
-    fn pay(&mut self, inputs: &[Coin]) -> (Unsigned, Coins) {
+    fn pay(&mut self, inputs: &[Coin]) -> (Payment, Coins) {
         let sum: u64 = inputs.iter().map(|coin| coin.amount.get()).sum();
         let count = sum.min(self.workload.outputs.draw(&mut self.random).into());
         let payee = |index| {
@@ -190,35 +186,49 @@ impl Script {
         let coin =
             |(&(owner, amount), index): (&_, u16)| Coin { id: payment.id().coin(index), owner, amount };
         let outputs = payees.iter().zip(0..).map(coin).collect();
-        let mut signers: SmallVec<_> = smallvec![inputs[0].owner, inputs[inputs.len() - 1].owner];
-        signers.dedup();
-        (Unsigned { payment, signers }, outputs)
+        (payment, outputs)
+    }
+
+    fn sign(&mut self, payment: &Payment, signers: &[Owner]) -> Bytes {
+        let message = self.stock.ledger().id.signed_message(&payment.digest());
+        let mut submission =
+            Vec::with_capacity(payment.body().len() + signers.len() * size_of::<Signature>());
+        submission.extend_from_slice(payment.body());
+        for &signer in signers {
+            submission.extend_from_slice(&self.signer.sign(self.stock.keys_of(signer), &message));
+        }
+        submission.into()
     }
 
     /// Its coins are never used again, so that the signature is all that is ever wrong with it.
-    fn forge(&mut self) -> Result<Unsigned, OutOfCoins> {
+    fn forge(&mut self) -> Result<Bytes, OutOfCoins> {
         let inputs = self.draw_inputs(false)?;
-        let (mut forgery, _) = self.pay(&inputs);
-        let forged = self.random.random_range(0..forgery.signers.len());
-        forgery.signers[forged] = (forgery.signers[forged] + 1) % self.stock.owners();
-        Ok(forgery)
+        let ((forgery, _), mut signers) = (self.pay(&inputs), owners_of(&inputs));
+        let forged = self.random.random_range(0..signers.len());
+        signers[forged] = (signers[forged] + 1) % self.stock.owners();
+        Ok(self.sign(&forgery, &signers))
     }
 
-    fn count(&mut self, Turn { payment, rival, forgery }: &Turn) {
+    fn count(&mut self, turn: &Turn, signatures: usize) {
         self.mix.payments += 1;
-        self.mix.inputs += u64::from(payment.payment.input_count());
-        self.mix.outputs += u64::from(payment.payment.output_count());
-        self.mix.signatures += payment.signers.len() as u64;
-        self.mix.rivals += u64::from(rival.is_some());
-        self.mix.forgeries += u64::from(forgery.is_some());
+        self.mix.inputs += u64::from(turn.payment.input_count());
+        self.mix.outputs += u64::from(turn.payment.output_count());
+        self.mix.signatures += signatures as u64;
+        self.mix.rivals += u64::from(turn.rival.is_some());
+        self.mix.forgeries += u64::from(turn.forgery.is_some());
     }
+}
+
+/// In the order in which they sign. Each owner's coins lie together.
+fn owners_of(inputs: &[Coin]) -> SmallVec<[Owner; 2]> {
+    inputs.chunk_by(|a, b| a.owner == b.owner).map(|coins| coins[0].owner).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;
 
-    use tollgate_payment::{CoinId, Ledger, LedgerId, PublicKey};
+    use tollgate_payment::{Backend, CoinId, Ledger, LedgerId, PublicKey, SignedPayment, Verifier};
 
     use super::*;
     use crate::Part;
@@ -236,14 +246,17 @@ mod tests {
         (0..stock.mints()).for_each(|number| create(&mut unspent, &stock.mint(number), None));
         assert_eq!(unspent.len() as u64, coins);
 
+        let mut verifier = Verifier::new(ledger, Backend::Fallback, [0; 32]);
         let play_part = |part| {
             let purses = Purses::new(&stock, part, coins);
             let mut script =
                 Script::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
             let mut fresh_spends = 0;
             for now in 0..turns {
-                let Unsigned { payment, signers } = script.next_turn().unwrap().payment;
-                assert!(payment.signers(&ledger).eq(signers.iter().map(|&owner| stock.public_key(owner))));
+                let Turn { payment, submission, .. } = script.next_turn().unwrap();
+                if now % 100 == 0 {
+                    assert_eq!(verifier.verify([&SignedPayment::decode(submission).unwrap()]), [Ok(())]);
+                }
                 for input in payment.inputs() {
                     let (output, born) = unspent.remove(&input.coin).expect("the input is unspent");
                     assert_eq!((output.owner, output.amount), (input.owner, input.amount));

@@ -1,85 +1,54 @@
-//! Signing ahead of time.
+//! Signing ten times faster than is safe, for keys that guard nothing.
 //!
-//! A copy of the script runs ahead of the one that sends, and keeps nothing but the signatures: 70 bytes of
-//! a retail payment's 335. It stops when its memory is full, and goes on as the signatures are used.
+//! Nearly all the cost of an Ed25519 signature is the point `R = r·B` for its secret nonce `r`. Here each
+//! nonce is the last one plus a fixed step, so each `R` costs one addition, and many share the inversion that
+//! encodes them. The signatures are ordinary and all different, and cost a verifier what any others do.
+//! But anyone who sees a few can work out the key. So this signs only for a stock's owners, whose keys follow
+//! from a seed anyway, and never for the issuer.
 
-use std::sync::{Arc, LazyLock};
-use std::{thread, vec};
-
-use bytes::Bytes;
-use crossbeam_channel::{Receiver, TryRecvError};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::{Rng, RngExt};
+use sha2::{Digest, Sha512};
 use tollgate_payment::Signature;
 
-use super::script::{Script, Unsigned};
-use crate::Stock;
+use crate::stock::Keys;
 
-const TURNS_PER_CHUNK: u64 = 2048;
+const NONCES_PER_BATCH: usize = 128;
 
-/// Signing gives way to sending, whose delays count as latency.
-static SIGNERS: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let give_way = |_| {
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(5);
-    };
-    let pool = ThreadPoolBuilder::new().thread_name(|_| "signer".into()).start_handler(give_way);
-    pool.build().expect("threads can be started")
-});
-
-/// The signatures for a script's payments, in order. Dropping it ends the signing.
-pub(super) struct Signatures {
-    chunks: Receiver<Vec<Signature>>,
-    chunk: vec::IntoIter<Signature>,
-    signer: thread::JoinHandle<()>,
+pub(super) struct Signer {
+    last: (Scalar, EdwardsPoint),
+    step: (Scalar, EdwardsPoint),
+    ready: Vec<(Scalar, CompressedEdwardsY)>,
 }
 
-impl Signatures {
-    /// Signs the first `turns` of `script`, never more than `turns_ahead` before they are needed.
-    pub fn start(mut script: Script, stock: Arc<Stock>, turns: u64, turns_ahead: u64) -> Self {
-        let (sender, chunks) =
-            crossbeam_channel::bounded(turns_ahead.min(turns).div_ceil(TURNS_PER_CHUNK).max(2) as usize);
-        let signer = thread::spawn(move || {
-            for first in (0..turns).step_by(TURNS_PER_CHUNK as usize) {
-                let mut wanted = Vec::new();
-                for turn in (first..turns.min(first + TURNS_PER_CHUNK)).map_while(|_| script.next_turn().ok())
-                {
-                    for Unsigned { payment, signers } in turn.payments() {
-                        let digest = payment.digest();
-                        wanted.extend(signers.iter().map(|&owner| (&stock.keys()[owner as usize], digest)));
-                    }
-                }
-                let signatures = wanted.par_iter().map(|(key, digest)| key.sign(&stock.ledger().id, digest));
-                if wanted.is_empty() || sender.send(SIGNERS.install(|| signatures.collect())).is_err() {
-                    return;
-                }
-            }
+impl Signer {
+    pub fn new(random: &mut impl Rng) -> Self {
+        let [last, step] = [(); 2].map(|()| {
+            let scalar = Scalar::from_bytes_mod_order(random.random());
+            (scalar, EdwardsPoint::mul_base(&scalar))
         });
-        Self { chunks, chunk: Vec::new().into_iter(), signer }
+        Self { last, step, ready: Vec::new() }
     }
 
-    /// How much of the head start is signed, from 0 to 1.
-    pub fn head_start(&self) -> f64 {
-        let room = self.chunks.capacity().unwrap_or(1);
-        if self.signer.is_finished() { 1.0 } else { self.chunks.len() as f64 / room as f64 }
+    /// As in section 5.1.6 of RFC 8032, but for the choice of `r`.
+    pub fn sign(&mut self, keys: &Keys, message: &[u8]) -> Signature {
+        let (nonce, CompressedEdwardsY(point)) = self.next_nonce();
+        let hash = Sha512::new().chain_update(point).chain_update(keys.public.0).chain_update(message);
+        let challenge = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        let halves = [point, (nonce + challenge * keys.secret).to_bytes()];
+        halves.as_flattened().try_into().expect("two halves are a whole")
     }
 
-    /// Whether the next turn must wait for the signer. Once that has ended, the script will say why.
-    pub fn are_late(&mut self) -> bool {
-        if self.chunk.len() == 0 {
-            match self.chunks.try_recv() {
-                Ok(chunk) => self.chunk = chunk.into_iter(),
-                Err(error) => return error == TryRecvError::Empty,
-            }
+    fn next_nonce(&mut self) -> (Scalar, CompressedEdwardsY) {
+        if self.ready.is_empty() {
+            let advance = |_| {
+                self.last = (self.last.0 + self.step.0, self.last.1 + self.step.1);
+                self.last
+            };
+            let (nonces, points): (Vec<_>, Vec<_>) = (0..NONCES_PER_BATCH).map(advance).unzip();
+            self.ready.extend(nonces.into_iter().zip(EdwardsPoint::compress_batch_alloc(&points)));
         }
-        false
-    }
-
-    /// The submission for the script's next payment.
-    pub fn attach(&mut self, Unsigned { payment, signers }: &Unsigned) -> Bytes {
-        let signatures = &self.chunk.as_slice()[..signers.len()];
-        let bytes = [&payment.body()[..], signatures.as_flattened()].concat();
-        self.chunk.nth(signers.len() - 1);
-        bytes.into()
+        self.ready.pop().expect("it was just filled")
     }
 }

@@ -10,7 +10,6 @@ use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tollgate_payment::{Answer, PaymentId, Question, RejectReason, SignedPayment, Status, Verdict};
 
 use super::script::Turn;
-use super::signer::Signatures;
 use super::tally::Tally;
 use crate::courier::{Courier, Purpose, Reply};
 use crate::{Stock, Workload};
@@ -83,12 +82,9 @@ impl Traffic {
         self.tally.violations
     }
 
-    pub fn play(&mut self, turn: Turn, signatures: &mut Signatures, planned: Instant) {
-        let payment = &turn.payment.payment;
-        let submission = signatures.attach(&turn.payment);
-        let rival = turn.rival.map(|rival| signatures.attach(&rival));
-        if let Some(forgery) = turn.forgery {
-            self.courier.ask(Role::Forgery, Question::Submit(signatures.attach(&forgery)));
+    pub fn play(&mut self, Turn { payment, submission, rival, forgery }: Turn, planned: Instant) {
+        if let Some(forgery) = forgery {
+            self.courier.ask(Role::Forgery, Question::Submit(forgery));
         }
         self.query_statuses(planned);
         if rival.is_none() {
