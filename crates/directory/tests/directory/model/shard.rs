@@ -1,0 +1,125 @@
+//! A group as the directory sees it: a route that changes when its leader obeys an order.
+
+use std::time::Duration;
+
+use tollgate_topology::{GroupId, Member, NodeId, Now, Order, ReplicaId, Route, Step};
+
+pub const BYTES_PER_COIN: u64 = 100;
+const SNAPSHOT_BYTES_PER_S: f64 = 50e6;
+const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Shard {
+    pub route: Route,
+    pub coins: u64,
+    /// When its learner was added.
+    copying_since: Now,
+}
+
+/// What the groups have done.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Work {
+    pub copies: u32,
+    pub drops: u32,
+    pub handovers: u32,
+    pub splits: u32,
+}
+
+impl Shard {
+    pub fn new(route: Route, coins: u64) -> Self {
+        Self { route, coins, copying_since: Now::ZERO }
+    }
+
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.route.membership.voters().map(|replica| replica.node).collect()
+    }
+
+    /// Its share of all IDs.
+    pub fn share(&self) -> f64 {
+        let width = f64::from(self.route.range.last - self.route.range.first) + 1.0;
+        if self.route.group == GroupId::DIRECTORY { 0.0 } else { width / 2f64.powi(32) }
+    }
+
+    /// Returns the child of a split.
+    pub fn obey(&mut self, now: Now, order: Order, work: &mut Work) -> Option<Self> {
+        let membership = &mut self.route.membership;
+        if (order.range, order.version) != (self.route.range, membership.version) || membership.is_moving() {
+            return None;
+        }
+        match order.step {
+            Step::Move { from, to } => {
+                assert!(membership.on(to).is_none(), "{order:?} names a member as the newcomer");
+                membership.version += 1;
+                membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
+                let id = ReplicaId { serial: membership.version, node: to };
+                membership.members.push(Member { id, voter: false, added_during: None });
+                self.copying_since = now;
+                work.copies += 1;
+            }
+            Step::Drop(node) => {
+                self.remove(node);
+                work.drops += 1;
+            }
+            Step::Lead(node) => {
+                assert!(self.voters().contains(&node), "{order:?} names no voter");
+                self.elect(Some(node));
+                work.handovers += 1;
+            }
+            Step::Split(at) => {
+                let (whole, (lower, upper)) =
+                    (self.share(), self.route.range.split(at).expect("a cut inside"));
+                let child = Route { group: self.route.group.child(at), range: upper, ..self.route.clone() };
+                let mut child = Self::new(child, 0);
+                child.coins = (self.coins as f64 * child.share() / whole) as u64;
+                (self.route.range, self.coins) = (lower, self.coins - child.coins);
+                work.splits += 1;
+                return Some(child);
+            }
+        }
+        None
+    }
+
+    /// Holds an election if it must and can, and finishes or undoes a move.
+    pub fn advance(&mut self, now: Now, is_up: impl Fn(NodeId) -> bool) {
+        let voters = self.voters();
+        let alive: Vec<NodeId> = voters.iter().copied().filter(|&node| is_up(node)).collect();
+        if 2 * alive.len() <= voters.len() {
+            self.route.leader = None;
+            return;
+        }
+        if !self.route.leader.is_some_and(|leader| alive.contains(&leader)) {
+            self.elect(Some(alive[self.route.term as usize % alive.len()]));
+        }
+        let copied = self.copied_bytes(now) > self.coins * BYTES_PER_COIN + 10_000_000;
+        let membership = &mut self.route.membership;
+        match membership.members.iter_mut().find(|member| !member.voter) {
+            Some(learner) if is_up(learner.id.node) && copied => {
+                learner.voter = true;
+                membership.version += 1;
+            }
+            Some(&mut Member { id, .. })
+                if !is_up(id.node) && now > self.copying_since + LEARNER_PATIENCE =>
+            {
+                self.remove(id.node);
+            }
+            Some(_) => {}
+            None => membership.leaving.into_iter().for_each(|leaving| self.remove(leaving.node)),
+        }
+    }
+
+    pub fn copied_bytes(&self, now: Now) -> u64 {
+        ((now - self.copying_since).as_secs_f64() * SNAPSHOT_BYTES_PER_S) as u64
+    }
+
+    fn elect(&mut self, leader: Option<NodeId>) {
+        (self.route.term, self.route.leader) = (self.route.term + 1, leader);
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        let membership = &mut self.route.membership;
+        membership.members.retain(|member| member.id.node != node);
+        (membership.version, membership.leaving) = (membership.version + 1, None);
+        if self.route.leader == Some(node) {
+            self.elect(self.voters().last().copied());
+        }
+    }
+}
