@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use crate::{
     Memory, Node, ReplicaReport, ReplicaState, Settings, Standing, View,
-    watch::{Figures, Heard, Watch, width},
+    watch::{Heard, Heat, Watch, width},
 };
 
 /// A value for every node. Their IDs count from 1 without gaps.
@@ -85,7 +85,7 @@ impl<'a> Cluster<'a> {
         }
         let group = |route: &'a Route| {
             let figures = watch.figures(route.group);
-            let heat = figures.map_or(1.0, Figures::heat);
+            let heat = figures.map_or(Heat::NORMAL, |figures| figures.heat).value;
             let weight =
                 if route.group == GroupId::DIRECTORY { 0.0 } else { width(route.range) as f64 * heat };
             let leader = figures.and_then(|figures| figures.leader(now, route));

@@ -14,6 +14,8 @@ pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
 const HEAT_SAMPLES: usize = 9;
+/// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
+const HEAT_STEP: f64 = 0.15;
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
 /// Requests a second added to both sides of a heat ratio, because so few are mostly chance.
 const LOAD_OF_CHANCE: f64 = 200.0;
@@ -44,17 +46,32 @@ pub(crate) struct Figures {
     pub report: ReplicaReport,
     leader: NodeId,
     at: Now,
-    heats: [f64; HEAT_SAMPLES],
+    pub heat: Heat,
+}
+
+/// A shard's lasting load, over what a range of its width would get by chance.
+#[derive(Clone, Copy)]
+pub(crate) struct Heat {
+    pub value: f64,
+    samples: [f64; HEAT_SAMPLES],
+}
+
+impl Heat {
+    pub const NORMAL: Self = Self { value: 1.0, samples: [1.0; HEAT_SAMPLES] };
+
+    fn sample(&mut self, ratio: f64) {
+        self.samples.rotate_left(1);
+        self.samples[0] = ratio;
+        let mut sorted = self.samples;
+        sorted.sort_by(f64::total_cmp);
+        let median = sorted[HEAT_SAMPLES / 2];
+        if (median / self.value - 1.0).abs() > HEAT_STEP {
+            self.value = median;
+        }
+    }
 }
 
 impl Figures {
-    /// The shard's lasting load, over what a range of its width would get by chance.
-    pub fn heat(&self) -> f64 {
-        let mut heats = self.heats;
-        heats.sort_by(f64::total_cmp);
-        heats[HEAT_SAMPLES / 2]
-    }
-
     /// The group's leader, if it is still heard from and `route` knows of no later one.
     pub fn leader(&self, now: Now, route: &Route) -> Option<NodeId> {
         (now < self.at + DOWN_AFTER && self.report.route.term >= route.term).then_some(self.leader)
@@ -91,8 +108,8 @@ impl Watch {
         }) {
             return;
         }
-        let heats = nearest.map_or([1.0; HEAT_SAMPLES], |figures| figures.heats);
-        self.groups.insert(group, Figures { report: report.clone(), leader, at: now, heats });
+        let heat = nearest.map_or(Heat::NORMAL, |figures| figures.heat);
+        self.groups.insert(group, Figures { report: report.clone(), leader, at: now, heat });
     }
 
     /// Starts a new node's grace period.
@@ -131,10 +148,9 @@ impl Watch {
 
     fn sample_heat(&mut self) {
         let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
-        for Figures { report, heats, .. } in self.groups.values_mut() {
+        for Figures { report, heat, .. } in self.groups.values_mut() {
             let expected = total * width(report.route.range) as f64 / width(IdRange::ALL) as f64;
-            heats.rotate_left(1);
-            heats[0] = (f64::from(report.load) + LOAD_OF_CHANCE) / (expected + LOAD_OF_CHANCE);
+            heat.sample((f64::from(report.load) + LOAD_OF_CHANCE) / (expected + LOAD_OF_CHANCE));
         }
     }
 

@@ -1,13 +1,13 @@
 //! Where each group belongs.
 //!
-//! It starts from the earlier goals and changes one only for a clear gain. Every such change lowers the sum of
-//! the squared loads, so it comes to rest; and noise smaller than the margin changes nothing.
+//! It starts from the earlier goals and changes one only for a clear gain. Every such change leaves two teams
+//! or nodes lighter than the heavier of them was, so it comes to rest.
 
 use std::{cmp::Reverse, collections::BTreeSet, mem};
 
 use tollgate_topology::NodeId;
 
-use super::{Goals, teams::Team};
+use super::{Goals, strain::Strain, teams::Team};
 use crate::cluster::{Cluster, Group, PerNode};
 
 /// The share of its memory up to which a node takes on replicas, and beyond which it sheds them.
@@ -33,11 +33,17 @@ struct Draft<'a> {
     margin: u64,
     /// For each group.
     goals: Vec<Vec<NodeId>>,
-    /// For each team: its groups, and their weight.
-    portfolios: Vec<(Vec<usize>, u64)>,
+    /// For each team.
+    portfolios: Vec<Portfolio>,
     /// By the goals, and leaving out who leads.
-    loads: PerNode<u64>,
+    loads: Strain,
     bytes: PerNode<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Portfolio {
+    groups: Vec<usize>,
+    weight: u64,
 }
 
 impl<'a> Draft<'a> {
@@ -47,8 +53,8 @@ impl<'a> Draft<'a> {
             teams,
             margin: cluster.mean_load() * MARGIN_PERCENT / 100,
             goals: vec![Vec::new(); cluster.groups.len()],
-            portfolios: vec![(Vec::new(), 0); teams.len()],
-            loads: cluster.hosts.each(0),
+            portfolios: vec![Portfolio::default(); teams.len()],
+            loads: Strain::new(cluster),
             bytes: cluster.hosts.each(0),
         };
         for (position, group) in cluster.groups.iter().enumerate() {
@@ -64,14 +70,23 @@ impl<'a> Draft<'a> {
         for (position, team) in self.teams.iter().enumerate() {
             team.iter().for_each(|&node| team_of[node] = Some(position));
         }
-        for group in 0..self.goals.len() {
-            let goal = &self.goals[group];
+        let mut homeless = Vec::new();
+        for (position, group) in self.cluster.groups.iter().enumerate() {
+            let goal = &self.goals[position];
             let missing = |team: usize| self.teams[team].iter().filter(|node| !goal.contains(node)).count();
-            let weight = |team: usize| self.portfolios[team].1;
-            let nearest =
-                goal.iter().filter_map(|&node| team_of[node]).min_by_key(|&t| (missing(t), weight(t)));
-            self.seat(group, nearest.or_else(|| (0..self.teams.len()).min_by_key(|&team| weight(team))));
+            let near = goal.iter().filter_map(|&node| team_of[node]);
+            match near.min_by_key(|&team| (missing(team), self.strain(team, group))) {
+                Some(team) => self.seat(position, Some(team)),
+                None => homeless.push((position, group)),
+            }
         }
+        for (position, group) in homeless {
+            self.seat(position, (0..self.teams.len()).min_by_key(|&team| self.strain(team, group)));
+        }
+    }
+
+    fn strain(&self, team: usize, group: &Group) -> u64 {
+        self.teams[team].iter().map(|&node| self.loads.at(node, group)).min().unwrap_or(0)
     }
 
     /// Chooses a group's members: its team, then those that it has, then the lightest nodes. If that is not
@@ -79,7 +94,7 @@ impl<'a> Draft<'a> {
     fn seat(&mut self, position: usize, team: Option<usize>) {
         let (group, hosts) = (&self.cluster.groups[position], &self.cluster.hosts);
         let mut earlier = self.set_goal(position, Vec::new());
-        earlier.sort_by_key(|&node| self.loads[node]);
+        earlier.sort_by_key(|&node| self.loads.total(node));
         let mates = team.map_or(&[][..], |team| &self.teams[team]);
 
         let mut goal = Vec::new();
@@ -100,8 +115,8 @@ impl<'a> Draft<'a> {
         }
         self.set_goal(position, goal);
         if let Some(team) = team {
-            self.portfolios[team].0.push(position);
-            self.portfolios[team].1 += group.weight;
+            self.portfolios[team].groups.push(position);
+            self.portfolios[team].weight += group.weight;
         }
     }
 
@@ -109,56 +124,61 @@ impl<'a> Draft<'a> {
     fn level_teams(&mut self) {
         let is_up = |&team: &usize| self.teams[team].iter().all(|&node| self.cluster.hosts[node].is_up());
         let mut ranks: BTreeSet<(u64, usize)> =
-            (0..self.teams.len()).filter(is_up).map(|team| (self.portfolios[team].1, team)).collect();
-        while let Some((weight, giver)) = ranks.pop_last() {
-            let weights = self.portfolios[giver].0.iter().map(|&group| self.cluster.groups[group].weight);
-            let Some(least) = weights.filter(|&weight| weight > 0).min() else { continue };
-            let mut takers = ranks.iter().take_while(|(lighter, _)| lighter + least + self.margin < weight);
-            let found = takers.find_map(|&(_, taker)| Some((taker, self.best_gift(giver, taker)?)));
+            (0..self.teams.len()).filter(is_up).map(|team| (self.portfolios[team].weight, team)).collect();
+        while let Some((_, giver)) = ranks.pop_last() {
+            let Some(least) = self.weights(giver).filter(|&weight| weight > 0).min() else { continue };
+            let burden = self.burden(giver, 0);
+            let mut takers = ranks.iter().take_while(|(lighter, _)| lighter + least + self.margin < burden);
+            let found = takers.find_map(|&(_, taker)| Some((taker, self.best_gift(giver, burden, taker)?)));
             let Some((taker, group)) = found else { continue };
 
-            ranks.remove(&(self.portfolios[taker].1, taker));
-            self.portfolios[giver].0.retain(|&other| other != group);
-            self.portfolios[giver].1 -= self.cluster.groups[group].weight;
+            ranks.remove(&(self.portfolios[taker].weight, taker));
+            self.portfolios[giver].groups.retain(|&other| other != group);
+            self.portfolios[giver].weight -= self.cluster.groups[group].weight;
             self.seat(group, Some(taker));
-            ranks.extend([giver, taker].map(|team| (self.portfolios[team].1, team)));
+            ranks.extend([giver, taker].map(|team| (self.portfolios[team].weight, team)));
         }
     }
 
-    /// The group that costs the fewest copies to pass on; among those, the one that best evens out the two teams
-    /// and their lanes.
-    fn best_gift(&self, giver: usize, taker: usize) -> Option<usize> {
+    /// A team's weight with a group of weight `extra` added; or more, if one group is so heavy that its leader
+    /// would be the busiest however the others were led.
+    fn burden(&self, team: usize, extra: u64) -> u64 {
+        let (weight, heaviest) =
+            (self.portfolios[team].weight + extra, self.weights(team).fold(extra, u64::max));
+        let seats = self.cluster.hosts.replication as u64;
+        weight.max((weight + heaviest) * seats / (seats + 1))
+    }
+
+    fn weights(&self, team: usize) -> impl Iterator<Item = u64> {
+        self.portfolios[team].groups.iter().map(|&group| self.cluster.groups[group].weight)
+    }
+
+    /// The group that costs the fewest copies to pass on; among those, one for the taker's idlest lane and from
+    /// the giver's busiest; and among those, the one that best closes the gap.
+    fn best_gift(&self, giver: usize, burden: u64, taker: usize) -> Option<usize> {
         let groups = &self.cluster.groups;
-        let gap = self.portfolios[giver].1 - self.portfolios[taker].1;
-        let lanes = self.cluster.hosts[self.teams[taker][0]].lanes();
-        let mut lane_gaps = vec![0; lanes];
-        for (team, sign) in [(giver, 1), (taker, -1)] {
-            for group in self.portfolios[team].0.iter().map(|&group| &groups[group]) {
-                lane_gaps[group.lane(lanes)] += sign * i128::from(group.weight);
-            }
-        }
+        let gap = self.portfolios[giver].weight - self.portfolios[taker].weight;
         let helps = |&&position: &&usize| {
             let group = &groups[position];
             let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group);
-            group.weight > 0 && group.weight + self.margin < gap && self.teams[taker].iter().all(fits)
+            let gains = group.weight > 0 && self.burden(taker, group.weight) + self.margin < burden;
+            gains && self.teams[taker].iter().all(fits)
         };
         let merit = |&&position: &&usize| {
             let group = &groups[position];
             let held_by =
                 |team: usize| group.members().filter(|node| self.teams[team].contains(node)).count() as i32;
-            let weight = i128::from(group.weight);
-            let gain = weight * (i128::from(gap) - weight)
-                + weight * (lane_gaps[group.lane(lanes)] - weight) * lanes as i128;
-            (held_by(giver) - held_by(taker), Reverse(gain))
+            let lanes = (self.strain(taker, group), Reverse(self.strain(giver, group)));
+            (held_by(giver) - held_by(taker), lanes, group.weight.abs_diff(gap / 2))
         };
-        self.portfolios[giver].0.iter().filter(helps).min_by_key(merit).copied()
+        self.portfolios[giver].groups.iter().filter(helps).min_by_key(merit).copied()
     }
 
     /// Spreads the seats that short teams borrow over the lightest nodes. Returns whether it changed any.
     fn level_borrowed(&mut self) -> bool {
         let mut changed = false;
         for (team, mates) in self.teams.iter().enumerate() {
-            for position in self.portfolios[team].0.clone() {
+            for position in self.portfolios[team].groups.clone() {
                 let group = &self.cluster.groups[position];
                 let borrowed = self.goals[position].iter().filter(|node| !mates.contains(node));
                 let swap = borrowed.filter(|&&node| self.cluster.hosts[node].is_up()).find_map(|&heavy| {
@@ -166,7 +186,8 @@ impl<'a> Draft<'a> {
                         self.goals[position].iter().copied().filter(|&n| n != heavy).collect();
                     let light = self.lightest_taker(&goal, group)?;
                     goal.push(light);
-                    (self.loads[light] + group.weight + self.margin < self.loads[heavy]).then_some(goal)
+                    (self.loads.total(light) + group.weight + self.margin < self.loads.total(heavy))
+                        .then_some(goal)
                 });
                 if let Some(goal) = swap.filter(|_| group.weight > 0) {
                     self.set_goal(position, goal);
@@ -186,7 +207,7 @@ impl<'a> Draft<'a> {
             .wanted()
             .map(|host| host.id)
             .filter(|&n| hosts.admits(members, n) && self.may_take(n, group));
-        takers.min_by_key(|&node| self.loads[node])
+        takers.min_by_key(|&node| (self.loads.total(node), self.loads.at(node, group)))
     }
 
     fn may_keep(&self, node: NodeId, group: &Group) -> bool {
@@ -206,11 +227,11 @@ impl<'a> Draft<'a> {
     fn set_goal(&mut self, position: usize, goal: Vec<NodeId>) -> Vec<NodeId> {
         let group = &self.cluster.groups[position];
         for &node in &self.goals[position] {
-            self.loads[node] -= group.weight;
+            self.loads.remove(node, group);
             self.bytes[node] -= group.bytes();
         }
         for &node in &goal {
-            self.loads[node] += group.weight;
+            self.loads.add(node, group);
             self.bytes[node] += group.bytes();
         }
         mem::replace(&mut self.goals[position], goal)

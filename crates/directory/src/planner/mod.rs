@@ -13,6 +13,7 @@
 mod aim;
 mod round;
 mod splits;
+mod strain;
 mod teams;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -79,14 +80,14 @@ impl Planner {
             round.move_leaders(&self.goals);
         }
 
-        if !round.orders.is_empty() || !self.pending.is_empty() || self.moves_left(cluster) > 0 {
-            self.busy_at = self.busy_at.max(now);
-        }
-        let calm = now >= self.busy_at + CALM_AFTER;
-        if may_balance && calm {
+        let idle = self.pending.is_empty() && self.moves_left(cluster) == 0;
+        if may_balance && idle && round.orders.is_empty() && now >= self.busy_at + CALM_AFTER {
             splits::for_balance(&mut round);
         }
-        self.settled = calm && round.orders.is_empty();
+        if !idle || !round.orders.is_empty() {
+            self.busy_at = self.busy_at.max(now);
+        }
+        self.settled = now >= self.busy_at + CALM_AFTER;
         self.pending.extend(round.orders.iter().map(|&(_, order)| (order.group, (order, now))));
         round.orders
     }

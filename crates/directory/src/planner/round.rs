@@ -1,17 +1,18 @@
 //! One round of orders: the next step towards each group's goal, as far as the nodes have room for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId, Order, Step};
 
-use super::Goals;
+use super::{Goals, strain::Strain};
 use crate::cluster::{Cluster, Group, PerNode};
 
 /// Each handover or split costs its shard a moment, so a leader is asked for only so many at once.
 const ERRANDS_PER_NODE: u32 = 2;
-/// A handover must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
-const MARGIN_PERCENT: u64 = 5;
+/// The gap between two nodes must exceed a group's weight by a quarter, and by this share of the mean load, before
+/// it is worth a handover.
+const MARGIN_PERCENT: u64 = 1;
 
 pub(super) struct Round<'a> {
     pub cluster: &'a Cluster<'a>,
@@ -105,16 +106,19 @@ impl<'a> Round<'a> {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             (group.voters().count(), all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
         });
-        let mut loads = cluster.loads(|group| group.weight);
+        let mut strain = Strain::new(cluster);
+        for group in &cluster.groups {
+            self.next_leader(group).into_iter().for_each(|leader| strain.add(leader, group));
+        }
         for (group, goal) in astray {
-            let Some(step) = self.next_step(group, goal, &loads) else { continue };
+            let Some(step) = self.next_step(group, goal, &strain) else { continue };
             if let (true, Step::Lead(heir)) = (self.order(group, step), step) {
-                loads[heir] += group.weight;
+                strain.add(heir, group);
             }
         }
     }
 
-    fn next_step(&self, group: &Group, goal: &[NodeId], loads: &PerNode<u64>) -> Option<Step> {
+    fn next_step(&self, group: &Group, goal: &[NodeId], leading: &Strain) -> Option<Step> {
         let (leader, hosts) = (self.free_leader(group)?, &self.cluster.hosts);
         let leaving: Vec<NodeId> = group.voters().filter(|node| !goal.contains(node)).collect();
 
@@ -128,7 +132,9 @@ impl<'a> Round<'a> {
         }
         // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows.
         let heirs = group.voters().filter(|&node| goal.contains(&node) && hosts[node].steady);
-        if let Some(heir) = heirs.min_by_key(|&node| loads[node]).filter(|_| leaving.contains(&leader)) {
+        if let Some(heir) =
+            heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader))
+        {
             return Some(Step::Lead(heir));
         }
 
@@ -147,57 +153,48 @@ impl<'a> Round<'a> {
                 from.map(|from| hosts[from].wanted),
                 from == Some(leader),
                 receiving,
-                loads[to],
+                leading.at(to, group),
             )
         })?;
         Some(Step::Move { from, to })
     }
 
-    /// Hands leaderships from heavy nodes to light ones, first where that evens out their lanes as well.
+    /// Hands leaderships from busy nodes and lanes to idle ones, counting every group as already at its goal.
     pub fn move_leaders(&mut self, goals: &Goals) {
         let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
-        let mut loads = hosts.each(0);
-        let mut lane_loads = PerNode(hosts.iter().map(|host| vec![0; host.lanes()]).collect());
+        let mut strain = Strain::new(cluster);
+        // While a node is still taking groups on, it is too early to tell what it will lead.
+        let mut filling = hosts.each(false);
         let mut at_goal = Vec::new();
         for group in &cluster.groups {
             let Some(goal) = goals.get(&group.route.group) else { continue };
-            let leader =
-                if let Some(Step::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader };
-            for node in goal.iter().copied().chain(leader.filter(|leader| goal.contains(leader))) {
-                loads[node] += group.weight;
-                lane_loads[node][group.lane(hosts[node].lanes())] += group.weight;
+            for node in goal.iter().copied().chain(self.next_leader(group).filter(|node| goal.contains(node)))
+            {
+                strain.add(node, group);
+                filling[node] |= hosts[node].is_up() && group.route.membership.on(node).is_none();
             }
             at_goal.extend((group.weight > 0 && is_at(group, goal)).then_some(group));
         }
 
-        // While a node is still taking groups on, it is too early to tell what it will lead.
-        let arriving = |group: &'a Group| {
-            let goal = goals.get(&group.route.group).into_iter().flatten().copied();
-            goal.filter(|&node| hosts[node].is_up() && group.route.membership.on(node).is_none())
-        };
-        let filling: BTreeSet<NodeId> = cluster.groups.iter().flat_map(arriving).collect();
         let margin = cluster.mean_load() * MARGIN_PERCENT / 100;
-        for lanes_matter in [true, false] {
-            for &group in &at_goal {
-                let Some(leader) = group.leader.filter(|leader| !filling.contains(leader)) else { continue };
-                let lane = |node: NodeId| group.lane(hosts[node].lanes());
-                let heirs = group.voters().filter(|&node| {
-                    loads[node] + group.weight + margin < loads[leader]
-                        && (!lanes_matter
-                            || lane_loads[node][lane(node)] + group.weight < lane_loads[leader][lane(leader)])
-                        && hosts[node].wanted
-                        && hosts[node].steady
-                        && cluster.is_serving(group, node)
-                });
-                let Some(heir) = heirs.min_by_key(|&node| loads[node]) else { continue };
-                if self.order(group, Step::Lead(heir)) {
-                    loads[leader] -= group.weight;
-                    loads[heir] += group.weight;
-                    lane_loads[leader][lane(leader)] -= group.weight;
-                    lane_loads[heir][lane(heir)] += group.weight;
-                }
+        for group in at_goal {
+            let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
+            let fit =
+                |&node: &NodeId| hosts[node].wanted && hosts[node].steady && cluster.is_serving(group, node);
+            let Some(heir) = group.voters().filter(fit).min_by_key(|&node| strain.at(node, group)) else {
+                continue;
+            };
+            let gains = strain.at(heir, group) + group.weight + margin.max(group.weight / 4)
+                < strain.at(leader, group);
+            if gains && self.order(group, Step::Lead(heir)) {
+                strain.remove(leader, group);
+                strain.add(heir, group);
             }
         }
+    }
+
+    fn next_leader(&self, group: &Group) -> Option<NodeId> {
+        if let Some(Step::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader }
     }
 }
 

@@ -1,0 +1,134 @@
+//! Nodes that die, and nodes that only seem to.
+
+use tollgate_directory::{AlarmKind, Command, NodeState, Standing};
+use tollgate_topology::NodeId;
+
+use crate::{
+    growing::assert_even_and_still,
+    model::{Model, profile},
+};
+
+fn alarms(model: &mut Model) -> Vec<AlarmKind> {
+    let mut kinds: Vec<AlarmKind> = model.status().alarms.iter().map(|alarm| alarm.kind).collect();
+    kinds.dedup();
+    kinds
+}
+
+/// Runs for a while, during which no replica may be dropped or copied and no shard split.
+fn assert_patient(model: &mut Model, seconds: u64) {
+    let work = model.run(seconds);
+    assert_eq!((work.drops, work.copies, work.splits), (0, 0, 0));
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_and_used_again_if_it_returns() {
+    let mut model = Model::new(12);
+    model.stop(5);
+    assert_patient(&mut model, 55);
+    assert_eq!(alarms(&mut model), [AlarmKind::NodeDown, AlarmKind::UnderReplicated]);
+
+    let work = model.run(40);
+    assert_eq!((work.drops, work.copies), (6, 6));
+    assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
+    assert_even_and_still(&mut model);
+
+    model.start(5);
+    model.run(60);
+    let node = &model.status().nodes[4];
+    assert_eq!((node.state, node.partners), (NodeState::Active, 2));
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_short_absence_moves_only_leaders() {
+    let mut model = Model::new(12);
+    model.stop(5);
+    assert_patient(&mut model, 45);
+    model.start(5);
+    assert_patient(&mut model, 120);
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_lost_zone_is_waited_for_even_as_it_comes_back_one_by_one() {
+    let mut model = Model::new(12);
+    let zone = [1, 4, 7, 10];
+    zone.into_iter().for_each(|node| model.stop(node));
+    assert_patient(&mut model, 600);
+    for node in zone {
+        model.start(node);
+        assert_patient(&mut model, 15);
+    }
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_new_leader_gives_every_node_its_whole_grace_period() {
+    let mut model = Model::new(12);
+    model.stop(5);
+    assert_patient(&mut model, 50);
+    model.stop(1);
+    assert_patient(&mut model, 2);
+    model.start(1);
+    assert_patient(&mut model, 50);
+    assert_eq!(model.run(30).drops, 6);
+}
+
+#[test]
+fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
+    let mut model = Model::new(3);
+    model.stop(2);
+    assert_patient(&mut model, 300);
+    model.join(profile(4, 1)).unwrap();
+    model.settle();
+    assert_eq!((model.work.drops, model.work.copies), (13, 13));
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_node_that_returns_empty_replaces_itself_at_once() {
+    let mut model = Model::new(6);
+    model.stop(1);
+    assert_eq!(model.join(profile(1, 0)), Ok(NodeId(7)));
+    assert!(model.settle() < 45);
+    assert_eq!(model.view().node(NodeId(1)).unwrap().standing, Standing::Replaced);
+    assert_eq!((model.work.drops, model.work.copies), (13, 13));
+    assert_eq!(alarms(&mut model), []);
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_zone_whose_nodes_are_all_removed_is_rebuilt_in_the_others() {
+    let mut model = Model::new(6);
+    [3, 6].into_iter().for_each(|node| model.stop(node));
+    model.run(5);
+    for node in [3, 6] {
+        model.command(Command::Remove(NodeId(node))).unwrap();
+    }
+    model.settle();
+    assert_eq!(alarms(&mut model), []);
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_node_that_dies_while_it_receives_is_planned_around() {
+    let mut model = Model::new(3);
+    model.grow_to(9, 3);
+    model.run(8);
+    model.stop(5);
+    model.run(70);
+    model.settle();
+    assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
+    let mut model = Model::new(6);
+    model.stop(4);
+    model.rejoining.insert(NodeId(5), NodeId(4));
+    model.run(6);
+    let alarm = model.status().alarms.remove(0);
+    assert_eq!((alarm.kind, alarm.node), (AlarmKind::RejoinStalled, Some(NodeId(5))));
+    assert!(alarm.message.contains("without node-4") && alarm.message.contains("tollgate node vouch node-5"));
+}

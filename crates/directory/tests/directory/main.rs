@@ -1,0 +1,9 @@
+//! The directory, its agents and its planner, on a model cluster.
+
+mod commands;
+mod founding;
+mod growing;
+mod healing;
+#[allow(dead_code)]
+mod model;
+mod views;

@@ -1,0 +1,74 @@
+//! How lanes come to know the cluster.
+
+use tollgate_directory::{Command, Message, View};
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::model::{Model, genesis};
+
+fn assert_knows_the_truth(model: &Model, view: &View) {
+    assert_eq!(view.nodes, model.view().nodes);
+    assert!(view.routes().eq(model.groups.values().map(|shard| &shard.route)));
+}
+
+#[test]
+fn every_lane_learns_every_split_and_move_over_a_bad_network() {
+    let mut model = Model::new(3);
+    model.unreliability = 0.2;
+    model.grow_to(12, 3);
+    model.run(120);
+    model.unreliability = 0.0;
+    model.run(10);
+    model.settle();
+    model.agents.values().flatten().for_each(|agent| assert_knows_the_truth(&model, agent.view()));
+}
+
+#[test]
+fn a_new_leader_of_one_shard_costs_each_lane_one_route() {
+    let mut model = Model::new(300);
+    model.recording = Some(Vec::new());
+    model.groups.values_mut().next().unwrap().route.term += 1;
+    model.run(3);
+    let facts =
+        |(_, (_, _, message))| if let Message::Update(update) = message { update.facts.len() } else { 0 };
+    assert_eq!(model.recording.take().unwrap().into_iter().map(facts).sum::<usize>(), 300 * 2);
+}
+
+#[test]
+fn a_lane_far_behind_catches_up_page_by_page() {
+    let mut model = Model::found(genesis(6, 3, 3).unwrap(), 0);
+    model.stop(6);
+    model.groups.values_mut().take(12).for_each(|shard| shard.coins = 300_000_000);
+    model.run(400);
+    assert!(model.shards().count() > 1024);
+    model.start(6);
+    model.run(3);
+    assert_eq!(model.agents[&NodeId(6)][0].view().shards.routes().len(), model.shards().count());
+}
+
+#[test]
+fn a_node_finds_a_directory_that_moved_while_it_was_away() {
+    let mut model = Model::new(9);
+    model.command(Command::Drain(NodeId(9))).unwrap();
+    model.settle();
+    model.stop(9);
+    for node in [1, 2] {
+        model.command(Command::Drain(NodeId(node))).unwrap();
+    }
+    model.command(Command::Drain(NodeId(3))).unwrap();
+    model.settle();
+    [1, 2, 3].into_iter().for_each(|node| model.stop(node));
+
+    let founding = model.genesis.directory.membership.members[0].id;
+    model.start(9);
+    model.run(5);
+    let view = model.agents[&NodeId(9)][0].view();
+    assert_knows_the_truth(&model, view);
+    assert!(view.has_removed(GroupId::DIRECTORY, founding));
+}
+
+#[test]
+fn a_view_survives_being_saved() {
+    let view = Model::new(4).view().clone();
+    assert_eq!(serde_json::from_str::<View>(&serde_json::to_string(&view).unwrap()).unwrap(), view);
+    assert_eq!(borsh::from_slice::<View>(&borsh::to_vec(&view).unwrap()).unwrap(), view);
+}
