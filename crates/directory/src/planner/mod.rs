@@ -94,8 +94,7 @@ impl Planner {
 
     fn aim(&mut self, cluster: &Cluster) {
         if cluster.settings.balancing {
-            // One team with no nodes: every seat is borrowed, so each replica goes to the lightest node.
-            self.teams = vec![Team::new()];
+            self.teams = teams::form(&cluster.hosts, &self.teams, cluster.groups.iter().map(Group::members));
         } else {
             // With no teams and no earlier goals, a replica moves only if it cannot stay.
             (self.teams, self.goals) = Default::default();
