@@ -4,7 +4,8 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     mem,
     sync::Arc,
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::Receiver;
@@ -25,6 +26,11 @@ use crate::{
 
 /// A write takes no further job once it is this large. To read one entry, the engine reads its whole write.
 const FULL_WRITE_BYTES: usize = 4 << 20;
+
+/// A sync costs CPU whatever its size. So after a write this large, which shows that the node is busy, jobs
+/// gather until the gap has passed. A quiet node does not wait.
+const BUSY_WRITE_BYTES: usize = 8 << 10;
+const BUSY_WRITE_GAP: Duration = Duration::from_millis(2);
 
 const DROP_ALL_ENTRIES: Command = Command::Compact { index: u64::MAX };
 
@@ -106,7 +112,9 @@ impl LogWriter {
     }
 
     pub fn serve(mut self, shared: Arc<Shared>, jobs: Receiver<LogJob>) -> Result<()> {
+        let mut next_write = Instant::now();
         while let Ok(first) = jobs.recv() {
+            thread::sleep(next_write.saturating_duration_since(Instant::now()));
             let mut taken = Vec::new();
             for LogJob { sequence, writes, on_done } in [first].into_iter().chain(jobs.try_iter()) {
                 writes.into_iter().try_for_each(|write| self.stage(write))?;
@@ -119,6 +127,9 @@ impl LogWriter {
             if !self.batch.is_empty() || !self.touched.is_empty() {
                 let start = Instant::now();
                 let bytes = self.commit(&shared.log).at(shared.log.engine.path().as_ref())?;
+                if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
+                    next_write = start + BUSY_WRITE_GAP;
+                }
                 let mut stats = shared.stats.lock();
                 stats.log_written_bytes += bytes;
                 stats.log_syncs += 1;
