@@ -11,7 +11,11 @@ use crate::{Node, Settings, cluster::Hosts};
 
 pub(super) type Team = Vec<NodeId>;
 
-/// Puts every wanted node in a team. It keeps the `earlier` teams where it can, and then follows `placements`,
+/// A short team makes the nodes that it borrows the busiest of all. So empty nodes that are left over stay spare,
+/// ready for the next repair, as long as they are no more than one in this many.
+const NODES_PER_SPARE: usize = 16;
+
+/// Divides the wanted nodes into teams. It keeps the `earlier` teams where it can, and then follows `placements`,
 /// the members of each group, so that as little as possible has to move.
 pub(super) fn form(
     hosts: &Hosts,
@@ -28,7 +32,7 @@ pub(super) fn form(
     commonest.sort_by_key(|&members| Reverse(counts[members]));
     let seeds = || earlier.iter().chain(commonest.iter().copied());
 
-    let mut pool = Pool::new(hosts);
+    let (mut pool, wanted) = (Pool::new(hosts), hosts.wanted().count());
     let mut teams = Vec::new();
     for seed in seeds() {
         if pool.free_part(seed).len() == hosts.replication {
@@ -43,7 +47,12 @@ pub(super) fn form(
         }
     }
     while !pool.zones.is_empty() {
-        teams.push(pool.take_team(&[]));
+        let left_over: usize = pool.zones.values().map(Vec::len).sum();
+        let team = pool.take_team(&[]);
+        if team.len() < hosts.replication && left_over * NODES_PER_SPARE <= wanted {
+            break;
+        }
+        teams.push(team);
     }
     teams
 }

@@ -132,3 +132,13 @@ fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
     assert_eq!((alarm.kind, alarm.node), (AlarmKind::RejoinStalled, Some(NodeId(5))));
     assert!(alarm.message.contains("without node-4") && alarm.message.contains("tollgate node vouch node-5"));
 }
+
+#[test]
+fn a_spare_node_takes_a_dead_one_s_seat() {
+    let mut model = Model::new(16);
+    assert_eq!(model.status().nodes[15].replicas, 0);
+    model.stop(4);
+    let work = model.run(100);
+    assert_eq!((work.copies, model.status().nodes[15].replicas), (6, 6));
+    assert_even_and_still(&mut model);
+}
