@@ -57,7 +57,7 @@ impl<'a> Round<'a> {
         let (route, reported) = (group.route, &group.report?.route);
         let current =
             (reported.range, reported.membership.version) == (route.range, route.membership.version);
-        group.leader.filter(|_| current && !route.membership.is_moving() && self.step_of(group).is_none())
+        group.leader.filter(|_| current && self.step_of(group).is_none())
     }
 
     /// Whether every voter is serving, so that the group can spare one for a moment.
@@ -70,9 +70,11 @@ impl<'a> Round<'a> {
         let Some(leader) = self.free_leader(group) else { return false };
         let limit = self.cluster.settings.moves_per_node;
         let has_room = match step {
+            // A move waits for every voter that stays, so dropping a dead one is what lets it finish.
+            Step::Drop(_) => true,
+            _ if group.route.membership.is_moving() => false,
             Step::Move { to, .. } => self.busy[leader].sending < limit && self.busy[to].receiving < limit,
             Step::Lead(_) | Step::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
-            Step::Drop(_) => true,
         };
         if has_room {
             let route = group.route;

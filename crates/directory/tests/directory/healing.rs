@@ -142,3 +142,19 @@ fn a_spare_node_takes_a_dead_one_s_seat() {
     assert_eq!((work.copies, model.status().nodes[15].replicas), (6, 6));
     assert_even_and_still(&mut model);
 }
+
+#[test]
+fn a_move_that_waits_for_a_dead_voter_ends_when_that_is_dropped() {
+    let mut model = Model::new(6);
+    model.grow_to(12, 3);
+    while !model.shards().any(|shard| shard.route.membership.leaving.is_some()) {
+        model.run(1);
+    }
+    let membership =
+        &model.shards().find(|shard| shard.route.membership.is_moving()).unwrap().route.membership;
+    let staying = membership.voters().find(|&voter| Some(voter) != membership.leaving).unwrap();
+    model.stop(staying.node.0);
+    model.run(70);
+    model.settle();
+    assert_even_and_still(&mut model);
+}

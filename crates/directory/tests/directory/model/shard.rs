@@ -42,7 +42,8 @@ impl Shard {
     /// Returns the child of a split.
     pub fn obey(&mut self, now: Now, order: Order, work: &mut Work) -> Option<Self> {
         let membership = &mut self.route.membership;
-        if (order.range, order.version) != (self.route.range, membership.version) || membership.is_moving() {
+        let is_busy = membership.is_moving() && !matches!(order.step, Step::Drop(_));
+        if (order.range, order.version) != (self.route.range, membership.version) || is_busy {
             return None;
         }
         match order.step {
@@ -102,7 +103,10 @@ impl Shard {
                 self.remove(id.node);
             }
             Some(_) => {}
-            None => membership.leaving.into_iter().for_each(|leaving| self.remove(leaving.node)),
+            None => {
+                let can_go = |leaving: &ReplicaId| !is_up(leaving.node) || alive == voters;
+                membership.leaving.filter(can_go).into_iter().for_each(|leaving| self.remove(leaving.node));
+            }
         }
     }
 
