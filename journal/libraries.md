@@ -47,7 +47,9 @@ compares the two on odd cases.
 
 Any store on disk would cost more than the signatures, three times over, since every replica pays it.
 
-## History: `fjall`
+## History: `fjall`, at first
+
+It was later replaced by sorted runs of our own: see `history-store.md`.
 
 Rows are only ever added, so they are sorted in memory and ingested whole: 1.5 µs and 37 B a row, 1.8 µs a miss, 10 µs a
 hit, at 40 million rows. With its default settings a miss took 480 µs.

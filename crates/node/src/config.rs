@@ -111,7 +111,7 @@ impl Default for Config {
     }
 }
 
-/// How many threads of each kind a node runs, besides storage's two.
+/// How many threads of each kind a node runs, besides storage's own.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Threads {
     pub cores: usize,

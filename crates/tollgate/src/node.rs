@@ -71,7 +71,7 @@ fn serve(args: Args) -> Result<()> {
 
 fn start_logging(config: &Config) -> Result<()> {
     // The libraries under storage tell of every file that they open.
-    let filter = format!("raft_engine=warn,fjall=warn,lsm_tree=warn,{}", config.log_level);
+    let filter = format!("raft_engine=warn,{}", config.log_level);
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logs = logs.log_internal_errors(false);
