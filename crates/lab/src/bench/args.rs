@@ -61,7 +61,7 @@ pub(super) struct Options {
     /// Decides the owners, coins and payments [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Threads that send [default: one for each eight cores, up to four]
+    /// Threads that send [default: as the rate needs and the machine allows]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// Kept with the results, and names their curve in a report

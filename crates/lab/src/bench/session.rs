@@ -23,6 +23,11 @@ use crate::{Load, Plan, Run, Stock, Workload, audit_when_quiet, endpoints_of, mi
 
 /// A log gets a line of progress this often.
 const LOG_EVERY_S: u64 = 10;
+/// About half of what a thread can send, so that it soon catches up after a stall.
+const RATE_PER_THREAD: u64 = 80_000;
+const MOST_THREADS: u64 = 8;
+/// A second's outputs, about two for each payment, must fit in half of the coins.
+const FEWEST_COINS_PER_RATE: u64 = 5;
 
 struct Session<'a> {
     options: &'a Options,
@@ -40,8 +45,7 @@ pub async fn run(options: &Options) -> Result<Results> {
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let stock = Arc::new(Stock::new(ledger, &workload, options.coins, seed)?);
-    let threads = options.threads.map_or((machine.cores / 8).clamp(1, 4), usize::from);
-    let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads)?;
+    let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options))?;
     let notes = options.remote.resume.as_deref();
     let import_s = match notes.filter(|notes| notes.exists()) {
         Some(notes) => resume(&mut load, notes).map(|()| None)?,
@@ -117,6 +121,11 @@ impl<'a> Session<'a> {
         }
         let mut runs = Vec::new();
         while let Some(rate) = self.next_rate(&runs) {
+            if self.options.remote.part.among(self.options.coins) < FEWEST_COINS_PER_RATE * rate {
+                eprintln!(
+                    "With so few coins for this rate, they are spent again sooner than the workload says."
+                );
+            }
             let run;
             (load, run) = self.measure(load, self.plan(rate, runs.len() as u64)).await?;
             eprintln!("{}", Figures::of(&run));
@@ -194,6 +203,17 @@ impl<'a> Session<'a> {
         }
         Some(failures)
     }
+}
+
+/// Each thread sends a batch every millisecond, so more of them than the rate needs only make packets.
+fn threads(options: &Options) -> usize {
+    let shares_the_machine = options.connect.endpoints.is_empty();
+    let room = if shares_the_machine { machine::cores() / 4 } else { machine::cores() * 3 / 4 };
+    let needed = match options.rate.iter().max() {
+        Some(rate) if !options.capacity && options.remote.resume.is_none() => rate.div_ceil(RATE_PER_THREAD),
+        _ => MOST_THREADS,
+    };
+    options.threads.map_or(room.min(needed.min(MOST_THREADS) as usize).max(1), usize::from)
 }
 
 async fn start_cluster(local: &Local) -> Result<LocalCluster> {

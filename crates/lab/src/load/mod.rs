@@ -95,7 +95,7 @@ impl Plan {
 
 impl Load {
     /// Spends `part` of a stock that has been [imported](crate::mint_stock) and is untouched. One of the
-    /// `threads` can send about 200,000 payments a second.
+    /// `threads` can send about 150,000 payments a second.
     pub fn new(workload: Workload, stock: Arc<Stock>, part: Part, threads: usize) -> Result<Self> {
         let threads = threads.min(part.among(stock.owners().into()) as usize / 2);
         ensure!(threads > 0, "there are too few coins to divide into so many parts");

@@ -56,6 +56,10 @@ impl Purses {
         self.part
     }
 
+    pub fn most_earned(&self) -> u64 {
+        self.most_earned
+    }
+
     pub fn held_by(&self, owner: Owner) -> u32 {
         let purse = &self.purses[owner as usize];
         purse.starting + purse.earned

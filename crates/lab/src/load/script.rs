@@ -45,7 +45,8 @@ pub(super) struct Script {
     signer: Signer,
     merchants: Zipf<f64>,
     turns_per_s: f64,
-    /// The outputs of the last second, each with its turn. Those spent already have left a gap.
+    /// The outputs of the last second, each with its turn, but never more than half of all coins. Those spent
+    /// already have left a gap.
     fresh: VecDeque<(u64, Option<Coin>)>,
     fresh_owed: u32,
     mix: Mix,
@@ -80,7 +81,7 @@ impl Script {
 
     pub fn next_turn(&mut self) -> Result<Turn, OutOfCoins> {
         while let Some(&(turn, coin)) = self.fresh.front()
-            && self.age_s(turn) >= 1.0
+            && (self.age_s(turn) >= 1.0 || self.fresh.len() as u64 > self.purses.most_earned() / 2)
         {
             self.fresh.pop_front();
             coin.into_iter().for_each(|coin| self.purses.put(coin));
