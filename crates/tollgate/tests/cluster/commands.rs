@@ -1,0 +1,97 @@
+//! `import` and `bench`, as a user runs them.
+
+use std::fs;
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+use tollgate_client::Coin;
+
+use crate::support::{Cluster, to};
+
+const FORTY_OWNERS: &str = "--coins 800 --rate 200 --seconds 2 --warm-up 1 --json";
+
+/// A command that runs in the cluster's folder, as its admin.
+fn tollgate(cluster: &Cluster, args: &str) -> Command {
+    let mut command = cluster.local.command();
+    command.current_dir(cluster.local.dir()).args(args.split(' '));
+    command
+}
+
+fn json_of(mut command: Command) -> Value {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
+    let cluster = Cluster::start().await;
+    let path = |name| cluster.local.dir().join(name);
+    let rows: String = (0..1001).map(|row| format!("{},{}\n", cluster.alice.public(), 1 + row % 2)).collect();
+    fs::write(path("good.csv"), &rows).unwrap();
+    fs::write(path("bad.csv"), rows + "nobody,5\n").unwrap();
+
+    let refusal = tollgate(&cluster, "import bad.csv").output().unwrap();
+    assert!(!refusal.status.success());
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("line 1002: a public key is"));
+    assert_eq!(cluster.audit().await.minted, 0);
+
+    let import = || {
+        assert_eq!(json_of(tollgate(&cluster, "import good.csv --json"))["total"], "1501");
+        fs::read_to_string(path("good.coins.csv")).unwrap()
+    };
+    let ids = import();
+    assert_eq!(import(), ids);
+
+    let audit = cluster.audit().await;
+    assert_eq!((audit.minted, audit.coins), (1501, 1001));
+    for row in ids.lines().skip(1) {
+        let [_, amount, coin] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
+        let expected = Coin::Unspent(to(&cluster.alice, amount.parse().unwrap()));
+        assert_eq!(cluster.via(0).coin(coin.parse().unwrap()).await.unwrap(), expected);
+    }
+}
+
+#[test]
+fn bench_brings_its_own_cluster_and_outlasts_its_coins() {
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    bench.args(["bench", "--nodes", "3", "--secure"]).args(FORTY_OWNERS.split(' '));
+    let figures = json_of(bench);
+
+    assert_eq!((&figures["violations"], &figures["unanswered"]), (&0.into(), &0.into()));
+    assert_eq!((&figures["mix"]["payments"], &figures["audited"]), (&600.into(), &true.into()));
+    for field in ["p50_ms", "p99_ms", "reference_verify_us", "memory_bytes_per_coin"] {
+        assert!(figures[field].as_f64().unwrap() > 0.0, "{field}");
+    }
+}
+
+#[tokio::test]
+async fn bench_runs_in_parts_that_resume_merge_and_report() {
+    let cluster = Cluster::start().await;
+    let part = |number: u32, more: &str| {
+        let args = format!("bench {FORTY_OWNERS} --seed 5 --part {number}/2 --resume {number}.coins {more}");
+        tollgate(&cluster, &args)
+    };
+    for number in [1, 2] {
+        json_of(part(number, "--import-only"));
+    }
+    json_of(part(1, "--skip-import"));
+
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
+    std::thread::scope(|scope| {
+        for number in [1, 2] {
+            let part = part(number, &format!("--skip-import --start-at {start} --out {number}.json"));
+            scope.spawn(|| json_of(part));
+        }
+    });
+
+    let sum = json_of(tollgate(&cluster, "bench merge 1.json 2.json --out sum.json --json"));
+    assert_eq!((&sum["rate"], &sum["mix"]["payments"]), (&400.into(), &1200.into()));
+    assert_eq!((&sum["violations"], &sum["nodes_measured"]), (&0.into(), &3.into()));
+    assert!(
+        tollgate(&cluster, "bench report 1.json sum.json --out report").output().unwrap().status.success()
+    );
+    assert!(cluster.local.dir().join("report/latency-against-load-retail-3-nodes.svg").exists());
+    cluster.audit().await;
+}

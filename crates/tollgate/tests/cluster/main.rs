@@ -1,0 +1,8 @@
+//! Tests against real clusters: a process for each node, with real sockets and disks.
+
+mod bad_input;
+mod commands;
+mod crashes;
+mod payments;
+mod races;
+mod support;

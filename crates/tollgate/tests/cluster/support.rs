@@ -1,0 +1,161 @@
+//! A cluster for one test, and short ways to make coins and payments on it.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tollgate_admin::{Admin, Audit, ShardStatus};
+use tollgate_client::{Client, Endpoint, Error};
+use tollgate_lab::{audit_when_quiet, endpoints_of};
+use tollgate_local::{LocalCluster, Spec};
+use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment};
+
+/// For whatever has no promised time. It is long, since the machine may be small and busy.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    pub endpoints: Vec<Endpoint>,
+    /// One for each node, which talks to no other.
+    pub clients: Vec<Client>,
+    pub ledger: Ledger,
+    pub issuer: SecretKey,
+    /// Owns every coin, unless a test says otherwise.
+    pub alice: SecretKey,
+}
+
+impl Cluster {
+    /// Three nodes and six shards.
+    pub async fn start() -> Self {
+        Self::start_as(Spec::new(3)).await
+    }
+
+    pub async fn start_as(spec: Spec) -> Self {
+        let binary = env!("CARGO_BIN_EXE_tollgate").into();
+        let mut local =
+            LocalCluster::temporary(Spec { binary, shards: Some(6), cores_per_node: Some(2), ..spec })
+                .unwrap();
+        local.start().await.unwrap();
+        let endpoints = endpoints_of(&local).unwrap();
+        let client = |endpoint: &Endpoint| Client::new([endpoint.clone()]).unwrap().with_deadline(PATIENCE);
+        let clients = endpoints.iter().map(client).collect();
+        let (ledger, issuer) = (local.ledger().unwrap(), local.issuer().unwrap());
+        Self { local, endpoints, clients, ledger, issuer, alice: new_key() }
+    }
+
+    /// Any number picks some node.
+    pub fn via(&self, node: usize) -> &Client {
+        &self.clients[node % self.clients.len()]
+    }
+
+    pub fn admin(&self, node: usize) -> Admin {
+        Admin::new(self.endpoints[node].clone()).unwrap()
+    }
+
+    pub async fn shards(&self) -> Vec<ShardStatus> {
+        eventually("the cluster's status", async || self.admin(0).status().await.ok()).await.shards
+    }
+
+    /// With Alice's key and the issuer's, as needed.
+    pub fn sign(&self, draft: &Draft) -> SignedPayment {
+        draft.seal().unwrap().sign(&self.ledger, &[&self.alice, &self.issuer]).unwrap()
+    }
+
+    /// A new payment from Alice to herself.
+    pub fn spend(&self, inputs: &[Input]) -> SignedPayment {
+        self.sign(&self.draft(inputs))
+    }
+
+    pub fn draft(&self, inputs: &[Input]) -> Draft {
+        let sum = inputs.iter().map(|input| input.amount.get()).sum();
+        Draft { nonce: rand::random(), ..Draft::transfer(inputs.to_vec(), vec![to(&self.alice, sum)]) }
+    }
+
+    /// Coins of 10, each from a mint of its own, and so on any shards.
+    pub async fn coins(&self, count: usize) -> Vec<Input> {
+        let mints = (0..count).map(|_| self.sign(&Draft::mint(rand::random(), vec![to(&self.alice, 10)])));
+        let mints: Vec<_> = mints.collect();
+        self.accept_all(&mints).await;
+        mints.iter().map(|mint| mint.payment().spend(0)).collect()
+    }
+
+    pub async fn coin_on(&self, shard: &ShardStatus, owner: &SecretKey) -> Input {
+        let mint = self.sign(&with_home(shard, Draft::mint(0, vec![to(owner, 10)])));
+        self.via(0).submit(&mint).await.unwrap();
+        mint.payment().spend(0)
+    }
+
+    /// All at once, each through the next node.
+    pub async fn submit_all(&self, payments: &[SignedPayment]) -> Vec<Result<(), Error>> {
+        join_all(payments.iter().enumerate().map(|(n, payment)| self.via(n).submit(payment))).await
+    }
+
+    pub async fn accept_all(&self, payments: &[SignedPayment]) {
+        self.submit_all(payments).await.into_iter().for_each(|answer| answer.unwrap());
+    }
+
+    /// Tries to spend each coin again. Only this finds a coin that was wrongly set free.
+    pub async fn assert_spent(&self, coins: &[Input]) {
+        let again: Vec<_> = coins.iter().map(|coin| self.spend(&[*coin])).collect();
+        for (answer, coin) in self.submit_all(&again).await.into_iter().zip(coins) {
+            assert_eq!(rejection(answer), (RejectReason::InputSpent, Some(0)), "{}", coin.coin);
+        }
+    }
+
+    pub async fn assert_spendable(&self, coins: &[Input]) {
+        self.accept_all(&Vec::from_iter(coins.iter().map(|coin| self.spend(&[*coin])))).await;
+    }
+
+    /// It must pass.
+    pub async fn audit(&self) -> Audit {
+        let audit = audit_when_quiet(&self.endpoints[0]).await.unwrap();
+        assert_eq!(audit.problems, [""; 0]);
+        audit
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
+        }
+    }
+}
+
+pub fn new_key() -> SecretKey {
+    SecretKey::from_seed(&rand::random())
+}
+
+pub fn to(owner: &SecretKey, amount: u64) -> Output {
+    Output { owner: owner.public(), amount: Amount::new(amount).unwrap() }
+}
+
+/// Scatters the payment, with a nonce that makes `shard` its home.
+pub fn with_home(shard: &ShardStatus, mut draft: Draft) -> Draft {
+    draft.placement = tollgate_payment::Placement::Scatter;
+    loop {
+        draft.nonce = rand::random();
+        if shard.range.contains(&draft.seal().unwrap().id()) {
+            return draft;
+        }
+    }
+}
+
+/// The reason, and the input at fault.
+#[track_caller]
+pub fn rejection(answer: Result<(), Error>) -> (RejectReason, Option<u16>) {
+    match answer {
+        Err(Error::Rejected(rejection)) => (rejection.reason, rejection.input),
+        other => panic!("expected a rejection, not {other:?}"),
+    }
+}
+
+pub async fn eventually<T>(what: &str, look: impl AsyncFn() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = look().await {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
