@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied, Role};
 use tollgate_directory::{Access, Credential};
 use tollgate_topology::ClientId;
@@ -16,22 +16,26 @@ pub fn new_token() -> String {
 }
 
 /// The cluster's credentials, arranged for looking up.
+#[derive(Default)]
 pub struct Keyring {
     by_token: HashMap<[u8; 32], Credential>,
     rate_limits: HashMap<ClientId, u32>,
+    /// Only for a clearer refusal. The directory forgets a revoked credential, and so does a restart.
+    ever_known: HashSet<[u8; 32]>,
 }
 
 impl Keyring {
-    pub fn new(credentials: &[Credential]) -> Self {
-        Self {
-            by_token: credentials.iter().map(|it| (it.token_sha256, it.clone())).collect(),
-            rate_limits: credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?))).collect(),
-        }
+    pub fn replace(&mut self, credentials: &[Credential]) {
+        self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
+        self.rate_limits = credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?))).collect();
+        self.ever_known.extend(self.by_token.keys());
     }
 
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         let hash = Credential::hash(token.ok_or(Denied::Missing)?);
-        let credential = self.by_token.get(&hash).ok_or(Denied::Unknown)?;
+        let Some(credential) = self.by_token.get(&hash) else {
+return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
+};
         if credential.has_expired(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()) {
             return Err(Denied::Expired);
         }

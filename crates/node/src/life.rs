@@ -18,7 +18,7 @@ use tollgate_topology::Incarnation;
 
 use crate::config::Config;
 use crate::node::{Node, Stage};
-use crate::{DataDir, access::Keyring, admission::Admission, join::join, meters::Meters};
+use crate::{DataDir, admission::Admission, join::join, meters::Meters};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, upkeep};
 
 /// Unanswered questions may take this much, counted as `admission::cost`: about 25,000 payments a core.
@@ -106,7 +106,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
         started: Instant::now(),
         memory_limit_bytes: config.memory_limit_bytes(),
         stage: RwLock::new(Stage::Loading),
-        keyring: RwLock::new(Keyring::new(&view.credentials)),
+        keyring: RwLock::default(),
         view: watch::Sender::new(Arc::new(view)),
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone()),
         spent: RwLock::default(),

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use tollgate_directory::{Memory, Standing, View};
 use tollgate_pki::Credentials;
 
-use crate::{DataDir, access::Keyring, node::Node, process};
+use crate::{DataDir, node::Node, process};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const READ_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ fn adopt(node: &Node, view: &View) {
     let members = view.nodes.iter().filter(|it| !it.standing.is_retired());
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     node.identity.set_revoked(view.revoked_names().map(String::from));
-    *node.keyring.write() = Keyring::new(&view.credentials);
+    node.keyring.write().replace(&view.credentials);
 }
 
 async fn save_view(node: Arc<Node>) {
