@@ -70,10 +70,14 @@ pub fn resident_bytes() -> u64 {
 /// The machine's memory, or the tightest limit of a control group around the process. Zero if unknown.
 pub fn available_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let root = Path::new("/sys/fs/cgroup");
-    let limits = Path::new(group).ancestors().map(|group| root.join(group).join("memory.max"));
-    let limits = limits.chain([root.join("memory/memory.limit_in_bytes")]).filter_map(|it| number_in(it, 0));
+    let versions = [
+        ("0::/", "/sys/fs/cgroup", "memory.max"),
+        (":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+    ];
+    let limits = versions.into_iter().flat_map(|(marker, root, file)| {
+        let group = groups.lines().find_map(|line| line.split_once(marker)).map_or("", |(_, group)| group);
+        Path::new(group).ancestors().filter_map(move |it| number_in(Path::new(root).join(it).join(file), 0))
+    });
     limits.chain(number_in("/proc/meminfo", 1).map(|kib| kib << 10)).min().unwrap_or(0)
 }
 
