@@ -1,0 +1,46 @@
+//! What a signature check costs in batches of each size, as forgeries grow more common.
+//!
+//! `cargo run --release -p tollgate-payment --example batch_sizes`
+
+use std::time::Instant;
+
+use tollgate_payment::{
+    Amount, Backend, Draft, Input, Ledger, LedgerId, Output, PaymentId, SecretKey, SignedPayment, Verifier,
+};
+
+const PAYMENTS: usize = 4096;
+const SIZES: [usize; 8] = [1, 8, 16, 32, 64, 128, 256, 512];
+
+fn main() {
+    let ledger = Ledger { id: LedgerId([1; 16]), issuer: SecretKey::from_seed(&[1; 32]).public() };
+    println!("µs a signature, in batches of    {}", SIZES.map(|size| format!("{size:6}")).concat());
+    for one_in in [usize::MAX, 1000, 100, 1] {
+        let payments = Vec::from_iter((0..PAYMENTS).map(|n| payment(&ledger, n % one_in == one_in / 3)));
+        for backend in [Backend::fastest(), Backend::Fallback] {
+            let mut verifier = Verifier::new(ledger, backend, rand::random());
+            let costs = SIZES.map(|size| format!("{:6.1}", cost_us(&mut verifier, &payments, size)));
+            let forged = if one_in > PAYMENTS { "none".into() } else { format!("1 in {one_in}") };
+            println!("{:9} {forged:>10} forged:     {}", format!("{backend:?}"), costs.concat());
+        }
+    }
+}
+
+/// Each batch counts with the best of several tries, so that a busy machine matters less.
+fn cost_us(verifier: &mut Verifier, payments: &[SignedPayment], size: usize) -> f64 {
+    let mut time = |batch| {
+        let started = Instant::now();
+        verifier.verify(batch);
+        started.elapsed().as_secs_f64()
+    };
+    let best = |batch| (0..5).map(|_| time(batch)).fold(f64::MAX, f64::min);
+    payments.chunks(size).map(best).sum::<f64>() * 1e6 / payments.len() as f64
+}
+
+fn payment(ledger: &Ledger, forged: bool) -> SignedPayment {
+    let key = SecretKey::from_seed(&rand::random());
+    let (owner, amount) = (key.public(), Amount::new(1).unwrap());
+    let input = Input { coin: PaymentId(rand::random()).coin(0), owner, amount };
+    let payment = Draft::transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+    let digest = if forged { [0; 32] } else { payment.digest() };
+    payment.with_signatures(&[key.sign(&ledger.id, &digest)]).unwrap()
+}
