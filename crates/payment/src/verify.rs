@@ -13,6 +13,8 @@ use crate::{Ledger, PublicKey, RejectReason, Rejection, Signature, SignedPayment
 
 /// Below this many signatures, checking each alone is as cheap as another batch.
 const SMALLEST_BATCH: usize = 4;
+/// Larger batches save little more, and lose it again once one signature in a thousand is forged.
+const BEST_BATCH: usize = 64;
 
 /// The library that does the arithmetic. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,7 +69,10 @@ impl Verifier {
             }
             results.push(Ok(()));
         }
-        self.find_forgeries(&checks, false, &mut results);
+        let batches = (checks.len() / BEST_BATCH).max(1);
+        for batch in checks.chunks(checks.len().div_ceil(batches).max(1)) {
+            self.find_forgeries(batch, false, &mut results);
+        }
         results
     }
 
