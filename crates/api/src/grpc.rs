@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{Answer, Question};
+use tollgate_payment::{Answer, MAX_SIGNED_BYTES, Question};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin_id, payment_id, v1};
 use tollgate_topology::ClientId;
@@ -15,6 +15,8 @@ use tonic_health::ServingStatus;
 
 use crate::{Caller, Limits, Service, auth::bearer_token, quota::Quota, stream::Opening};
 
+/// The largest payment, and its framing. Unary calls are many, and only streams have a quota.
+const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
 /// Health and reflection need no credential, so they get little room.
 const MAX_OPEN_MESSAGE_BYTES: usize = 4096;
 
@@ -51,10 +53,12 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         request.extensions_mut().insert(caller);
         Ok(request)
     };
-    let ours = InterceptedService::new(ours.max_decoding_message_size(MAX_BATCH_BYTES), authenticate);
+    let taking =
+        |bytes| InterceptedService::new(ours.clone().max_decoding_message_size(bytes), authenticate.clone());
 
     Router::new()
-        .route_service(&path(&ours), ours)
+        .route_service(&path(&ours).replace("{method}", "Ask"), taking(MAX_BATCH_BYTES))
+        .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
         .route_service(&path(&health), health.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
         .route_service(&path(&current), current.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
         .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))

@@ -23,7 +23,7 @@ Send = Callable[[str, Json | None], Json]
 _FIRST_PAUSE_S = 0.005
 _LONGEST_PAUSE_S = 0.5
 # A node that is cut off from the others says that there is no majority.
-_CODES_THAT_BLAME_THE_ENDPOINT = {"shutting_down", "no_majority"}
+_CODES_THAT_BLAME_THE_ENDPOINT = {"shutting_down", "not_validating", "no_majority"}
 
 
 @dataclass

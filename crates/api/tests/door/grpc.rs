@@ -52,7 +52,7 @@ async fn unary_calls_get_the_same_answers() {
     let mut door = Door::open().await;
     let mut grpc = TollgateClient::new(channel(&door).await);
 
-    let request = authorized(v1::SubmitRequest { payment: vec![1].into() });
+    let request = authorized(v1::SubmitRequest { payment: vec![1; MAX_SIGNED_BYTES].into() });
     let (reply, ()) = tokio::join!(grpc.submit(request), door.answer(&[ACCEPTED]));
     assert_eq!(reply.unwrap().into_inner(), Verdict::Accepted.into());
 
@@ -67,6 +67,8 @@ async fn unary_calls_get_the_same_answers() {
 
     let short = grpc.get_coin(authorized(v1::CoinRequest { coin_id: vec![1; 33].into() })).await;
     assert_eq!(short.unwrap_err().code(), Code::InvalidArgument);
+    let long = grpc.submit(authorized(v1::SubmitRequest { payment: vec![1; 1 << 20].into() })).await;
+    assert_eq!(long.unwrap_err().code(), Code::OutOfRange);
 }
 
 #[tokio::test]
