@@ -1,5 +1,7 @@
 //! The members of a Raft group.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ pub struct Member {
 }
 
 /// A membership that the group's log has committed. A node appears in it at most once.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
     /// Counts the changes. A child carries on from its parent's count.
     pub version: u32,
@@ -59,5 +61,17 @@ impl Membership {
     /// be a range map's guess.
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
         self.version > 0 && replica.serial <= self.version && !self.includes(replica)
+    }
+}
+
+/// Short enough for a line of a log: `v4 n1.0 n2.0(leaving) n3.0 n7.4(learner)`.
+impl fmt::Debug for Membership {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "v{}", self.version)?;
+        self.members.iter().try_for_each(|Member { id, voter, .. }| match voter {
+            false => write!(f, " {id}(learner)"),
+            true if self.leaving == Some(*id) => write!(f, " {id}(leaving)"),
+            true => write!(f, " {id}"),
+        })
     }
 }
