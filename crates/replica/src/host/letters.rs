@@ -110,7 +110,12 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     /// Tells a replica that still counts on a removed one what has become of the group.
     fn answer_for_the_removed(&mut self, group: GroupId, letter: &Letter) {
-        let Content::Question { round } = letter.content else { return };
+        let round = match letter.content {
+            Content::Question { round } => round,
+            // No inquiry has this round, but the answer still says what is committed.
+            Content::Raft(_) => 0,
+            _ => return,
+        };
         let tombstone = || Some(self.tombstones.get(&group)?.testimony.clone());
         let testimony = self.replicas.get(&group).map(Replica::testimony).or_else(tombstone);
         if let Some(testimony) = testimony.filter(|it| it.membership.has_removed(letter.to)) {

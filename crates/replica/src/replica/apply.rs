@@ -112,6 +112,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if self.removed.is_none() {
             let change = ConfChange { change_type, node_id: replica.to_raft(), ..ConfChange::default() };
             self.raft.apply_conf_change(&change).expect("the leader checked the change");
+            // Otherwise a restart would bring back the old members, who may no longer have a majority.
+            self.save(io);
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tollgate_probe::reached;
-use tollgate_topology::{Member, Membership, Order, ReplicaId, Step};
+use tollgate_topology::{Member, Membership, Now, Order, ReplicaId, Step};
 
 use super::Replica;
 use super::apply::Change;
@@ -41,7 +41,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if io.stopping {
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = self.order.take().filter(|(order, _)| current(order)) {
-            if !self.obey(io, order.step, &membership) && io.now < since + ALIVE_FOR {
+            if !self.obey(io, (order.step, since), &membership) && io.now < since + ALIVE_FOR {
                 self.order = Some((order, since));
             }
         } else if let Some(learner) = membership.learner() {
@@ -49,12 +49,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         } else if membership.leaving == Some(self.id) {
             self.hand_over(io, &membership);
         } else if let Some(leaving) = membership.leaving {
-            self.remove_if_spare(io, leaving, &membership);
+            self.remove_if_spare(io, leaving, &membership, ALIVE_FOR);
         }
     }
 
-    /// Returns false if the step has to wait for a greeting.
-    fn obey(&mut self, io: &mut Io<D>, step: Step, membership: &Membership) -> bool {
+    /// Returns false if the step has to wait to hear from somebody.
+    fn obey(&mut self, io: &mut Io<D>, (step, since): (Step, Now), membership: &Membership) -> bool {
         let replica_on = |node| membership.on(node).map(|member| member.id);
         match step {
             Step::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
@@ -70,7 +70,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             }
             Step::Drop(node) => {
                 if let Some(dead) = replica_on(node).filter(|&id| id != self.id) {
-                    self.remove_if_spare(io, dead, membership);
+                    // If one that stays has only just died, the one given up may be the group's last hope.
+                    return self.remove_if_spare(io, dead, membership, io.now - since);
                 }
             }
             Step::Lead(node) => {
@@ -98,16 +99,27 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Removes `leaving` once the voters that stay can do without it.
-    fn remove_if_spare(&mut self, io: &Io<D>, leaving: ReplicaId, membership: &Membership) {
+    /// Removes `leaving` if the voters that stay, and were heard from `lately`, can do without it.
+    fn remove_if_spare(
+        &mut self,
+        io: &Io<D>,
+        leaving: ReplicaId,
+        membership: &Membership,
+        lately: Duration,
+    ) -> bool {
+        let is_heard = |id| self.serving.as_ref().is_some_and(|it| it.heard_within(id, io.now, lately));
         let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
-        let ready = staying.iter().filter(|&&id| id == self.id || self.is_caught_up(io, id)).count();
+        let ready = staying
+            .iter()
+            .filter(|&&id| id == self.id || (is_heard(id) && self.is_caught_up(io, id)))
+            .count();
         // While it lives, it waits for all of them, so that each knows the others. A dead one helps nobody.
         let needed = if self.is_alive(io, leaving) { staying.len() } else { staying.len() / 2 + 1 };
         if ready >= needed {
             reached("move: a member removed");
             self.propose_change(Change::Remove(leaving));
         }
+        ready >= needed
     }
 
     fn hand_over(&mut self, io: &Io<D>, membership: &Membership) {

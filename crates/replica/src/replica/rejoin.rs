@@ -9,7 +9,8 @@
 //!
 //! The fence may be an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use raft::GetEntriesContext;
 use raft::eraftpb::{self, MessageType};
@@ -139,9 +140,21 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
         self.heed_removal(io, &testimony.membership);
+        self.learn_commit(testimony.committed);
         if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
             inquiry.answers.insert(from, Some(testimony));
             self.conclude(io);
+        }
+    }
+
+    /// A removed replica may be the only one to know that its removal is committed. Until the others know it
+    /// too, they count on its vote.
+    fn learn_commit(&mut self, committed: Position) {
+        let raft = &mut self.raft.raft;
+        if raft.leader_id == raft::INVALID_ID && raft.raft_log.maybe_commit(committed.index, committed.term) {
+            reached("rejoin: learned of a commit from a witness");
+            // The votes that a candidate has gathered may not do for the membership that it is about to apply.
+            raft.become_follower(raft.term, raft::INVALID_ID);
         }
     }
 
@@ -153,12 +166,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         self.conclude(io);
         let Some(inquiry) = &self.standing.inquiry else { return };
-        let mut silent = self.witnesses(inquiry).unwrap_or_default();
-        silent.extend(inquiry.answers.keys());
-        silent.retain(|id| inquiry.answers.get(id).is_none_or(Option::is_none));
-        silent.sort_unstable();
-        silent.dedup();
-        silent.into_iter().for_each(|id| self.send(io, id, Content::Question { round: inquiry.round }));
+        // Those who have answered are asked again too: they may since have removed the one that we wait for.
+        let witnesses = self.witnesses(inquiry).into_iter().flatten();
+        for id in witnesses.chain(inquiry.answers.keys().copied()).collect::<BTreeSet<_>>() {
+            self.send(io, id, Content::Question { round: inquiry.round });
+        }
     }
 
     /// The other voters, by the newest membership that anyone has shown; `None` if nobody has shown one.
@@ -180,7 +192,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     fn conclude(&mut self, io: &mut Io<D>) {
         let Some(inquiry) = self.standing.inquiry.as_ref().filter(|_| self.removed.is_none()) else { return };
         let Some(witnesses) = self.witnesses(inquiry) else { return };
-        if self.waiting_for().is_some_and(|silent| !silent.is_empty()) {
+        let on_trust = self.waiting_for().is_some_and(|silent| !silent.is_empty());
+        if on_trust {
             if io.now >= io.vouched_until || io.now < inquiry.began + VOUCHED_PATIENCE {
                 return;
             }
@@ -191,8 +204,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let own = self.last_position();
         let (mut term, mut fence, mut horizon) = (0, own, own.index);
         for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
-            // Nobody is going to copy the uncommitted tail of a replica that no longer votes.
-            let position = if witnesses.contains(id) { testimony.last } else { testimony.committed };
+            // Nobody is going to copy the uncommitted tail of a replica that no longer votes, or cannot rejoin.
+            let tail_counts = witnesses.contains(id) && !(on_trust && self.standing.has_joined());
+            let position = if tail_counts { testimony.last } else { testimony.committed };
             (term, fence, horizon) =
                 (term.max(testimony.term), fence.max(position), horizon.max(position.index));
         }
