@@ -165,8 +165,11 @@ impl<H: History> Book<H> {
         if !surely_new && self.record(&id).is_some() {
             return Err(Reply::Accepted);
         }
-        self.check_alive(id, ticket)?;
-        fault.map_or(Ok(()), |(input, obstacle)| Err(Reply::Refused { input, obstacle }))
+        // The input comes first: a new ticket would only meet it again.
+        fault.map_or_else(
+            || self.check_alive(id, ticket),
+            |(input, obstacle)| Err(Reply::Refused { input, obstacle }),
+        )
     }
 
     /// Whether `payment` may take the input, and if so whether the coin is here and unclaimed.

@@ -11,7 +11,7 @@ mod spenders;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use tollgate_payment::{CoinId, PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_replica::disk::History;
@@ -116,8 +116,9 @@ pub(crate) struct Desk {
     entries: VecDeque<usize>,
     proposed: usize,
     queued_bytes: usize,
-    /// The coins that queued writes would take, and the payments that they would accept.
-    taking: HashSet<CoinId>,
+    last_claim: Option<Ticket>,
+    /// The coins that queued writes would take and for whom, and the payments that they would accept.
+    taking: HashMap<CoinId, PaymentId>,
     accepting: HashSet<PaymentId>,
     parking: Parking,
     woken: VecDeque<Pending>,
@@ -138,7 +139,8 @@ impl Desk {
             entries: VecDeque::new(),
             proposed: 0,
             queued_bytes: 0,
-            taking: HashSet::new(),
+            last_claim: None,
+            taking: HashMap::new(),
             accepting: HashSet::new(),
             parking: Parking::default(),
             woken: VecDeque::new(),
@@ -184,8 +186,11 @@ impl Desk {
         let patience = self.tuning.patience;
         let (awaited, wait, reply) = match judged {
             Ok(()) => {
-                let contested =
-                    coins_taken(range, &pending.write).find(|(_, coin)| self.taking.contains(coin));
+                // Claims for one payment share the coin, so neither has anything to wait for.
+                let is_rival =
+                    |taker| !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker);
+                let contested = coins_taken(range, &pending.write)
+                    .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
                 match (contested, self.refusal(&pending.write, is_new)) {
                     (Some((_, coin)), _) => {
                         (Awaited::Coin(coin), patience, Reply::Busy(RetryReason::InputHeld))
@@ -232,7 +237,8 @@ impl Desk {
             Write::Commit { payment, .. } if self.full && payment.output_count() > payment.input_count() => {
                 return Some(RetryReason::LedgerFull);
             }
-            Write::Claim { .. } => 1,
+            // To refuse some of a payment's claims is to waste the others.
+            Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,
             _ => 4,
         };
@@ -241,10 +247,15 @@ impl Desk {
     }
 
     fn enqueue(&mut self, range: IdRange, pending: Pending) {
-        self.taking.extend(coins_taken(range, &pending.write).map(|(_, coin)| coin));
+        if let Some(taker) = payment_of(&pending.write) {
+            self.taking.extend(coins_taken(range, &pending.write).map(|(_, coin)| (coin, taker)));
+        }
         if let Write::Commit { payment, .. } = &pending.write {
             self.accepting.insert(payment.id());
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.woken);
+        }
+        if let Write::Claim { ticket, .. } = pending.write {
+            self.last_claim = Some(ticket);
         }
         self.queued_bytes += pending.write.size_bytes();
         self.queue.push_back(pending);
@@ -308,7 +319,7 @@ impl Desk {
         }
         // The whole range of IDs, since a split may have come between queueing and applying.
         for (_, coin) in coins_taken(IdRange::ALL, write) {
-            if self.taking.remove(&coin) {
+            if self.taking.remove(&coin).is_some() {
                 self.parking.wake(Awaited::Coin(coin), &mut self.woken);
             }
             if let (Write::Commit { payment, .. }, Reply::Accepted) = (write, reply) {
