@@ -16,3 +16,33 @@
 - **How found.** The test that damages stored files, run for longer.
 - **Fix.** That error counts as damage (b2cd956). The same test showed that fjall could lose all history
   silently: see `history-store.md`.
+
+## Found by the simulator
+
+Any change to the code changes what a seed does, so a seed shows its bug only on the code from before the fix.
+The first seeds below are of b9829c1, the simulator's first commit, where 23 of the first 100 failed. None of
+those gave a wrong answer; all were stalls.
+
+- **A rejoining replica waited for ever for a voter that had been removed** (seed 57: never caught up). It asked
+  only those who had not answered, so it never heard that the others had since dropped the silent one. It now
+  asks everyone until it has joined.
+- **A move waited for a dead voter, and the planner would not drop one during a move** (seed 11). Fixed at the
+  same time from the directory's own model, in de8ab98.
+- **A payment with an unseen parent was told `no_majority` for ever** (seed 10, with a quick resolver). Its ticket
+  was aborted while it was parked, the home reported the dead ticket before the missing parent, and so each
+  new ticket began the wait again. The home now reports the input first.
+- **A group with a majority could not elect a leader, because only a removed member knew of its removal** (seed
+  11, five replicas). `raft` applies a membership change when it learns of the commit, and does not sync the
+  commit index. The removed replica deleted itself; the others restarted, forgot the commit, and went on counting
+  it as a voter. With three replicas, one death at the end of a move would have stopped the shard for good.
+  Now a membership change syncs the commit index, a tombstone answers any Raft message with what it knew to
+  be committed, and a leaderless replica whose log has that entry takes it as committed.
+- **A leader dropped a live voter just after another had died** (seed 294), and left one replica of two. It
+  had counted the dead one as alive for a second after its last word. An order to drop now waits until those
+  that stay have been heard from since the order came.
+- **Wide payments starved each other on a full shard** (seed 38: 78 clients still waiting 30 s after the faults).
+  The shard let in some of a payment's claims and refused the rest, so its log filled with claims that were
+  then released. A payment's claims on one shard are now admitted together.
+- **A retried payment queued behind itself** (seeds 1706 and 1763). Its new claims were parked as rivals of its old
+  ones, which overflowed the parking, which caused another retry. Claims for one payment no longer wait for
+  each other.

@@ -80,7 +80,7 @@ impl Books {
         }
     }
 
-    /// Whether the payment can never be accepted, nor can the cluster know that: a parent will never come.
+    /// Whether some parent has not been accepted so far.
     pub fn is_orphan(&self, payment: &Payment) -> bool {
         payment.inputs().any(|input| !self.was_accepted(input.coin.payment, self.moment()))
     }

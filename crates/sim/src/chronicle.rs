@@ -27,10 +27,14 @@ pub struct Group {
     pub range: IdRange,
     pub membership: Membership,
     /// The entry after a change may have been committed by the members from before it.
-    earlier_membership: Membership,
+    pub earlier_membership: Membership,
     /// Members whose disks are old or gone. Once one has rejoined, this holds the index that it must reach.
     forgetful: BTreeMap<ReplicaId, Option<u64>>,
     audits: BTreeMap<u64, (Audit, BTreeSet<NodeId>)>,
+}
+
+pub fn is_majority(membership: &Membership, counts: impl Fn(NodeId) -> bool) -> bool {
+    2 * membership.voters().filter(|voter| counts(voter.node)).count() > membership.voters().count()
 }
 
 impl Chronicle {
@@ -69,19 +73,16 @@ impl Chronicle {
             let parent =
                 self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, parent)| parent);
             let forgetful = parent.map(|parent| parent.forgetful.clone()).unwrap_or_default();
-            let (earlier_membership, audits) = Default::default();
+            let (earlier_membership, audits) = (membership.clone(), BTreeMap::new());
             self.groups
                 .insert(id, Group { applied, range, membership, earlier_membership, forgetful, audits });
             return;
         };
         for index in group.applied + 1..=applied {
-            let is_majority = |nodes: &BTreeSet<NodeId>, membership: &Membership| {
-                2 * membership.voters().filter(|voter| nodes.contains(&voter.node)).count()
-                    > membership.voters().count()
-            };
             let memberships = [&group.earlier_membership, &group.membership, &membership];
             let mut candidates = self.synced.range((id, index, 0)..(id, index + 1, 0));
-            let durable = candidates.any(|(_, nodes)| memberships.iter().any(|it| is_majority(nodes, it)));
+            let durable = candidates
+                .any(|(_, nodes)| memberships.iter().any(|it| is_majority(it, |node| nodes.contains(&node))));
             assert!(durable, "entry {index} of {id} was applied before a majority had synced it");
         }
         (group.applied, group.range) = (applied, range);
@@ -95,7 +96,7 @@ impl Chronicle {
     /// without a majority that remembers.
     pub fn try_to_forget(&mut self, node: NodeId) -> bool {
         let bears_it = |group: &Group| {
-            let others = group.forgetful.keys().filter(|replica| replica.node != node).count();
+            let others = group.membership.nodes().filter(|&it| it != node && !self.is_current(it)).count();
             group.membership.on(node).is_none() || 2 * (others + 1) < group.membership.voters().count()
         };
         let bearable = self.groups.values().all(bears_it);
@@ -112,6 +113,10 @@ impl Chronicle {
 }
 
 impl Group {
+    pub fn is_whole(&self, replication: u8) -> bool {
+        self.forgetful.is_empty() && self.membership.voters().count() >= replication.into()
+    }
+
     fn compare(&mut self, node: NodeId, applied: u64, audit: impl FnOnce() -> Audit) {
         if self.audits.get(&applied).is_some_and(|(_, nodes)| nodes.contains(&node)) {
             return;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, collections::BTreeSet, time::Duration};
 
-use tollgate_payment::{Answer, CoinStatus, Payment, PaymentId, Question, RetryReason, Status, Verdict};
+use tollgate_payment::{Answer, CoinStatus, Payment, PaymentId, Question, Status, Verdict};
 
 use crate::books::Moment;
 use crate::server::Input;
@@ -17,7 +17,7 @@ pub struct Clients {
     pub busy: usize,
     /// While it is set, nobody asks anything: clients become dormant instead.
     pub hushed: bool,
-    /// Also those whose payments were told of an unseen parent, which may never come.
+    /// Also those who were told to retry a payment whose parent has not come, and may never.
     pub dormant: Vec<Question<Payment>>,
     pub calls: BTreeMap<u64, Call>,
     last_tag: u64,
@@ -83,7 +83,9 @@ impl World {
                     self.engage(plan);
                 }
             }
-            (Answer::Submit(Verdict::Retry(retry)), _) if retry.reason == RetryReason::ParentUnseen => {
+            (Answer::Submit(Verdict::Retry(_)), Question::Submit(payment))
+                if self.books.is_orphan(payment) =>
+            {
                 self.clients.dormant.push(question);
             }
             (

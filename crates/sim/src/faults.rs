@@ -182,8 +182,9 @@ impl World {
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");
         server.drive.borrow_mut().restore(Image::default());
-        (server.node, server.gone, server.backups) = (None, matches!(fault, Fault::Death), Vec::new());
-        if server.gone {
+        server.backups.clear();
+        server.destroyed = server.node.take().filter(|_| matches!(fault, Fault::Death));
+        if server.destroyed.is_some() {
             let zone = server.profile.zone.clone();
             self.buy_server(zone);
         }
@@ -215,9 +216,13 @@ impl World {
         self.remedy(outage, Remedy::Mend(cut));
     }
 
-    /// No fault outlasts the storm.
+    /// No fault outlasts it.
+    pub fn rest_of_storm(&self) -> Duration {
+        self.mix.storm.saturating_sub(self.agenda.now())
+    }
+
     fn remedy(&mut self, after: Duration, remedy: Remedy) {
-        self.agenda.plan(after.min(self.mix.storm.saturating_sub(self.agenda.now())), Event::Remedy(remedy));
+        self.agenda.plan(after.min(self.rest_of_storm()), Event::Remedy(remedy));
     }
 
     pub fn recover(&mut self, remedy: Remedy) {

@@ -38,7 +38,6 @@ impl Weather {
         }
     }
 
-    /// Messages that are late already still arrive.
     pub fn clear_up(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }
@@ -94,7 +93,7 @@ impl World {
         let copy = self.dice.chance(weather.copied_share).then(|| (packet.clone(), 5.0));
         for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
             let delay = match self.dice.chance(lateness * weather.late_share) {
-                true => self.dice.millis(50.0..=12_000.0),
+                true => self.dice.millis(50.0..=12_000.0).min(self.rest_of_storm()),
                 false => weather.latency + self.dice.up_to(weather.jitter),
             };
             self.agenda.plan(delay, Event::Arrive(packet));

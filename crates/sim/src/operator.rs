@@ -13,6 +13,9 @@ use crate::world::World;
 
 const MOST_SERVERS: usize = 9;
 const MOST_GROUPS: usize = 10;
+/// This long after the storm, the operator removes the dead and ends all drains. By design, the directory takes
+/// many deaths at once for an outage, and puts nothing on a draining node even if a group is short of members.
+const INTERVENE_AFTER: Duration = Duration::from_secs(30);
 /// The tag of a command whose outcome does not matter. That of a join is its token.
 const UNHEEDED: u64 = 0;
 
@@ -73,7 +76,7 @@ impl World {
                 self.order(id, Step::Split(if between_slots { at & 0xffff_0000 } else { at }));
             }
             Change::Lead => self.order(id, Step::Lead(member)),
-            Change::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
+            Change::Drop if group.is_whole(self.mix.replication) => {
                 self.order(id, Step::Drop(member));
             }
             Change::Grow if self.servers.len() < MOST_SERVERS => {
@@ -94,9 +97,16 @@ impl World {
 
     /// What needs doing every so often, in a storm or not.
     pub fn do_chores(&mut self) {
+        let intervenes = self.agenda.now() > self.mix.storm + INTERVENE_AFTER;
         for server in 0..self.servers.len() {
             match &self.servers[server] {
-                Server { gone: true, .. } => {}
+                &Server { destroyed: Some(node), .. } if intervenes => {
+                    self.command(UNHEEDED, Command::Remove(node))
+                }
+                &Server { node: Some(node), .. } if intervenes && self.dice.chance(0.1) => {
+                    self.command(UNHEEDED, Command::Undrain(node))
+                }
+                Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
                 &Server { node: Some(node), .. } if self.waits_for_the_dead(server) => {
                     self.vouch_if_current(node)

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use tollgate_lane::{Audit, Phase, ReplicaStats};
 use tollgate_payment::Kind;
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_replica::Status;
+use tollgate_topology::{GroupId, Membership, NodeId};
 
+use crate::chronicle::is_majority;
+use crate::server::Server;
 use crate::world::World;
 
 /// Promise 3.
@@ -26,9 +29,14 @@ impl World {
         self.begin();
         self.run_until(self.mix.storm);
         self.calm_down();
-
         self.clients.hushed = true;
-        self.wait_for(CLAIMS_END_WITHIN, Self::no_claims);
+        self.wait_for(CLAIMS_END_WITHIN, |world| {
+            if world.has_lost_a_majority() { Ok(()) } else { world.no_claims() }
+        });
+        if self.has_lost_a_majority() {
+            *self.steps_taken.entry("script: a majority was lost for good").or_default() += 1;
+            return;
+        }
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
 
         let plan = self.workload.spend_everything(&self.books);
@@ -39,11 +47,22 @@ impl World {
         self.audit();
     }
 
+    /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
+    /// nothing promises progress. A new member helps only once some survivor knows of it.
+    fn has_lost_a_majority(&self) -> bool {
+        let is_lost = |members: &Membership| !is_majority(members, |node| self.server_of(node).is_some());
+        self.chronicle.groups.iter().any(|(id, group)| {
+            let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
+            let is_known = routes.any(|route| route.group == *id && route.membership == group.membership);
+            is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
+        })
+    }
+
     fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) {
         let deadline = self.agenda.now() + limit;
         while let Err(unmet) = condition(self) {
             if self.agenda.now() >= deadline {
-                self.replicas().for_each(|(node, replica)| tracing::info!(%node, status = ?replica.status));
+                self.trace_replicas();
                 panic!("after {limit:?} without faults, {unmet}");
             }
             self.run_until(self.agenda.now() + LOOK_EVERY);
@@ -54,6 +73,20 @@ impl World {
         self.servers.iter().flat_map(|server| {
             server.lanes().flat_map(|lane| lane.stats().replicas).filter_map(|it| Some((server.node?, it)))
         })
+    }
+
+    fn trace_replicas(&self) {
+        let view =
+            self.servers.iter().flat_map(Server::lanes).map(|lane| lane.view()).max_by_key(|it| it.version);
+        for node in view.iter().flat_map(|view| &view.nodes) {
+            let exists = self.server_of(node.id).is_some();
+            tracing::info!(node = %node.id, zone = node.profile.zone, standing = ?node.standing, exists);
+        }
+        for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
+            let Status { group, route, phase, applied, .. } = status;
+            let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
+            tracing::info!(%group, %node, ?phase, applied, claims, ?route);
+        }
     }
 
     fn no_claims(&mut self) -> Unmet {

@@ -22,8 +22,8 @@ pub struct Server {
     pub profile: Profile,
     /// `None` while its disk is empty and it has yet to join.
     pub node: Option<NodeId>,
-    /// It has been destroyed.
-    pub gone: bool,
+    /// The node that it was, if it is gone for good.
+    pub destroyed: Option<NodeId>,
     pub drive: Rc<RefCell<Drive>>,
     /// The view that it last saved.
     pub view: View,
@@ -73,7 +73,7 @@ pub enum Input {
 impl Server {
     pub fn new(profile: Profile, node: Option<NodeId>, view: View) -> Self {
         let (drive, backups) = Default::default();
-        Self { profile, node, gone: false, drive, view, backups, process: None, stopped_at: Time::ZERO }
+        Self { profile, node, destroyed: None, drive, view, backups, process: None, stopped_at: Time::ZERO }
     }
 
     pub fn is_awake(&self) -> bool {
