@@ -27,15 +27,16 @@ pub struct Keyring {
 impl Keyring {
     pub fn replace(&mut self, credentials: &[Credential]) {
         self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
-        self.rate_limits = credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?))).collect();
+        self.rate_limits =
+            credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?))).collect();
         self.ever_known.extend(self.by_token.keys());
     }
 
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         let hash = Credential::hash(token.ok_or(Denied::Missing)?);
         let Some(credential) = self.by_token.get(&hash) else {
-return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
-};
+            return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
+        };
         if credential.has_expired(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()) {
             return Err(Denied::Expired);
         }

@@ -3,6 +3,9 @@
 mod bad_input;
 mod commands;
 mod crashes;
+mod doors;
+mod node_life;
 mod payments;
 mod races;
+mod setting_up;
 mod support;

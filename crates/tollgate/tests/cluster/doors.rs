@@ -1,0 +1,179 @@
+//! Who gets in: tokens at the public API, and certificates at the peer port.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::SystemTime;
+
+use tollgate_admin::{Access, Admin, CredentialInfo, NodeState};
+use tollgate_client::{Client, Connection, ConnectionError, Endpoint, Error};
+use tollgate_local::Spec;
+use tollgate_payment::{Answer, PaymentId, Question, RetryReason, Status};
+use tollgate_pki::{Authority, Credentials, Identity};
+
+use crate::support::{Cluster, eventually};
+
+const SOME_PAYMENT: PaymentId = PaymentId([7; 32]);
+
+async fn secure_cluster() -> Cluster {
+    Cluster::start_as(Spec { secure: true, ..Spec::new(3) }).await
+}
+
+/// The second node, since credentials are issued through the first.
+fn door(cluster: &Cluster, token: Option<&str>) -> Endpoint {
+    let endpoint = Endpoint::new(cluster.endpoints[1].url()).unwrap();
+    let endpoint = endpoint.with_ca(fs::read(cluster.local.ca_path()).unwrap());
+    token.map_or(endpoint.clone(), |token| endpoint.with_token(token).unwrap())
+}
+
+/// Returns the token once the door knows it.
+async fn issue(
+    cluster: &Cluster,
+    name: &str,
+    expires_unix_s: Option<u64>,
+    rate_limit: Option<u32>,
+) -> String {
+    let wanted = CredentialInfo { name: name.into(), access: Access::Client, expires_unix_s, rate_limit };
+    let token = cluster.admin(0).issue(&wanted).await.unwrap().token;
+    let is_known = async || cluster.admin(1).credentials().await.ok()?.contains(&wanted).then_some(());
+    eventually("the credential to spread", is_known).await;
+    token
+}
+
+fn code<T>(result: Result<T, tollgate_admin::Error>) -> String {
+    match result {
+        Ok(_) => "ok".into(),
+        Err(tollgate_admin::Error::Refused { code, .. }) => code,
+        Err(error) => error.to_string(),
+    }
+}
+
+#[tokio::test]
+async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
+    let cluster = secure_cluster().await;
+    let expired = issue(&cluster, "expired", Some(1), None).await;
+    let revoked = issue(&cluster, "revoked", None, None).await;
+
+    let connection = Connection::open(&door(&cluster, Some(&revoked))).await.unwrap();
+    let (_questions, mut answers) = connection.stream().await.unwrap();
+    cluster.admin(0).revoke("revoked").await.unwrap();
+    assert!(matches!(answers.next().await, Err(ConnectionError::Denied(_))), "an open stream ends too");
+
+    for (token, expected) in [
+        (None, "credential_missing"),
+        (Some("tg_guess"), "credential_unknown"),
+        (Some(&*expired), "credential_expired"),
+        (Some(&*revoked), "credential_revoked"),
+    ] {
+        let admin = Admin::new(door(&cluster, token)).unwrap();
+        assert_eq!(code(admin.status().await), expected);
+        assert_eq!(code(admin.vouch_here(1).await), expected);
+        assert_eq!(code(admin.metrics().await), expected);
+        assert!(admin.is_ready().await);
+        let client = Client::new([door(&cluster, token)]).unwrap();
+        assert!(matches!(client.is_accepted(SOME_PAYMENT).await, Err(Error::Denied(_))));
+    }
+
+    let client = door(&cluster, Some(&cluster.local.client_token().unwrap()));
+    assert_eq!(Client::new([client.clone()]).unwrap().is_accepted(SOME_PAYMENT).await, Ok(false));
+    let client = Admin::new(client).unwrap();
+    assert_eq!(code(client.drain("node-1").await), "admin_only");
+    assert_eq!(code(client.credentials().await), "admin_only");
+
+    let plain = Endpoint::new(&cluster.endpoints[1].url().replace("https", "http")).unwrap();
+    assert!(!Admin::new(plain).unwrap().is_ready().await);
+
+    let node = cluster.local.node(0);
+    let log = fs::read_to_string(node.log_path()).unwrap();
+    assert!(!log.contains("tg_") && !log.contains("PRIVATE KEY"));
+    for secret in [
+        node.dir().join("node.key"),
+        cluster.local.issuer_path(),
+        cluster.local.admin_dir().join("admin.token"),
+    ] {
+        assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_client_over_its_rate_limit_is_told_to_wait() {
+    let cluster = secure_cluster().await;
+    let token = issue(&cluster, "modest", None, Some(10)).await;
+    let connection = Connection::open(&door(&cluster, Some(&token))).await.unwrap();
+    let (questions, mut answers) = connection.stream().await.unwrap();
+    questions.send((0..25).map(|tag| (tag, Question::Status(SOME_PAYMENT)))).await.unwrap();
+
+    let mut all = Vec::new();
+    while all.len() < 25 {
+        all.extend(answers.next().await.unwrap());
+    }
+    let is_limited = |answer: &Answer| matches!(answer, Answer::Status(Status::Unavailable(retry)) if retry.reason == RetryReason::RateLimited);
+    assert_eq!(all.iter().filter(|(_, answer)| is_limited(answer)).count(), 15);
+    let metrics = cluster.admin(1).metrics().await.unwrap();
+    assert!(
+        metrics
+            .contains(r#"tollgate_answers_total{question="status",answer="retry",reason="rate_limited"} 15"#)
+    );
+}
+
+#[tokio::test]
+async fn a_certificate_is_replaced_while_the_node_serves() {
+    let cluster = secure_cluster().await;
+    let node = cluster.local.node(1);
+    let expiry = async || {
+        let metrics = cluster.admin(1).metrics().await.unwrap();
+        metrics.lines().find(|line| line.starts_with("tollgate_certificate_expiry")).unwrap().to_owned()
+    };
+    let before = expiry().await;
+
+    let mut renew = cluster.local.command();
+    assert!(
+        renew
+            .args(["node", "renew", "--valid-for", "30days"])
+            .arg(node.dir())
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    eventually("the new certificate", async || (expiry().await != before).then_some(())).await;
+    cluster.assert_spendable(&cluster.coins(6).await).await;
+
+    // One that no peer would accept is not taken up.
+    let tomorrow = SystemTime::now() + std::time::Duration::from_secs(86_400);
+    let stranger = Authority::generate().unwrap().issue(&node.name, &[], tomorrow).unwrap();
+    let elsewhere = tempfile::tempdir().unwrap();
+    stranger.save(elsewhere.path()).unwrap();
+    fs::copy(elsewhere.path().join("node.pem"), node.dir().join("node.pem")).unwrap();
+    eventually("a warning", async || node.log_tail(50).contains("keeping the old certificate").then_some(()))
+        .await;
+    assert!(cluster.admin(1).is_ready().await);
+}
+
+#[tokio::test]
+async fn a_node_is_added_drained_and_removed_and_its_certificate_then_fails() {
+    let mut cluster = Cluster::start().await;
+    let coins = cluster.coins(30).await;
+    assert_eq!(code(cluster.admin(0).drain("node-1").await), "refused", "three nodes cannot spare one");
+
+    let added = cluster.local.add_node().unwrap();
+    cluster.local.start().await.unwrap();
+    let admin = cluster.admin(1);
+    assert_eq!(code(admin.remove("node-1").await), "refused", "it still holds replicas");
+    eventually("the drain to be allowed", async || admin.drain("node-1").await.ok()).await;
+    let is_drained = async || (admin.status().await.ok()?.nodes[0].state == NodeState::Drained).then_some(());
+    eventually("the drain to end", is_drained).await;
+    admin.remove("node-1").await.unwrap();
+
+    let removed = Identity::new(&Credentials::load(cluster.local.node(0).dir()).unwrap()).unwrap();
+    let (from, peer) =
+        (cluster.local.node(0).peer_listen.ip(), cluster.local.node(added).peer_address.to_string());
+    let is_refused = async || {
+        let refusal = tollgate_mesh::call(&removed, from, &peer, &[]).await.err()?;
+        refusal.to_string().contains("the certificate of node-1 is revoked").then_some(())
+    };
+    eventually("the revocation to spread", is_refused).await;
+
+    cluster.local.node_mut(0).kill();
+    cluster.clients.remove(0);
+    cluster.assert_spendable(&coins).await;
+}

@@ -1,0 +1,101 @@
+//! One node's troubles: being told to stop, a disk that is empty, damaged or too new, and too little memory.
+
+use std::{fs, time::Duration};
+
+use tollgate_client::Error;
+use tollgate_local::Spec;
+use tollgate_payment::{Draft, RetryReason};
+
+use crate::support::{Cluster, eventually, to};
+
+const EXIT_WITHIN: Duration = Duration::from_secs(90);
+
+#[tokio::test]
+async fn sigterm_ends_a_node_cleanly_and_it_returns_as_itself() {
+    let mut cluster = Cluster::start().await;
+    let coins = cluster.coins(30).await;
+    let node = cluster.local.node_mut(0);
+    node.terminate();
+    assert!(node.wait_for_exit(EXIT_WITHIN).await.unwrap().success());
+
+    node.set("log_format", "json");
+    cluster.local.start().await.unwrap();
+    serde_json::from_str::<serde_json::Value>(&cluster.local.node(0).log_tail(1)).unwrap();
+    assert_eq!(cluster.admin(0).stats().await.unwrap().id, 1);
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
+    let mut cluster = Cluster::start().await;
+    let coins = cluster.coins(30).await;
+    let data = cluster.local.node(2).data_dir();
+    let spoilers: [&dyn Fn() -> std::io::Result<()>; 2] =
+        [&|| fs::remove_dir_all(&data), &|| fs::write(data.join("identity"), [0; 100])];
+    for (spoil, id) in spoilers.into_iter().zip([4, 5]) {
+        cluster.local.node_mut(2).kill();
+        spoil().unwrap();
+        cluster.local.start().await.unwrap();
+        let is_repaired = async || {
+            let status = cluster.admin(2).status().await.ok()?;
+            let mut groups = status.shards.iter().chain([&status.directory]);
+            groups.all(|it| it.voters.len() == 3 && it.voters.iter().any(|voter| voter.0 == id)).then_some(())
+        };
+        eventually("the replicas to be rebuilt", is_repaired).await;
+    }
+    assert!(data.join("set-aside/identity").exists());
+    cluster.assert_spendable(&coins).await;
+    assert_eq!(cluster.audit().await.unspent, 300);
+}
+
+#[tokio::test]
+async fn data_of_another_version_is_refused_and_left_alone() {
+    let mut cluster = Cluster::start_as(Spec::new(1)).await;
+    let coins = cluster.coins(3).await;
+    for file in ["identity", "format"] {
+        let node = cluster.local.node_mut(0);
+        node.kill();
+        let path = node.data_dir().join(file);
+        let original = fs::read(&path).unwrap();
+        tollgate_storage::small_file::save(&path, 999, &[]).unwrap();
+        node.start().unwrap();
+        assert!(!node.wait_for_exit(EXIT_WITHIN).await.unwrap().success());
+        assert!(node.log_tail(1).contains("its version is 999"), "{}", node.log_tail(1));
+        fs::write(path, original).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
+    let mut cluster = Cluster::start_as(Spec::new(1)).await;
+    let coins = cluster.coins(2).await;
+    cluster.local.node_mut(0).set("memory_limit", "1MiB");
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+
+    let is_refused = async || {
+        let mint = cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 10)]));
+        let answer = cluster.via(0).with_deadline(Duration::from_secs(1)).submit(&mint).await;
+        matches!(answer, Err(Error::InDoubt(why)) if why.contains(&RetryReason::LedgerFull.to_string()))
+            .then_some(())
+    };
+    eventually("a refusal", is_refused).await;
+    cluster.accept_all(&[cluster.spend(&coins)]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_only_validates_holds_nothing_and_one_that_only_holds_shards_says_so() {
+    let mut cluster = Cluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
+    cluster.assert_spendable(&cluster.coins(12).await).await;
+    let stats = cluster.admin(3).stats().await.unwrap();
+    assert_eq!((stats.replicas, stats.verdicts["accepted"]), (0, 6));
+
+    cluster.local.node_mut(0).set("role", "shards");
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 10)]));
+    tollgate_client::Client::new(cluster.endpoints.clone()).unwrap().submit(&mint).await.unwrap();
+    assert_eq!(cluster.admin(0).stats().await.unwrap().verdicts.get("accepted"), None);
+}

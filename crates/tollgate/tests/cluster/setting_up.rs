@@ -1,0 +1,166 @@
+//! `init`, `up` and `node`: from nothing to a running cluster, and what is said when that cannot be.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tollgate_local::{LocalCluster, Spec};
+
+use crate::support::eventually;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
+
+fn tollgate(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.env_clear().current_dir(dir).args(args.split(' '));
+    command
+}
+
+/// What it prints.
+#[track_caller]
+fn succeeds(dir: &Path, args: &str) -> String {
+    let output = tollgate(dir, args).output().unwrap();
+    assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+fn fails(dir: &Path, args: &str, complaint: &str) {
+    let output = tollgate(dir, args).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "{args}: {said}");
+}
+
+/// Below the ports that the system hands out by itself, and with room for `up`'s offsets.
+fn some_port() -> u16 {
+    let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut ports = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+    ports.find(|&port| (port..port + 4).all(|port| is_free(port) && is_free(port + 1000))).unwrap()
+}
+
+#[test]
+fn a_bad_plan_is_named_and_writes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("typo.toml"), "[[nodes]]\nhost = 'a'\nzoen = 'east'").unwrap();
+    for (args, complaint) in [
+        ("--node a --node b", "3 replicas of each shard need as many nodes"),
+        ("--node a --node b --replicas 2", "must be 1, 3 or 5"),
+        ("--node a --node b --node a", "two nodes have the name or address a"),
+        ("--node ../a=b --replicas 1", "is not a name"),
+        ("--node a --replicas 1 --set role=shards", "no node validates"),
+        ("--from typo.toml", "unknown field `zoen`"),
+        ("--from absent.toml", "cannot read absent.toml"),
+    ] {
+        fails(dir.path(), &format!("init {args}"), complaint);
+    }
+    assert!(!dir.path().join("tollgate-cluster").exists());
+
+    succeeds(dir.path(), "init --node a --replicas 1");
+    fails(dir.path(), "init --node a --replicas 1", "already holds a cluster");
+}
+
+#[test]
+fn a_bad_setting_is_named() {
+    let cluster = LocalCluster::temporary(Spec { binary: BINARY.into(), ..Spec::new(1) }).unwrap();
+    let node = cluster.node(0);
+    fs::write(node.dir().join("broken.toml"), "zone = ").unwrap();
+    for (args, complaint) in [
+        ("--config absent.toml", "cannot read absent.toml"),
+        ("--config broken.toml", "broken.toml is not valid TOML"),
+        ("--set corse=2", "unknown field `corse`"),
+        ("--cores 0", "bad setting `cores`"),
+        ("--memory-limit plenty", "bad setting `memory_limit`"),
+        ("--set mesh.routing=pigeon", "bad setting `mesh.routing`"),
+        ("--set log_level=a=b=c", "bad setting `log_level`"),
+        ("--peer-listen nowhere", "`peer_listen`: \"nowhere\" is not host:port"),
+        ("--peer-address 0.0.0.0:1", "other nodes cannot connect to 0.0.0.0:1"),
+        ("--api-listen 0.0.0.0:7400", "refusing to serve 0.0.0.0:7400 without TLS and credentials"),
+        ("--certificates elsewhere", "cannot load the node's certificate"),
+    ] {
+        fails(node.dir(), &format!("node {args}"), complaint);
+    }
+
+    let taken = std::net::TcpListener::bind(node.api_address).unwrap();
+    fails(node.dir(), "node", "(`api_listen`): Address already in use");
+    drop(taken);
+    fs::remove_dir_all(node.data_dir()).unwrap();
+    fails(node.dir(), "node", "no `seeds` to join through");
+}
+
+#[tokio::test]
+async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
+    let dir = dir.path();
+    let listen = format!("--set api_listen=localhost:{port} --set peer_listen=localhost:{}", port + 1);
+    succeeds(dir, &format!("init --node only=localhost --replicas 1 {listen}"));
+    fs::rename(dir.join("tollgate-cluster/only"), dir.join("etc")).unwrap();
+
+    let mut node = tollgate(dir, "node --config etc/node.toml --data-dir var --cores 1 --supervised");
+    let mut node = node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("the node", async || dir.join("etc/ready").exists().then_some(())).await;
+    assert!(dir.join("var/log").exists());
+
+    let to = format!("--endpoint https://localhost:{port} --ca tollgate-cluster/admin/ca.pem");
+    fails(dir, &format!("status {to}"), "this call needs a credential");
+    let status = succeeds(dir, &format!("status {to} --token-file tollgate-cluster/admin/admin.token"));
+    assert!(status.contains("1 of 1 up"), "{status}");
+    node.wait().unwrap();
+}
+
+/// `tollgate up`, once it says that it is ready.
+struct Up {
+    process: Child,
+    nodes: Vec<Pid>,
+}
+
+impl Up {
+    fn start(dir: &Path, args: &str) -> Self {
+        let mut process =
+            tollgate(dir, &format!("up --set cores=1 {args}")).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(process.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let before_ready = lines.take_while(|line| !line.starts_with("Ready"));
+        let pids = before_ready.filter_map(|line| Pid::from_raw(line.split_once("pid ")?.1.parse().ok()?));
+        Self { nodes: pids.collect(), process }
+    }
+
+    /// Returns whether it ended well.
+    async fn end(mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        let status = self.process.wait().unwrap();
+        let is_gone = |pid: &Pid| {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()));
+            stat.ok().is_none_or(|stat| stat.contains(") Z "))
+        };
+        eventually("the nodes to end", async || self.nodes.iter().all(is_gone).then_some(())).await;
+        status.success()
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+    }
+}
+
+#[tokio::test]
+async fn up_keeps_its_data_grows_and_leaves_no_process_behind() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
+    let (dir, to) = (dir.path(), format!("--endpoint http://127.0.0.1:{port}"));
+    let up = Up::start(dir, &format!("--port {port}"));
+    assert_eq!(up.nodes.len(), 3);
+    succeeds(dir, &format!("wallet {to} new"));
+    succeeds(dir, &format!("wallet {to} mint 100"));
+    assert!(up.end(Signal::INT).await);
+    fails(dir, &format!("status {to}"), "cannot reach the cluster");
+
+    let up = Up::start(dir, "--nodes 4");
+    assert_eq!(up.nodes.len(), 4);
+    let audit: Value =
+        serde_json::from_str(&succeeds(dir, &format!("audit {to} --json --wait 90s"))).unwrap();
+    assert_eq!(audit["unspent"], "100");
+    kill_process(up.nodes[0], Signal::STOP).unwrap();
+    up.end(Signal::KILL).await;
+}
