@@ -60,7 +60,7 @@ fn of_group(cluster: &Cluster, group: &Group) -> Option<Alarm> {
         let (waiter, absent) = (name(node), name(absent));
         let trouble = format!(
             "is waiting: {waiter} has restarted, and cannot prove its disk current without {absent}. Start \
-             {absent}; or, if you are sure that the disk was not rolled back, run `tollgate node vouch {waiter}`"
+             {absent}; or, if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"
         );
         alarm(AlarmKind::RejoinStalled, Some(node), trouble)
     } else if group.leader.is_none() && (group.report.is_some() || 2 * serving <= wanted) {

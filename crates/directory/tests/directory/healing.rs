@@ -130,7 +130,7 @@ fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
     model.run(6);
     let alarm = model.status().alarms.remove(0);
     assert_eq!((alarm.kind, alarm.node), (AlarmKind::RejoinStalled, Some(NodeId(5))));
-    assert!(alarm.message.contains("without node-4") && alarm.message.contains("tollgate node vouch node-5"));
+    assert!(alarm.message.contains("without node-4") && alarm.message.contains("tollgate vouch node-5"));
 }
 
 #[test]
