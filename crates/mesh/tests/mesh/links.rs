@@ -58,6 +58,10 @@ async fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
 #[tokio::test]
 async fn crossed_dials_lose_nothing_and_leave_one_link() {
     let (_, [a, b]) = cluster(Routing::Direct).await;
+    // With no host name to look up on another thread, both dials begin before either can finish.
+    let book = [&a, &b].map(|node| (node.id, node.proxy.address.replace("localhost", "127.0.0.1")));
+    a.mesh.set_addresses(book.clone());
+    b.mesh.set_addresses(book);
     a.send(&b, REPLICATION, b"to b");
     b.send(&a, REPLICATION, b"to a");
     assert_eq!(a.receive(1).await[0].payload, "to a");
