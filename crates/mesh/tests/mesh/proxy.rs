@@ -9,8 +9,11 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    io::copy_bidirectional,
-    net::{TcpListener, TcpStream},
+    io::copy,
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
     sync::watch,
 };
 
@@ -30,18 +33,13 @@ impl Proxy {
         };
         let (cut_off, connections) = (proxy.cut_off.clone(), proxy.connections.clone());
         tokio::spawn(async move {
-            while let Ok((mut near, source)) = listener.accept().await {
+            while let Ok((near, source)) = listener.accept().await {
                 *connections.lock().entry(source.ip()).or_default() += 1;
-                let mut cut_off = cut_off.subscribe();
-                tokio::spawn(async move {
-                    let Ok(mut far) = TcpStream::connect(target).await else { return };
-                    tokio::select! {
-                        biased;
-                        _ = cut_off.wait_for(|sources| sources.contains(&source.ip())) => {}
-                        _ = copy_bidirectional(&mut near, &mut far) => return,
-                    }
-                    pending().await
-                });
+                let Ok(far) = TcpStream::connect(target).await else { continue };
+                // A task for each direction: in one task, a busy direction starves the other.
+                let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
+                tokio::spawn(forward(near_in, far_out, source.ip(), cut_off.subscribe()));
+                tokio::spawn(forward(far_in, near_out, source.ip(), cut_off.subscribe()));
             }
         });
         proxy
@@ -59,4 +57,18 @@ impl Proxy {
     pub fn connections_from(&self, source: IpAddr) -> usize {
         self.connections.lock().get(&source).copied().unwrap_or(0)
     }
+}
+
+async fn forward(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    source: IpAddr,
+    mut cut_off: watch::Receiver<BTreeSet<IpAddr>>,
+) {
+    tokio::select! {
+        biased;
+        _ = cut_off.wait_for(|sources| sources.contains(&source)) => {}
+        _ = copy(&mut from, &mut to) => return,
+    }
+    pending().await
 }
