@@ -27,6 +27,8 @@ use tollgate_topology::NodeId;
 pub const WIRE_VERSION: u16 = 1;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
 const MAX_REPLY_BYTES: u32 = 64 << 20;
+/// Long enough for a resolver to give up on one server and ask the next.
+const LOOKUP_WITHIN: Duration = Duration::from_secs(10);
 /// Shorter than TCP's own first retry, so that a healed partition is noticed sooner.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 /// For each step after that: TLS, and the hello.
@@ -134,7 +136,7 @@ pub fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io
 
 async fn connect(from: IpAddr, address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
-    for to in lookup_host(address).await? {
+    for to in timeout(LOOKUP_WITHIN, lookup_host(address)).await?? {
         let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Firewalls and proxies tell nodes apart by source address. But binding reserves a whole port,
         // of which a large cluster on 127.0.0.1 has too few, and that source is the default there anyway.
