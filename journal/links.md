@@ -58,3 +58,14 @@ Nodes do not check each other's host names, only that the cluster's authority si
 the way to a peer may lead through proxies, and a joining node has no ID yet. That is enough because the
 authority signs nothing else. Revocation is a plain list of names and serials rather than a signed CRL,
 which would need the authority's key at hand, and it also closes links that are already open.
+
+## Three tests that were wrong
+
+Running six to ten copies of the mesh's tests at once on two cores broke three of them. Each time we
+suspected the mesh, and each time the fault was in the test:
+
+- A stalled receiver lost its link in 73 of 80 runs. The counters showed that it had said "heard" three
+  times, and that none had arrived: our proxy copied both directions in one task, and the busy one starved
+  the other. With a task for each, the test passed 80 of 80.
+- The dials that were meant to cross did not, when one side's host name look-up was slow.
+- A node that was meant to move was now and then given the port that it had just freed.

@@ -135,9 +135,11 @@ async fn another_node_or_ledger_at_the_address_hears_nothing() {
 async fn a_node_that_moves_is_found_by_the_new_book() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
     a.reach(&b, REPLICATION).await;
+    // Started first, or it might be given the very port that the old one frees.
+    let moved = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
     drop(b);
     until("the link closes", || a.links_up() == 0).await;
-    let b = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
+    let b = moved;
     a.fail_to_reach(b.id, &b).await;
     a.mesh.set_addresses([a.entry(), b.entry()]);
     a.reach(&b, REPLICATION).await;
