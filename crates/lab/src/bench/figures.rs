@@ -11,14 +11,16 @@ use super::usage::Usage;
 use crate::display::{millis, whole};
 use crate::{Mix, Second};
 
-pub const P99_LIMIT_MS: f64 = 100.0;
+const P99_LIMIT_MS: f64 = 100.0;
+/// A backlog that is growing stays above what the limit allows through all these seconds of the window.
+const LAST_SECONDS: usize = 3;
 
-/// Those of the servers are `None` if no node's statistics could be read.
+/// The servers' costs for each payment are `None` unless every node was measured.
 #[derive(Debug, Clone, Serialize)]
 pub struct Figures {
     pub rate: u64,
     pub seconds: usize,
-    /// Whether p99 was within the limit, with no backlog beyond that at the end, and no wrong answer.
+    /// Whether p99 was within the limit, with no growing backlog, and every payment rightly answered.
     pub held: bool,
     pub accepted_per_s: f64,
     pub p50_ms: f64,
@@ -63,13 +65,17 @@ impl Figures {
         let (tally, window) = (&run.tally, run.tally.window());
         let used_by =
             |counter: fn(&Usage) -> u64| run.servers.values().map(move |node| growth(node, counter) as f64);
-        let per_payment = |counter| ratio(used_by(counter).sum(), window.accepted as f64);
+        let has_every_node = run.servers.len() >= run.nodes;
+        let per_payment =
+            |counter| ratio(used_by(counter).sum(), window.accepted as f64).filter(|_| has_every_node);
         let at_end = |gauge: fn(&Usage) -> u64| {
             run.servers.values().filter_map(|node| node.last()).map(gauge).sum::<u64>() as f64
         };
         let cpu = || used_by(|usage| usage.cpu_us);
         let p99_ms = window.quantile_ms(0.99);
-        let keeps_up = window.backlog as f64 <= (run.rate as f64 * P99_LIMIT_MS / 1e3).ceil();
+        let usual_backlog = (run.rate as f64 * P99_LIMIT_MS / 1e3).ceil() as u64;
+        let keeps_up =
+            tally.seconds.iter().rev().take(LAST_SECONDS).any(|second| second.backlog <= usual_backlog);
         Self {
             rate: run.rate,
             seconds: tally.seconds.len(),
@@ -156,6 +162,8 @@ impl fmt::Display for Figures {
                 "  servers    {cpu:.1} µs of CPU, {packets:.2} packets and {disk:.0} bytes of disk a payment; "
             )?;
             writeln!(f, "{memory:.0} bytes of memory a coin")?;
+        } else {
+            writeln!(f, "  servers    not all measured: {} gave their statistics", self.nodes_measured)?;
         }
         if !self.retries.is_empty() || *failovers > 0 {
             let retries: String =

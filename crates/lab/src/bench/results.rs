@@ -47,11 +47,13 @@ pub struct Setup {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Measurement {
     pub rate: u64,
+    /// That were up as it began.
+    pub nodes: usize,
     pub warm_up_s: u64,
     /// When the window began.
     pub unix_time_s: f64,
     pub tally: Tally,
-    /// For each node, by its endpoint: samples from the window's start to its end.
+    /// For each node that could be asked, by its endpoint: samples from the window's start to its end.
     pub servers: BTreeMap<String, Vec<Usage>>,
     pub generator_cpu_s: f64,
 }

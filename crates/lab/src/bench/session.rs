@@ -70,8 +70,11 @@ pub async fn run(options: &Options) -> Result<Results> {
         machine,
         reference_verify_us,
     };
-    let runs = if options.remote.import_only { Vec::new() } else { session.measure_all(load).await? };
-    Ok(Results { setup, runs, audit_failures: session.audit().await })
+    let mut results = Results { setup, runs: Vec::new(), audit_failures: None };
+    if !options.remote.import_only {
+        session.measure_all(load, &mut results).await?;
+    }
+    Ok(Results { audit_failures: session.audit().await, ..results })
 }
 
 impl<'a> Session<'a> {
@@ -113,39 +116,39 @@ impl<'a> Session<'a> {
         Ok(seconds)
     }
 
-    async fn measure_all(&self, mut load: Load) -> Result<Vec<Measurement>> {
+    async fn measure_all(&self, mut load: Load, results: &mut Results) -> Result<()> {
         let notes = self.options.remote.resume.as_deref();
         if let Some(notes) = notes {
             // Emptied for now, since a run that dies would leave them naming spent coins.
             File::create(notes).with_context(|| format!("cannot write {}", notes.display()))?;
         }
-        let mut runs = Vec::new();
-        while let Some(rate) = self.next_rate(&runs) {
+        while let Some(rate) = self.next_rate(results) {
             if self.options.remote.part.among(self.options.coins) < FEWEST_COINS_PER_RATE * rate {
                 eprintln!(
                     "With so few coins for this rate, they are spent again sooner than the workload says."
                 );
             }
             let run;
-            (load, run) = self.measure(load, self.plan(rate, runs.len() as u64)).await?;
+            (load, run) = self.measure(load, self.plan(rate, results.runs.len() as u64)).await?;
             eprintln!("{}", Figures::of(&run));
-            runs.push(run);
+            results.runs.push(run);
+            // So that a later run which fails does not take this one with it.
+            self.options.output.out.iter().try_for_each(|path| results.write(path))?;
         }
         if let Some(notes) = notes {
             let mut file = BufWriter::new(File::create(notes)?);
             load.save(&mut file)?;
             file.flush()?;
         }
-        Ok(runs)
+        Ok(())
     }
 
-    fn next_rate(&self, runs: &[Measurement]) -> Option<u64> {
-        if let Some(rate) = self.options.rate.get(runs.len()) {
+    fn next_rate(&self, results: &Results) -> Option<u64> {
+        if let Some(rate) = self.options.rate.get(results.runs.len()) {
             return Some(*rate);
         }
-        let is_sound = runs.iter().all(|run| run.tally.violations == 0 && run.tally.left_open == 0);
-        let tried = runs.iter().map(|run| (run.rate, Figures::of(run).held));
-        capacity::next_rate(tried).filter(|_| self.options.capacity && is_sound)
+        let tried = results.figures().into_iter().map(|figures| (figures.rate, figures.held));
+        capacity::next_rate(tried).filter(|_| self.options.capacity && results.violations() == 0)
     }
 
     fn plan(&self, rate: u64, earlier_runs: u64) -> Plan {
@@ -163,6 +166,7 @@ impl<'a> Session<'a> {
 
     async fn measure(&self, load: Load, plan: Plan) -> Result<(Load, Measurement)> {
         let Plan { rate, seconds, warm_up_s, .. } = plan;
+        let nodes = self.count_nodes().await;
         let run = load.start(&self.endpoints, plan).await?;
         let start = run.window_starts();
         let unix_time_s =
@@ -179,7 +183,7 @@ impl<'a> Session<'a> {
         };
         let ((servers, generator_cpu), (load, tally)) = tokio::try_join!(sampling, following)?;
         let generator_cpu_s = generator_cpu.as_secs_f64();
-        Ok((load, Measurement { rate, warm_up_s, unix_time_s, tally, servers, generator_cpu_s }))
+        Ok((load, Measurement { rate, nodes, warm_up_s, unix_time_s, tally, servers, generator_cpu_s }))
     }
 
     /// Only a cluster of our own is sure to be quiet.
@@ -233,6 +237,9 @@ async fn start_cluster(local: &Local) -> Result<LocalCluster> {
         local.nodes,
         cluster.dir().display()
     );
+    if machine::is_in_memory(cluster.dir()) {
+        eprintln!("That folder is in memory, where syncing is free. For true figures, set TMPDIR to a disk.");
+    }
     cluster.start().await?;
     Ok(cluster)
 }

@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::sleep_until;
 use tollgate_admin::{Admin, NodeStats};
 
 use super::machine::own_cpu;
 
 const MOST_SPANS: u64 = 30;
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// One node at one moment. The counts run from the start of its process.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -40,7 +39,7 @@ impl Usage {
     }
 }
 
-/// Samples every node from the window's start to its end. A node that does not answer misses that sample.
+/// Samples every node from the window's start to its end. One that misses either of those is left out.
 pub async fn of_servers(
     nodes: &BTreeMap<String, Admin>,
     start: Instant,
@@ -50,11 +49,12 @@ pub async fn of_servers(
         let mut samples = Vec::new();
         for second in (0..seconds).step_by(seconds.div_ceil(MOST_SPANS) as usize).chain([seconds]) {
             sleep_until((start + Duration::from_secs(second)).into()).await;
-            if let Ok(Ok(stats)) = timeout(ANSWER_WITHIN, node.stats()).await {
+            if let Ok(stats) = node.stats().await {
                 samples.push(Usage::new(second, &stats));
             }
         }
-        (samples.len() > 1).then(|| (endpoint.clone(), samples))
+        (samples.first()?.second == 0 && samples.last()?.second == seconds)
+            .then(|| (endpoint.clone(), samples))
     };
     join_all(nodes.iter().map(watch)).await.into_iter().flatten().collect()
 }
