@@ -104,6 +104,6 @@ impl Histogram {
 
     /// Each bucket's upper bound in seconds, and its own count.
     pub fn buckets(&self) -> Vec<(f64, u64)> {
-        BUCKETS_US.iter().map(|&us| us as f64 / 1e6).chain([f64::MAX]).zip(self.counts).collect()
+        BUCKETS_US.iter().map(|&us| us as f64 / 1e6).chain([f64::INFINITY]).zip(self.counts).collect()
     }
 }
