@@ -1,6 +1,6 @@
 //! The cluster that a command works on: one of its own, or one that it was pointed at.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,14 +22,7 @@ pub fn endpoints_of(cluster: &LocalCluster) -> Result<Vec<Endpoint>> {
 /// Audits a ledger whose load has just ended: the last claims take a moment to settle, and replicas to
 /// catch up. Problems that outlast that are real.
 pub async fn audit_when_quiet(endpoint: &Endpoint) -> Result<Audit> {
-    let (admin, started) = (Admin::new(endpoint.clone())?, Instant::now());
-    loop {
-        let audit = admin.audit().await;
-        if audit.as_ref().is_ok_and(|audit| audit.problems.is_empty()) || started.elapsed() > QUIET_WITHIN {
-            return Ok(audit?);
-        }
-        tokio::time::sleep(Duration::from_millis(250)).await;
-    }
+    Ok(Admin::new(endpoint.clone())?.audit_when_quiet(QUIET_WITHIN).await?)
 }
 
 /// Drops `work` at Ctrl-C or SIGTERM, so that it removes its cluster.

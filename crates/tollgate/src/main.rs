@@ -46,6 +46,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    end_quietly_when_the_reader_does();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -76,6 +77,15 @@ fn run(command: Command) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// `println!` panics once the other end of `tollgate status | head` has gone.
+fn end_quietly_when_the_reader_does() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(message) if message.contains("Broken pipe") => std::process::exit(1),
+        _ => report(panic),
+    }));
 }
 
 /// Not around all of `main`, because a node sizes a runtime of its own.

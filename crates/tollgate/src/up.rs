@@ -1,6 +1,7 @@
 //! `tollgate up`: a cluster on this machine, until Ctrl-C.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
@@ -8,6 +9,9 @@ use tollgate_local::{Addresses, LocalCluster, Spec};
 
 const DEFAULT_NODES: usize = 3;
 const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_DIR: &str = "tollgate-data";
+const THINGS_TO_TRY: [&str; 6] =
+    ["wallet new", "wallet mint 1000", "wallet pay <address> 250", "status", "audit", "--help"];
 
 /// Start a cluster on this machine, and run it until Ctrl-C
 ///
@@ -19,7 +23,7 @@ pub struct Args {
     #[arg(long, short, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Option<u16>,
     /// Where to keep the cluster
-    #[arg(long, default_value = "tollgate-data")]
+    #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
     /// The first node's port. The others follow it, and peers use those 1,000 higher [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
@@ -123,5 +127,12 @@ fn welcome(cluster: &LocalCluster, args: &Args) {
     if cluster.spec().secure {
         println!("  export TOLLGATE_CA={admin}/ca.pem TOLLGATE_TOKEN_FILE={admin}/admin.token");
     }
-    println!("  tollgate status\n  tollgate audit\n\nCtrl-C stops the cluster.");
+    if args.dir != Path::new(DEFAULT_DIR) {
+        println!("  export TOLLGATE_ADMIN_DIR={admin}");
+    }
+    let program = std::env::args().next().unwrap_or_default();
+    for command in THINGS_TO_TRY {
+        println!("  {program} {command}");
+    }
+    println!("\nCtrl-C stops the cluster.");
 }

@@ -14,7 +14,7 @@ use super::{Asked, Part, Stream, cost, defer};
 const BURST_PATIENCE: Duration = Duration::from_millis(250);
 const STANDING_PATIENCE: Duration = Duration::from_millis(20);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
-/// A suspect's signatures are checked one by one, which costs about this many times as much.
+/// A suspect's signatures are checked one by one, at up to this many times the cost.
 const SUSPECT_SURCHARGE: u64 = 4;
 
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
