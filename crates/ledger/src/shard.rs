@@ -7,12 +7,14 @@ use tollgate_replica::{Machine, disk::History};
 use tollgate_topology::{IdRange, Now};
 
 use crate::desk::{Desk, Replies};
-use crate::{Book, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write};
+use crate::{Book, Op, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write};
 
 const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(250);
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
+/// As many as leave their coins in the nearest caches until they are applied.
+const WARM_WRITES: usize = 128;
 
 pub struct Shard<H> {
     book: Book<H>,
@@ -53,6 +55,10 @@ impl<H: History> Shard<H> {
     /// Gives the requests back if this replica does not lead.
     pub fn take(&mut self, now: Now, from: Requester, requests: Vec<Request>) -> Result<(), Vec<Request>> {
         let Some(desk) = &mut self.desk else { return Err(requests) };
+        self.book.warm(requests.iter().filter_map(|request| match &request.op {
+            Op::Write(write) => Some(write),
+            Op::Read(_) => None,
+        }));
         for request in requests {
             self.stats.requests += 1;
             if self.stats.requests.is_multiple_of(SAMPLE_EVERY) {
@@ -141,8 +147,9 @@ impl<H: History> Machine for Shard<H> {
         }
         let writes: Vec<Write> =
             borsh::from_slice(entry).expect("an entry that passed its checksum is whole");
-        for write in &writes {
-            self.book.apply(write);
+        for writes in writes.chunks(WARM_WRITES) {
+            self.book.warm(writes);
+            writes.iter().for_each(|write| _ = self.book.apply(write));
         }
     }
 

@@ -45,6 +45,7 @@ struct Capture {
     copied: Vec<Coin>,
 }
 
+const WARM_AT_ONCE: usize = 64;
 const HOLE: Coin = [0; COIN_BYTES];
 
 impl Coins {
@@ -62,8 +63,25 @@ impl Coins {
         let key = key(id);
         let slot = &self.slots[self.slot_number(&key)];
         let position =
-            slot.index.find(self.hasher.hash_one(key), |&at| *key_of(&slot.slab[at as usize]) == key)?;
+            slot.index.find(hash(&self.hasher, &key), |&at| *key_of(&slot.slab[at as usize]) == key)?;
         output_of(&slot.slab[*position as usize])
+    }
+
+    /// Brings into the cache what finding or creating these coins will touch. Each costs several misses, one
+    /// after another. In a loop this tight the processor overlaps those of many coins.
+    pub fn warm(&self, ids: &[CoinId]) {
+        for ids in ids.chunks(WARM_AT_ONCE) {
+            let mut places = [(&self.slots[0], 0); WARM_AT_ONCE];
+            let places = &mut places[..ids.len()];
+            for (place, key) in places.iter_mut().zip(ids.iter().map(key)) {
+                *place = (&self.slots[self.slot_number(&key)], hash(&self.hasher, &key));
+            }
+            for (slot, found) in places.iter_mut() {
+                *found = slot.index.iter_hash(*found).next().map_or(slot.next_position(), |&at| at).into();
+            }
+            let coins = places.iter().filter_map(|(slot, position)| slot.slab.get(*position as usize));
+            std::hint::black_box(coins.fold(0, |any, coin| any ^ coin[0] ^ coin[COIN_BYTES - 1]));
+        }
     }
 
     pub fn insert(&mut self, id: &CoinId, output: Output) {
@@ -191,6 +209,11 @@ impl Slot {
         self.slab.iter().filter(|coin| output_of(coin).is_some())
     }
 
+    /// Where the next coin will go.
+    fn next_position(&self) -> u32 {
+        if self.index.len() < self.slab.len() { self.first_hole } else { self.slab.len() as u32 }
+    }
+
     fn insert(&mut self, coin: &Coin, hasher: &DefaultHashBuilder) -> u32 {
         let position = if self.index.len() < self.slab.len() {
             let hole = &mut self.slab[self.first_hole as usize];
@@ -205,18 +228,23 @@ impl Slot {
             self.slab.push(*coin);
             self.slab.len() as u32 - 1
         };
-        let rehash = |&at: &u32| hasher.hash_one(key_of(&self.slab[at as usize]));
-        self.index.insert_unique(hasher.hash_one(key_of(coin)), position, rehash);
+        let rehash = |&at: &u32| hash(hasher, key_of(&self.slab[at as usize]));
+        self.index.insert_unique(hash(hasher, key_of(coin)), position, rehash);
         position
     }
 
     fn remove(&mut self, key: &Key, hasher: &DefaultHashBuilder) -> Option<(u32, Coin)> {
-        let entry = self.index.find_entry(hasher.hash_one(key), |&at| key_of(&self.slab[at as usize]) == key);
+        let entry = self.index.find_entry(hash(hasher, key), |&at| key_of(&self.slab[at as usize]) == key);
         let (position, _) = entry.ok()?.remove();
         let mut hole = HOLE;
         hole[..4].copy_from_slice(&std::mem::replace(&mut self.first_hole, position).to_le_bytes());
         Some((position, std::mem::replace(&mut self.slab[position as usize], hole)))
     }
+}
+
+/// The ID of a coin that exists is a digest, so its last half tells it apart as well as the whole.
+fn hash(hasher: &DefaultHashBuilder, key: &Key) -> u64 {
+    hasher.hash_one(u128::from_le_bytes(*key.last_chunk().expect("an ID is longer than that")))
 }
 
 fn slot_of(prefix: u32) -> u16 {

@@ -101,6 +101,23 @@ impl<H: History> Book<H> {
         Reply::Granted
     }
 
+    /// Makes judging or applying these writes faster, and changes nothing.
+    pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
+        let mut coins = Vec::with_capacity(256);
+        for write in writes {
+            match write {
+                Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => coins.push(*coin),
+                Write::Commit { payment, .. } => {
+                    coins.extend(payment.inputs().map(|input| input.coin));
+                    coins.extend((0..payment.output_count()).map(|index| payment.id().coin(index)));
+                }
+                _ => {}
+            }
+        }
+        coins.retain(|coin| self.range.contains(&coin.payment));
+        self.coins.warm(&coins);
+    }
+
     /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
     /// are taken on trust: a leader knows of parents that are ahead in its log.
     pub fn judge(&self, write: &Write, expected: impl Fn(&PaymentId) -> bool) -> Result<(), Reply> {

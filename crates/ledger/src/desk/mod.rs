@@ -293,6 +293,7 @@ impl Desk {
     pub fn apply<H: History>(&mut self, book: &mut Book<H>) {
         let count = self.entries.pop_front().expect("the entry is ours");
         self.proposed -= count;
+        book.warm(self.queue.range(..count).map(|pending| &pending.write));
         for _ in 0..count {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
