@@ -123,7 +123,7 @@ impl Demo {
         for second in 1..=LOAD_SECONDS {
             sleep(run.window_starts() + Duration::from_millis(1000 * second + 20) - Instant::now()).await;
             let accepted = run.progress().latest.accepted;
-            let bar = "█".repeat((accepted * 20).div_ceil(rate).min(60) as usize);
+            let bar = "█".repeat(((accepted * 20 + rate / 2) / rate).min(60) as usize);
             if second < LOAD_SECONDS {
                 println!("   {second} s {:>7} accepted  {bar}", whole(accepted as f64).to_string());
             }

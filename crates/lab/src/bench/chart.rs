@@ -35,15 +35,21 @@ impl Chart {
     pub fn write(&self, path: &Path) -> Result<()> {
         let x = self.span(|(x, _)| *x);
         if self.x_is_logarithmic {
-            self.draw(path, (x.start / 1.3..x.end * 1.3).log_scale().base(2.0))
+            let mut measured: Vec<_> = self.points().map(|(x, _)| *x).collect();
+            measured.sort_by(f64::total_cmp);
+            measured.dedup();
+            self.draw(path, (x.start / 1.3..x.end * 1.3).log_scale().with_key_points(measured))
         } else {
             self.draw(path, 0.0..x.end * 1.05)
         }
     }
 
+    fn points(&self) -> impl Iterator<Item = &(f64, f64)> {
+        self.lines.iter().flat_map(|(_, points)| points)
+    }
+
     fn span(&self, coordinate: fn(&(f64, f64)) -> f64) -> Range<f64> {
-        let all =
-            || self.lines.iter().flat_map(|(_, points)| points).map(coordinate).filter(|value| *value > 0.0);
+        let all = || self.points().map(coordinate).filter(|value| *value > 0.0);
         all().reduce(f64::min).unwrap_or(1.0)..all().reduce(f64::max).unwrap_or(1.0)
     }
 

@@ -1,0 +1,70 @@
+# The load generator
+
+**The problem.** It must send 500,000 retail payments a second from the machine that also runs the servers, with
+200 million coins, and go on for half an hour. On separate machines its cost decides how many we need. And it must
+not make the workload easier than it says.
+
+All figures are from a 32-core Xeon (Emerald Rapids, with IFMA) that other work kept busy, at load averages of
+45 to 90. The far end was a scratch server that accepts everything at once, so the workload was `retail` without
+rivals, forgeries or unknown IDs.
+
+## Signing: ahead of time, or cheaply
+
+An ordinary signature took 9 to 11 µs, so 500,000 payments a second would need about six cores.
+
+1. **Whole payments, signed ahead.** Not built: a retail payment averages 335 bytes, which is 10 GB a minute.
+2. **Only the signatures, ahead** (85be130; measured at 43669d7). A copy of the deterministic script runs first
+   and keeps 70 bytes a payment. The sender makes the same payments again and attaches them.
+3. **Nonces in steps** (0bcd02d). The owners' keys guard nothing, so their nonces need not be secret. If each is
+   the last plus a constant, the point `R` costs one addition, and 128 of them share one inversion.
+
+| µs a signature, two rounds of 51,200 | sign | verify in batches of 64, IFMA | the same, fallback |
+| --- | --- | --- | --- |
+| ordinary | 11.2, 9.0 | 8.8, 8.6 | 38.3, 28.7 |
+| nonces in steps | 2.5, 1.6 | 8.5, 9.1 | 38.0, 33.6 |
+
+The verifier does the same work on both, as it must: every `R` and every `s` differs, and it weighs them at random.
+
+| 500,000 a second for 10 s, 200 million coins, three runs each in turn | signed ahead | nonces in steps |
+| --- | --- | --- |
+| cores during the window | 2.8, 2.5, 2.7 | 3.5, 3.1, 3.5 |
+| CPU-seconds of the whole command, of which about 10 make the keys | 143, 116, 121 | 46, 43, 44 |
+| seconds from start to end | 20, 33, 40 | 13, 13, 13 |
+| peak memory | 1.6 GB, and 35 MB for each further second | 1.0 GB |
+| furthest behind its plan, with four threads | 85, 49, 307 ms | 802, 1,027, 590 ms |
+
+**We chose nonces in steps.** They cost 0.7 of a core more in the window, which is 2% of this machine. In return
+a run of any length starts at once, a load machine does a third of the work in all, and the second script, its
+thread pool and its memory budget are gone. The last row is the price: four threads were each 80 to 90% busy and
+could not catch up after being descheduled. `bench` now takes a thread for every 80,000 payments a second.
+
+The issuer's key may be real, so mints are signed in the ordinary way.
+
+## Ways in which a generator flatters the servers, and what we do
+
+- **Spending coins in the order of their minting.** Our first plan had each owner spend its coins from the first
+  on. A short run would then touch only the first few million coins, which fit this processor's 260 MB of cache.
+  Each owner now starts at a place of its own. The two coins of a mint belong to different owners.
+- **Forgeries that fail early.** Random bytes are mostly refused before any curve arithmetic. Ours are well formed
+  and made with the wrong key, so they spoil a batch and have to be searched for.
+- **Status queries that a cache can answer.** They go to any endpoint. One in twenty asks for an old mint, which
+  is on disk, and one in twenty for an unknown ID, which needs a quorum read.
+- **`null` for an infinite p99.** In jq and JavaScript `null <= 100` is true. We print 1e9.
+- **Some of the servers.** CPU for each payment is given only if every node was measured.
+
+## What went wrong
+
+- The first run at full rate had one second with a p99 of 95 ms, against 2 to 13 in the others, and the generator
+  99 ms behind. We put it down to the table of earned coins doubling, and now reserve it. The machine was too
+  busy to confirm that.
+- We kept the bytes of every payment for a second, to resubmit one in a hundred. Freeing them cold was 7% of the
+  profile. Now the choice is made when a payment is first sent.
+- Outputs wait a second before they go back to their owners, so that exactly one payment in ten spends a fresh
+  one. With few coins and a high rate, all coins ended up waiting. Now at most half do, and `bench` says so.
+
+## Importing twice
+
+A mint's ID must be the same when an import is repeated, and differ between two sets that happen to share rows.
+Row numbers alone would silently drop a coin in the second case, and the file's name would mint twice after a
+rename. So each mint carries a fingerprint of all the rows. The price is that a file with one row changed is a new
+set; to make that rare, every row is checked before anything is minted.
