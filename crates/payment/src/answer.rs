@@ -34,7 +34,7 @@ impl<P> Question<P> {
 }
 
 /// The answer to a submission.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// Final, and also the answer to every resubmission.
     Accepted,
@@ -61,7 +61,9 @@ pub enum CoinStatus {
     Unavailable(Retry),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Rejection {
     pub reason: RejectReason,
     /// The position of the input at fault, if one is.
@@ -77,7 +79,9 @@ impl fmt::Display for Rejection {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Retry {
     pub reason: RetryReason,
     pub after_ms: u32,

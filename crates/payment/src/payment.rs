@@ -64,7 +64,7 @@ pub struct Input {
 /// A payment that obeys the rules, without its signatures. Cloning it is cheap.
 ///
 /// The borsh form is for nodes and their disks, which trust each other: decoding it checks only the layout.
-#[derive(Clone, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct Payment {
     id: PaymentId,
     body: Bytes,

@@ -1,8 +1,8 @@
 //! Clients: each asks one question at any node, and unless it quits, again until the answer is final.
 
-use std::{collections::BTreeMap, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_payment::{Answer, CoinStatus, Payment, PaymentId, Question, Status, Verdict};
+use tollgate_payment::{Answer, CoinStatus, Payment, Question, Status, Verdict};
 
 use crate::books::Moment;
 use crate::server::Input;
@@ -21,7 +21,6 @@ pub struct Clients {
     pub dormant: Vec<Question<Payment>>,
     pub calls: BTreeMap<u64, Call>,
     last_tag: u64,
-    acknowledged: BTreeSet<PaymentId>,
 }
 
 #[derive(Debug)]
@@ -77,11 +76,9 @@ impl World {
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
 
         match (answer, &question) {
-            (Answer::Submit(Verdict::Accepted), Question::Submit(payment)) => {
-                if self.is_stormy && self.clients.acknowledged.insert(payment.id()) {
-                    let plan = self.workload.acknowledged(payment);
-                    self.engage(plan);
-                }
+            (Answer::Submit(Verdict::Accepted), Question::Submit(payment)) if self.is_stormy => {
+                let plan = self.workload.acknowledged(payment);
+                self.engage(plan);
             }
             (Answer::Submit(Verdict::Retry(_)), Question::Submit(payment))
                 if self.books.is_orphan(payment) =>

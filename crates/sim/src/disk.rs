@@ -28,6 +28,12 @@ pub struct Image {
     history: BTreeMap<PaymentId, Record>,
 }
 
+impl Image {
+    pub fn headers(&self) -> impl Iterator<Item = (GroupId, &Header)> {
+        self.checkpoints.iter().map(|(group, checkpoint)| (*group, &checkpoint.header))
+    }
+}
+
 #[derive(Clone, Default)]
 struct Log {
     state: Option<Vec<u8>>,

@@ -175,6 +175,14 @@ impl World {
             let backup = self.dice.number(recent);
             tracing::info!(node = ?server.node, backup, "rolled back");
             let (image, view) = server.backups[backup].clone();
+            for (id, header) in image.headers() {
+                let group = &self.chronicle.groups[&id];
+                if header.range != group.range {
+                    reached("fault: rolled back to before a split");
+                } else if header.membership != group.membership {
+                    reached("fault: rolled back to before a move");
+                }
+            }
             server.drive.borrow_mut().restore(image);
             server.view = view;
             return;

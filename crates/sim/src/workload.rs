@@ -1,8 +1,8 @@
 //! What clients ask: honest payments, and every kind of conflict and mistake.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey, Question};
+use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey, Question};
 
 use crate::{books::Books, dice::Dice};
 
@@ -35,12 +35,13 @@ pub struct Workload {
     /// Outputs of acknowledged payments, which no episode has used yet.
     purse: Vec<Input>,
     made: Vec<Payment>,
+    acknowledged: BTreeSet<PaymentId>,
 }
 
 impl Workload {
     pub fn new(mut dice: Dice) -> Self {
         let (menu, scatter_share) = (dice.menu(EPISODES), dice.pick(&[0.1, 0.5, 0.9]));
-        Self { dice, menu, scatter_share, purse: Vec::new(), made: Vec::new() }
+        Self { dice, menu, scatter_share, purse: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
     }
 
     pub fn episode(&mut self) -> Vec<Planned> {
@@ -50,6 +51,9 @@ impl Workload {
 
     /// Puts the outputs in the purse, and checks at once that the payment is visible.
     pub fn acknowledged(&mut self, payment: &Payment) -> Vec<Planned> {
+        if !self.acknowledged.insert(payment.id()) {
+            return Vec::new();
+        }
         self.purse.extend((0..payment.output_count()).map(|index| payment.spend(index)));
         if self.dice.chance(0.3) { self.questions_about(payment) } else { Vec::new() }
     }
@@ -197,7 +201,7 @@ impl Workload {
     }
 
     fn transfer(&mut self, mut inputs: Vec<Input>) -> Payment {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         inputs.retain(|input| seen.insert(input.coin));
         let count = self.dice.pick(&[1, 2, 2, 2, 3]);
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);

@@ -40,7 +40,7 @@ pub enum Effect {
     Answer(Verdict),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
@@ -52,7 +52,7 @@ pub struct Attempt {
     delay: RetryReason,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Hold {
     /// The Commit will take it.
     AtHome,
@@ -61,7 +61,7 @@ enum Hold {
     Granted,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Stage {
     Claiming,
     Committing,
@@ -72,7 +72,7 @@ enum Stage {
 }
 
 /// What follows letting go.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Next {
     /// Take a new ticket. If an input is named, claim it first and alone, so as to wait for it empty-handed.
     Again(Option<u16>),

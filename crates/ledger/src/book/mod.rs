@@ -221,7 +221,12 @@ impl<H: History> Book<H> {
 
     /// The payment's record, if this shard has applied its log as far as that.
     fn record(&self, payment: &PaymentId) -> Option<Record> {
-        self.history.get(payment).filter(|it| it.serial <= self.totals.accepted || planted(Bug::HistoryAhead))
+        let record = self.history.get(payment)?;
+        if record.serial > self.totals.accepted && !planted(Bug::HistoryAhead) {
+            reached("ledger: history ahead of the coins ignored");
+            return None;
+        }
+        Some(record)
     }
 
     fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {

@@ -336,6 +336,13 @@ impl Desk {
     /// After a split, some of those who wait belong elsewhere.
     pub fn screen_parked<H: History>(&mut self, book: &Book<H>) {
         self.woken.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
+        if self
+            .woken
+            .iter()
+            .any(|pending| pending.write.address().is_some_and(|id| !book.range().contains(&id)))
+        {
+            reached("split: parked requests followed their range");
+        }
         self.screen_woken(book);
     }
 

@@ -1,0 +1,82 @@
+//! Every interleaving of the real ledger and the real validator's attempts, on small cases.
+//!
+//! There are three slots. Coin A lies in the first and coin B in the second.
+
+mod model;
+mod shard;
+
+use stateright::{Checker, Model};
+use tollgate_ledger::{Ticket, Write};
+use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey};
+use tollgate_topology::IdRange;
+
+use crate::{model::Case, shard::Shard};
+
+const A: u16 = 0;
+const B: u16 = 1;
+const ELSEWHERE: u16 = 2;
+
+fn output(amount: usize) -> Vec<Output> {
+    vec![Output { owner: PublicKey([0; 32]), amount: Amount::new(amount as u64).unwrap() }]
+}
+
+fn in_slot(slot: u16, draft: Draft) -> Payment {
+    let seal = |nonce| Draft { nonce, placement: Placement::Scatter, ..draft.clone() }.seal().unwrap();
+    (0..).map(seal).find(|payment| payment.id().slot() == slot).unwrap()
+}
+
+fn mint(slot: u16) -> Payment {
+    in_slot(slot, Draft::mint(0, output(1)))
+}
+
+fn pay(coins: &[u16], home: u16) -> Payment {
+    let inputs: Vec<Input> = coins.iter().map(|&slot| mint(slot).spend(0)).collect();
+    in_slot(home, Draft::transfer(inputs, output(coins.len())))
+}
+
+/// If any validator takes the first two slots for one shard, they are one until a split.
+fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
+    let joined = submissions.iter().any(|(_, joins_slots)| *joins_slots);
+    let slots: &[(u32, u32)] = if joined { &[(0, 1), (2, 2)] } else { &[(0, 0), (1, 1), (2, 2)] };
+    let shard =
+        |&(first, last): &(u32, u32)| Shard::empty(IdRange { first: first << 16, last: last << 16 | 0xffff });
+    let mut shards: Vec<Shard> = slots.iter().map(shard).collect();
+    let mints = [mint(A), mint(B)];
+    for payment in &mints {
+        let ticket = Ticket { time_us: 1, validator: 0 };
+        let commit = Write::Commit { payment: payment.clone(), ticket, claimed: Vec::new() };
+        shards.iter_mut().for_each(|shard| _ = shard.change(|book| book.apply(&commit)));
+    }
+
+    let coins = mints.iter().map(|mint| mint.id().coin(0)).collect();
+    let checker = Case { shards, coins, submissions, spare_tickets }.checker().threads(2).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn a_retry_races_a_rival() {
+    let payment = pay(&[A], ELSEWHERE);
+    check(vec![(payment.clone(), false), (payment, false), (pay(&[A], A), false)], 1);
+}
+
+#[test]
+fn two_claims_race_a_rival() {
+    check(vec![(pay(&[A, B], ELSEWHERE), false), (pay(&[B], A), false)], 1);
+}
+
+#[test]
+fn crossed_inputs() {
+    check(vec![(pay(&[A, B], A), false), (pay(&[A, B], B), false)], 1);
+}
+
+#[test]
+fn a_rival_comes_and_goes() {
+    check(vec![(pay(&[A, B], A), false), (pay(&[A], ELSEWHERE), false), (pay(&[B], B), false)], 0);
+}
+
+#[test]
+fn a_split_between_tries() {
+    let payment = pay(&[A], B);
+    check(vec![(payment.clone(), true), (payment, false), (pay(&[A], A), false)], 1);
+}

@@ -1,0 +1,280 @@
+//! The states of a few attempts and shards, and every way from one to the next.
+//!
+//! A shard takes a request in one step, as its log makes it. A request once sent may arrive at any later
+//! time, any number of times, or never, so a validator's crash or pause needs no step of its own. A reply
+//! is heard at once or lost: to hear it late is only to send the next request late.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stateright::{Model, Property};
+use tollgate_ledger::{Op, Read, Reply, Ticket, Write};
+use tollgate_payment::{CoinId, Payment, PaymentId, RetryReason, Verdict};
+use tollgate_validator::{Attempt, Call, Effect, World};
+
+use crate::shard::Shard;
+
+pub struct Case {
+    pub shards: Vec<Shard>,
+    pub coins: Vec<CoinId>,
+    /// Each validator's payment, and whether it takes the first two slots for one shard.
+    pub submissions: Vec<(Payment, bool)>,
+    /// How many times in all a validator may go on with a new ticket.
+    pub spare_tickets: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct State {
+    shards: Vec<Arc<Shard>>,
+    validators: Vec<Validator>,
+    /// Every operation that was ever sent, encoded.
+    sent: BTreeSet<Arc<[u8]>>,
+    tickets_drawn: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+enum Validator {
+    /// With the calls that it waits for.
+    Attempting(Attempt, Vec<(Call, Arc<[u8]>)>),
+    Answered(Verdict),
+    /// It said `retry`, or ran out of tickets.
+    Gone,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Action {
+    /// A request arrives, and its validator hears no reply.
+    Arrive(Op),
+    Reply(usize, Call, Op),
+    /// The shard is too busy for this copy of the request.
+    Refuse(usize, Call),
+    GiveUp(usize),
+    /// A shard has seen a ticket on a claim for too long, and asks the home.
+    Resolve(CoinId, PaymentId, Ticket),
+    RaiseFloor(PaymentId, Ticket),
+    Split,
+}
+
+/// What one validator sees, and what it does.
+struct Surroundings<'a> {
+    validator: usize,
+    joins_slots: bool,
+    tickets_drawn: &'a mut u64,
+    effects: Vec<Effect>,
+}
+
+impl World for Surroundings<'_> {
+    fn ticket(&mut self) -> Ticket {
+        *self.tickets_drawn += 1;
+        Ticket { time_us: *self.tickets_drawn, validator: self.validator as u64 }
+    }
+
+    fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
+        one.slot() == other.slot() || (self.joins_slots && one.slot().max(other.slot()) == 1)
+    }
+
+    fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+}
+
+fn encode(op: &Op) -> Arc<[u8]> {
+    borsh::to_vec(op).unwrap().into()
+}
+
+fn decode(bytes: &[u8]) -> Op {
+    borsh::from_slice(bytes).unwrap()
+}
+
+impl State {
+    fn shard(&self, prefix: u32) -> usize {
+        self.shards.iter().position(|shard| shard.range.contains_prefix(prefix)).unwrap()
+    }
+
+    fn read(&self, read: Read) -> Reply {
+        self.shards[self.shard(read.address().prefix())].book().read(&read)
+    }
+
+    fn write(&mut self, prefix: u32, write: &Write) -> Reply {
+        let shard = self.shard(prefix);
+        Arc::make_mut(&mut self.shards[shard]).change(|book| book.apply(write))
+    }
+
+    fn perform(&mut self, op: &Op) -> Reply {
+        match op {
+            Op::Read(read) => self.read(*read),
+            Op::Write(write) => self.write(op.prefix(), write),
+        }
+    }
+
+    fn is_accepted(&self, payment: &Payment) -> bool {
+        self.read(Read::Status(payment.id())) == Reply::Accepted
+    }
+}
+
+impl Case {
+    /// Lets a validator act, and sends what it asks.
+    fn act(&self, state: &mut State, validator: usize, act: impl FnOnce(&mut Attempt, &mut Surroundings)) {
+        let Validator::Attempting(mut attempt, mut calls) = state.validators[validator].clone() else {
+            return;
+        };
+        let mut world = self.surroundings(validator, &mut state.tickets_drawn);
+        act(&mut attempt, &mut world);
+        let effects = world.effects;
+        calls.retain(|(call, _)| attempt.wants(*call));
+        state.validators[validator] = Validator::Attempting(attempt, calls);
+        self.carry_out(state, validator, effects);
+    }
+
+    fn surroundings<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> Surroundings<'a> {
+        Surroundings {
+            validator,
+            joins_slots: self.submissions[validator].1,
+            tickets_drawn,
+            effects: Vec::new(),
+        }
+    }
+
+    fn carry_out(&self, state: &mut State, number: usize, effects: Vec<Effect>) {
+        let (validator, most_tickets) =
+            (&mut state.validators[number], self.submissions.len() as u64 + self.spare_tickets);
+        if state.tickets_drawn > most_tickets {
+            (state.tickets_drawn, *validator) = (most_tickets, Validator::Gone);
+        }
+        for effect in effects {
+            match (effect, &mut *validator) {
+                (Effect::Ask { call, op, .. }, Validator::Attempting(_, calls)) => {
+                    calls.push((call, encode(&op)));
+                    state.sent.extend(matches!(op, Op::Write(_)).then(|| encode(&op)));
+                }
+                (Effect::Tell(write), _) => _ = state.sent.insert(encode(&Op::Write(write))),
+                (Effect::Answer(Verdict::Retry(_)), _) => *validator = Validator::Gone,
+                (Effect::Answer(verdict), _) => *validator = Validator::Answered(verdict),
+                (Effect::Ask { .. } | Effect::Contested { .. }, _) => {}
+            }
+        }
+    }
+
+    fn accepted<'a>(&'a self, state: &State) -> Vec<&'a Payment> {
+        let mut payments: Vec<_> = self.submissions.iter().map(|(payment, _)| payment).collect();
+        payments.dedup();
+        payments.retain(|payment| state.is_accepted(payment));
+        payments
+    }
+
+    fn coins_are_sound(&self, state: &State) -> bool {
+        let accepted = self.accepted(state);
+        let mut present = accepted.len() as u64;
+        let all_or_nothing = self.coins.iter().all(|&coin| {
+            let spends = |payment: &&&Payment| payment.inputs().any(|input| input.coin == coin);
+            let spenders: Vec<PaymentId> =
+                accepted.iter().filter(spends).map(|payment| payment.id()).collect();
+            let found = state.read(Read::Coin(coin));
+            present += u64::from(found != Reply::Spent);
+            match (&spenders[..], found) {
+                ([], Reply::Present { .. }) | ([_], Reply::Spent) => true,
+                (&[spender], Reply::Present { holder, .. }) => holder == Some(spender),
+                _ => false,
+            }
+        });
+        all_or_nothing && present == state.shards.iter().map(|shard| shard.book().coin_count()).sum::<u64>()
+    }
+
+    fn answers_are_true(&self, state: &State) -> bool {
+        state.validators.iter().zip(&self.submissions).all(|(validator, (payment, _))| match validator {
+            Validator::Answered(Verdict::Rejected(rejection)) => {
+                let coin = payment.input(rejection.input.unwrap()).coin;
+                let spends =
+                    |rival: &&Payment| *rival != payment && rival.inputs().any(|input| input.coin == coin);
+                self.accepted(state).iter().any(spends)
+            }
+            Validator::Answered(_) => state.is_accepted(payment),
+            Validator::Attempting(..) | Validator::Gone => true,
+        })
+    }
+}
+
+impl Model for Case {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let shards = self.shards.iter().cloned().map(Arc::new).collect();
+        let mut state = State { shards, validators: Vec::new(), sent: BTreeSet::new(), tickets_drawn: 0 };
+        for (validator, (payment, _)) in self.submissions.iter().enumerate() {
+            let mut world = self.surroundings(validator, &mut state.tickets_drawn);
+            let attempt = Attempt::begin(payment.clone(), &mut world);
+            let effects = world.effects;
+            state.validators.push(Validator::Attempting(attempt, Vec::new()));
+            self.carry_out(&mut state, validator, effects);
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for (number, validator) in state.validators.iter().enumerate() {
+            let Validator::Attempting(_, calls) = validator else { continue };
+            actions.push(Action::GiveUp(number));
+            for (call, op) in calls {
+                actions.extend([Action::Reply(number, *call, decode(op)), Action::Refuse(number, *call)]);
+            }
+        }
+        for op in state.sent.iter().map(|op| decode(op)) {
+            if let Op::Write(Write::Claim { payment, ticket, input }) = op {
+                let is_held = matches!(state.read(Read::Coin(input.coin)), Reply::Present { holder, .. } if holder == Some(payment));
+                actions.extend(is_held.then_some(Action::Resolve(input.coin, payment, ticket)));
+            }
+            if let Op::Write(Write::Commit { ref payment, ticket, .. }) = op {
+                actions.push(Action::RaiseFloor(payment.id(), ticket));
+            }
+            actions.push(Action::Arrive(op));
+        }
+        actions.extend(state.shards[0].range.contains_prefix(1 << 16).then_some(Action::Split));
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::Arrive(op) => _ = state.perform(&op),
+            Action::Reply(validator, call, op) => {
+                let reply = state.perform(&op);
+                self.act(&mut state, validator, |attempt, world| attempt.hear(call, reply, world));
+            }
+            Action::Refuse(validator, call) => {
+                let busy = Reply::Busy(RetryReason::Overloaded);
+                self.act(&mut state, validator, |attempt, world| attempt.hear(call, busy, world));
+            }
+            Action::GiveUp(validator) => {
+                self.act(&mut state, validator, |attempt, world| attempt.give_up(world))
+            }
+            Action::Resolve(coin, payment, ticket) => {
+                let write = match state.write(payment.prefix(), &Write::Abort { payment, ticket }) {
+                    Reply::Accepted => Write::Settle { coin },
+                    _ => Write::Release { coin, ticket },
+                };
+                state.sent.insert(encode(&Op::Write(write)));
+            }
+            Action::RaiseFloor(payment, ticket) => {
+                _ = state.write(payment.prefix(), &Write::RaiseFloor(ticket))
+            }
+            Action::Split => {
+                let child = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
+                state.shards.push(Arc::new(child));
+            }
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a coin is free, or marked for its one spender", Self::coins_are_sound),
+            Property::always("final answers are true", Self::answers_are_true),
+            Property::sometimes("the first wins", |case: &Self, state: &State| {
+                state.is_accepted(&case.submissions[0].0)
+            }),
+            Property::sometimes("the first is rejected", |_, state: &State| {
+                matches!(state.validators[0], Validator::Answered(Verdict::Rejected(_)))
+            }),
+        ]
+    }
+}

@@ -1,0 +1,67 @@
+//! A few hundred seeds. `tollgate-sim` runs more.
+
+use tollgate_sim::{run, run_all};
+
+/// A run that never gets to these says nothing about them.
+const MUST_BE_REACHED: &[&str] = &[
+    "attempt: aborted",
+    "attempt: an input had left home",
+    "attempt: gave way to a holder",
+    "attempt: the ticket was dead",
+    "checkpoint: abandoned",
+    "checkpoint: finished",
+    "desk: parked requests evicted",
+    "desk: the log overruled the screening",
+    "directory: dropping a lost replica",
+    "directory: node back after being given up",
+    "directory: node replaced by a join",
+    "fault: a disk lost",
+    "fault: a disk rolled back",
+    "fault: rolled back to before a move",
+    "fault: rolled back to before a split",
+    "greeting: a letter of another start dropped",
+    "ledger: floor raised",
+    "ledger: history ahead of the coins ignored",
+    "move: a replica buried",
+    "move: history forgotten",
+    "move: leadership handed over",
+    "move: undone",
+    "network: lost with its relay",
+    "rejoin: a blank replica",
+    "rejoin: a removed replica answered",
+    "rejoin: asked afresh",
+    "rejoin: learned of a commit from a witness",
+    "rejoin: the fence refused a vote",
+    "rejoin: vouched for",
+    "resolver: released",
+    "resolver: settled",
+    "restart: a group born again",
+    "restart: a snapshot was in place, and the old log not yet cleared",
+    "snapshot: abandoned",
+    "snapshot: replaced a state",
+    "split: claims went with the child",
+    "split: parked requests followed their range",
+    "split: the child must rejoin",
+    "validator: a late grant released",
+    "validator: clock moved past a floor",
+    "validator: read a claimed coin",
+];
+
+#[test]
+fn the_promises_hold_and_the_rare_branches_are_reached() {
+    let report = run_all(0..300, 1, |_| {});
+    assert_eq!(report.failures, []);
+    let missed: Vec<_> = MUST_BE_REACHED.iter().filter(|it| !report.reached.contains_key(*it)).collect();
+    assert!(missed.is_empty(), "never reached: {missed:?}");
+    let excused = report.reached.get("script: a majority was lost for good").unwrap_or(&0);
+    assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..12 {
+        let elsewhere = std::thread::spawn(move || run(seed));
+        assert_eq!(run(seed), elsewhere.join().unwrap());
+    }
+    assert_ne!(run(0).fingerprint, run(1).fingerprint);
+}
