@@ -1,7 +1,7 @@
 //! The range map: where to send a request for an ID.
 //!
 //! It is only a hint, pieced together from the directory and from redirects in any order. That is safe
-//! to merge because every part moves one way: shards only appear, and versions and terms only grow.
+//! to merge because every part moves one way: shards only appear, and versions and leaders' terms only grow.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,8 @@ impl Route {
         if changed {
             self.membership = other.membership.clone();
         }
-        let elected = (other.term, other.leader.is_some()) > (self.term, self.leader.is_some());
+        // A term without a leader is no news: the candidate may crash before it has synced that term.
+        let elected = other.leader.is_some() && (self.leader.is_none() || other.term > self.term);
         if elected {
             (self.term, self.leader) = (other.term, other.leader);
         }
