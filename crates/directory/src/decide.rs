@@ -5,7 +5,7 @@ use tollgate_topology::{NodeId, Now};
 
 use crate::{
     Access, Command, Node, Profile, Refusal, Standing, View,
-    cluster::{Cluster, Host},
+    cluster::{Cluster, Group, Host},
     planner::TAKE_UP_TO_PERCENT,
     state::{Entry, State},
     view::Fact,
@@ -135,8 +135,13 @@ fn check_drain(leaver: &Host, cluster: &Cluster) -> Result<(), Refusal> {
 }
 
 fn check_removal(node: NodeId, cluster: &Cluster) -> Result<(), Refusal> {
+    let has_majority_up = |group: &Group| {
+        2 * group.voters().filter(|&it| cluster.hosts[it].is_up()).count() > group.voters().count()
+    };
     match cluster.groups_on(node).count() {
         replicas @ 1.. if cluster.hosts[node].is_up() => Err(Refusal::NotDrained(replicas as u32)),
+        // Two dead partners must not keep each other from being removed.
+        _ if cluster.groups_on(node).all(has_majority_up) => Ok(()),
         _ => check_partners(node, cluster),
     }
 }
