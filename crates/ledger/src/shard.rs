@@ -26,6 +26,8 @@ pub struct Shard<H> {
     stats: Stats,
     sampled_prefixes: Vec<u32>,
     next_look_at_claims: Now,
+    /// Whether the book has come from a checkpoint since the last look.
+    restored: bool,
     /// When to raise the floor, and to where.
     next_floor: (Now, Option<Ticket>),
 }
@@ -44,6 +46,7 @@ impl<H: History> Shard<H> {
             stats: Stats::default(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
+            restored: false,
             next_floor: (Now::ZERO, None),
         }
     }
@@ -101,7 +104,13 @@ impl<H: History> Shard<H> {
     /// Followers look too, so that a new leader need not start the clock again.
     fn look_at_claims(&mut self, now: Now) -> Vec<Stale> {
         let (mut stale, mut oldest) = (Vec::new(), Duration::ZERO);
-        for (coin, payment, ticket, age) in self.book.ticket_ages(now) {
+        // A snapshot does not say how old its claims are, and a move must not start their clock again.
+        let since = if std::mem::take(&mut self.restored) {
+            now.saturating_sub(self.tuning.resolve_after)
+        } else {
+            now
+        };
+        for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
             oldest = oldest.max(age);
             if age >= self.tuning.resolve_after && self.desk.is_some() {
                 stale.push(Stale { coin, payment, ticket });
@@ -203,6 +212,7 @@ impl<H: History> Machine for Shard<H> {
 
     fn restore_piece(&mut self, piece: &[u8]) {
         self.book.restore_piece(piece);
+        self.restored = true;
     }
 
     fn size_bytes(&self) -> u64 {

@@ -182,11 +182,11 @@ impl<H: History> Book<H> {
         if !surely_new && self.record(&id).is_some() {
             return Err(Reply::Accepted);
         }
-        // The input comes first: a new ticket would only meet it again.
-        fault.map_or_else(
-            || self.check_alive(id, ticket),
-            |(input, obstacle)| Err(Reply::Refused { input, obstacle }),
-        )
+        // A new ticket would only wait for the same parent again, and its client never learn why.
+        if !matches!(fault, Some((_, Obstacle::ParentUnseen))) {
+            self.check_alive(id, ticket)?;
+        }
+        fault.map_or(Ok(()), |(input, obstacle)| Err(Reply::Refused { input, obstacle }))
     }
 
     /// Whether `payment` may take the input, and if so whether the coin is here and unclaimed.
@@ -283,13 +283,17 @@ impl<H: History> Book<H> {
         }
     }
 
-    /// Every ticket on a claim, with how long this replica has known of it. In no particular order.
-    pub(crate) fn ticket_ages(&mut self, now: Now) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
+    /// Every ticket on a claim, with its age. A new one is taken to date from `since`. In no particular order.
+    pub(crate) fn ticket_ages(
+        &mut self,
+        now: Now,
+        since: Now,
+    ) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
         self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets })| {
             let holder = *holder;
             tickets
                 .iter_mut()
-                .map(move |(ticket, seen)| (*coin, holder, *ticket, now - *seen.get_or_insert(now)))
+                .map(move |(ticket, seen)| (*coin, holder, *ticket, now - *seen.get_or_insert(since)))
         })
     }
 

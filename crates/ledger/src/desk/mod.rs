@@ -21,6 +21,9 @@ use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write};
 
+/// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
+const MAX_QUEUED_ENTRIES: usize = 16;
+
 /// Timings and bounds, for each shard. None of them bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -242,8 +245,8 @@ impl Desk {
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,
             _ => 4,
         };
-        (is_new && self.queued_bytes >= share * self.tuning.max_queued_bytes)
-            .then_some(RetryReason::Overloaded)
+        let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
+        (is_new && self.queued_bytes >= share * room).then_some(RetryReason::Overloaded)
     }
 
     fn enqueue(&mut self, range: IdRange, pending: Pending) {
