@@ -30,7 +30,7 @@ those gave a wrong answer; all were stalls.
   same time from the directory's own model, in de8ab98.
 - **A payment with an unseen parent was told `no_majority` for ever** (seed 10, with a quick resolver). Its ticket
   was aborted while it was parked, the home reported the dead ticket before the missing parent, and so each
-  new ticket began the wait again. The home now reports the input first.
+  new ticket began the wait again. The home now reports the missing parent first.
 - **A group with a majority could not elect a leader, because only a removed member knew of its removal** (seed
   11, five replicas). `raft` applies a membership change when it learns of the commit, and does not sync the
   commit index. The removed replica deleted itself; the others restarted, forgot the commit, and went on counting
@@ -46,3 +46,17 @@ those gave a wrong answer; all were stalls.
 - **A retried payment queued behind itself** (seeds 1706 and 1763). Its new claims were parked as rivals of its old
   ones, which overflowed the parking, which caused another retry. Claims for one payment no longer wait for
   each other.
+
+These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were stalls.
+
+- **A validator stopped talking to a healthy shard for good** (seed 1126). Maps keep the highest term that they
+  hear of. A candidate told of its new term, crashed before syncing it, and the old leader carried on in the
+  term below, so all news of that leader looked stale. Maps now ignore a term that has no leader.
+- **Two dead nodes kept each other from being removed** (seeds 1295, 8227, 9372; five replicas). The directory
+  took them for an outage and repaired nothing, and refused to remove either while its partner was down. A dead node
+  can now be removed whenever its groups have a majority without it.
+- **A move started a claim's clock again** (seed 1868: still there 10 s after the last fault). The new replica got
+  the claim in a snapshot and was made leader at once. Claims from a snapshot now count as old.
+- **A slow shard never worked off its queue** (seeds 1763, 5272, 7383, 7717). With small entries, the bound in
+  bytes let in more than the log could take before validators gave up and asked again. The default sizes cannot
+  do this, but a tuned one could. The queue is now also bounded by a number of entries.

@@ -50,7 +50,11 @@ impl World {
     /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
     /// nothing promises progress. A new member helps only once some survivor knows of it.
     fn has_lost_a_majority(&self) -> bool {
-        let is_lost = |members: &Membership| !is_majority(members, |node| self.server_of(node).is_some());
+        let exists = |node| self.server_of(node).is_some();
+        let is_lost = |members: &Membership| {
+            !members.nodes().all(exists)
+                && !is_majority(members, |node| exists(node) && self.chronicle.is_current(node))
+        };
         self.chronicle.groups.iter().any(|(id, group)| {
             let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
             let is_known = routes.any(|route| route.group == *id && route.membership == group.membership);
