@@ -10,7 +10,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::Answer;
 use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag, v1};
@@ -21,6 +21,9 @@ use crate::quota::Share;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
+/// A write costs as much as hundreds of answers in it, so a stream with this many to come pauses after each.
+const BUSY_QUESTIONS: usize = 32;
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
 
 /// What a stream is given when it opens.
 pub(crate) struct Opening {
@@ -40,6 +43,7 @@ struct Stream {
     credential_check: Interval,
     unanswered: usize,
     held_bytes: Arc<AtomicUsize>,
+    paused_until: Option<Instant>,
     /// Once set, nothing more is read, and the stream ends in this way when all is answered.
     ending: Option<Result<(), Status>>,
 }
@@ -57,6 +61,7 @@ impl Opening {
             credential_check,
             unanswered: 0,
             held_bytes,
+            paused_until: None,
             ending: None,
         };
         futures::stream::try_unfold(stream, |mut stream| async {
@@ -82,7 +87,7 @@ impl Stream {
                 () = self.opening.stopping.cancelled(), if open => {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
-                Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
+                Some(reply) = next_reply(&mut self.replies, self.paused_until) => return Ok(Some(self.gather(reply))),
                 batch = self.opening.questions.message(), if open && has_room => {
                     self.ending = match batch {
                         Ok(Some(batch)) => self.ask(batch).err().map(Err),
@@ -117,8 +122,19 @@ impl Stream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
+        self.paused_until = (self.unanswered >= BUSY_QUESTIONS).then(|| Instant::now() + BUSY_PAUSE);
         v1::Answers::pack(answers)
     }
+}
+
+async fn next_reply(
+    replies: &mut UnboundedReceiver<Vec<(Tag, Answer)>>,
+    paused_until: Option<Instant>,
+) -> Option<Vec<(Tag, Answer)>> {
+    if let Some(instant) = paused_until.filter(|instant| *instant > Instant::now()) {
+        sleep_until(instant).await;
+    }
+    replies.recv().await
 }
 
 /// A batch's payments. One parked payment keeps them all in memory, so they count until the last is dropped.

@@ -48,6 +48,18 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
 }
 
 #[tokio::test]
+async fn a_busy_stream_holds_no_answer_back_for_the_sake_of_later_ones() {
+    let mut door = Door::open().await;
+    let (questions, mut answers) = door.stream().await;
+    questions.send((0..100).map(|tag| submission(tag, 10))).await.unwrap();
+    let (_, replier) = door.next_asked().await;
+    for tag in 0..100 {
+        replier.send(vec![(tag, ACCEPTED)]);
+        assert_eq!(answers.next().await.unwrap(), [(tag, ACCEPTED)]);
+    }
+}
+
+#[tokio::test]
 async fn unary_calls_get_the_same_answers() {
     let mut door = Door::open().await;
     let mut grpc = TollgateClient::new(channel(&door).await);
