@@ -60,3 +60,17 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
 - **A slow shard never worked off its queue** (seeds 1763, 5272, 7383, 7717). With small entries, the bound in
   bytes let in more than the log could take before validators gave up and asked again. The default sizes cannot
   do this, but a tuned one could. The queue is now also bounded by a number of entries.
+
+## Found by faults on real processes
+
+- **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims
+  outlived their 10 s). A claim is resolved by its own shard's leader, which sent the Abort only to the home's leader.
+  With those two cut from each other and a third zone talking to both, neither stepped down. Now, when a leader has
+  been silent for 1.2 s and a follower still names it, requests and replies go by way of that follower.
+- **A starved cluster collapsed and stayed down** (`scale-out`, seed 1, with half a core for each node: 1% of the work
+  was useful, and claims lived 86 s). Nothing limited work in flight by how fast it finished, so every attempt passed its
+  deadline, released its claims and was sent again, and each request was also copied every second. Now a validator lets
+  a shard whose writes are mostly slower than 150 ms owe only as many replies as it gives in 200 ms, and sends it no
+  copies. Settle and Release are never refused.
+- **`input_held` with no rival** (`empty-disk`, seed 1). A Commit that waited too long behind its own copy blamed
+  another payment. It now says `overloaded`.

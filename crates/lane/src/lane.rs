@@ -96,7 +96,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         let mut host = Host::start(now, start, tuning.replica, random.next_u64(), disk, founding, blank)?;
         known.routes().for_each(|route| host.heed(route));
 
-        let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64() };
+        let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64(), via: None };
         Ok(Self {
             me,
             lanes: origin.lanes,
@@ -158,11 +158,12 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         match message {
-            Message::Requests { group, lane, validator, requests } => {
-                self.take_requests(now, group, Requester { node: from, lane, validator }, requests);
+            Message::Requests { group, from: requester, requests } => {
+                self.take_requests(now, group, requester, requests);
             }
-            Message::Replies { group, validator, replies, .. } if validator == self.me.validator => {
-                self.validator.take_replies(now, from, group, replies);
+            Message::Replies { to, .. } if to.node != self.me.node => self.outbox.push((to.node, message)),
+            Message::Replies { group, to, replies } if to.validator == self.me.validator => {
+                self.validator.take_replies(now, group, replies);
             }
             Message::Probe { group, lane } => {
                 let local = self.host.shard_covering(group.first()).and_then(|group| self.host.route(group));
@@ -170,7 +171,9 @@ impl<D: Disk + History + 'static> Lane<D> {
                 let serving = self.host.leads(route.group);
                 self.outbox.push((from, Message::Route { lane, route, serving }));
             }
-            Message::Route { route, serving, .. } => self.validator.learn(&route, serving),
+            Message::Route { route, serving, .. } => {
+                self.validator.take_probe_answer(now, from, &route, serving)
+            }
             Message::Replica(message) => self.host.receive(now, from, message),
             Message::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
                 Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
@@ -195,11 +198,15 @@ impl<D: Disk + History + 'static> Lane<D> {
             Some(Group::Shard(shard)) => shard.take(now, from, requests),
             _ => Err(requests),
         };
-        if let Err(requests) = taken {
-            let replies =
-                requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
-            self.outbox.push(replies_to(from, group, replies.collect()));
+        let Err(requests) = taken else { return };
+        let me = self.me.node;
+        let leader = self.host.route(group).and_then(|route| route.serving_node());
+        if let Some(leader) = leader.filter(|&leader| from.via == Some(me) && leader != me) {
+            return self.outbox.push((leader, Message::Requests { group, from, requests }));
         }
+        let replies =
+            requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
+        self.outbox.push(replies_to(from, group, replies.collect()));
     }
 
     /// Does all that can be done now, and adds the effects to `output`.
@@ -243,7 +250,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         if routes != self.routes {
             self.agent.hurry();
             let shards = routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
-            shards.for_each(|route| self.validator.learn(route, false));
+            shards.for_each(|route| self.validator.learn(route));
             self.routes = routes;
         }
     }
@@ -266,7 +273,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 Event::Route(route) => {
                     self.host.heed(&route);
                     if route.group != GroupId::DIRECTORY {
-                        self.validator.learn(&route, false);
+                        self.validator.learn(&route);
                     }
                 }
                 Event::ViewChanged => output.view_changed = true,
@@ -275,12 +282,12 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn poll_validator(&mut self, now: Now, output: &mut Output) {
-        let Requester { lane, validator, .. } = self.me;
         self.outbox.extend(self.validator.dispatch(now).map(|(to, dispatch)| match dispatch {
-            Dispatch::Requests(group, requests) => {
-                (to, Message::Requests { group, lane, validator, requests })
+            Dispatch::Requests { group, requests, detour } => {
+                let from = Requester { via: detour.then_some(to), ..self.me };
+                (to, Message::Requests { group, from, requests })
             }
-            Dispatch::Probe(group) => (to, Message::Probe { group, lane }),
+            Dispatch::Probe(group) => (to, Message::Probe { group, lane: self.me.lane }),
         }));
         output.answers.append(&mut self.validator.output.answers);
         output.contested.append(&mut self.validator.output.contested);
@@ -348,5 +355,5 @@ impl<D: Disk + History + 'static> Lane<D> {
 }
 
 fn replies_to(to: Requester, group: GroupId, replies: Vec<(u64, Reply)>) -> (NodeId, Message) {
-    (to.node, Message::Replies { group, lane: to.lane, validator: to.validator, replies })
+    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies })
 }

@@ -9,14 +9,12 @@ use tollgate_topology::{GroupId, Route};
 pub enum Message {
     Requests {
         group: GroupId,
-        lane: u8,
-        validator: u64,
+        from: Requester,
         requests: Vec<Request>,
     },
     Replies {
         group: GroupId,
-        lane: u8,
-        validator: u64,
+        to: Requester,
         replies: Vec<(u64, Reply)>,
     },
     /// Who leads the shard that has this group's first prefix?
@@ -62,7 +60,7 @@ impl Message {
             Self::Requests { group, .. } | Self::Probe { group, .. } | Self::Inspect { group, .. } => {
                 group.lane_key()
             }
-            Self::Replies { lane, .. }
+            Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Replica(message) => message.group().lane_key(),

@@ -109,6 +109,8 @@ pub struct Requester {
     pub node: NodeId,
     pub lane: u8,
     pub validator: u64,
+    /// The follower by way of which it talks to a leader that it cannot reach.
+    pub via: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

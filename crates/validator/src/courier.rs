@@ -1,29 +1,29 @@
 //! Getting each request to the leader of its ID, and its reply back.
 //!
-//! A request may rightly go unanswered for seconds, parked at a shard, so silence about one request says
-//! little. Silence from a whole shard says more: then the courier asks its members who leads, and when that
-//! has changed it sends everything outstanding again. A slow timer covers requests that were simply lost.
+//! When a shard falls silent the courier asks its members who leads, and when that has changed it sends
+//! everything outstanding again. A slow timer covers requests that were simply lost. It also limits new
+//! work for a shard that is down or congested: work that waits past its deadline is only thrown away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slab::Slab;
 use tollgate_ledger::{Op, Reply, Request};
+use tollgate_payment::RetryReason;
+use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
 
-/// A shard that owes replies and has been silent for this long is asked who leads it.
-const SUSPECT_AFTER: Duration = Duration::from_millis(200);
-const PROBE_INTERVAL: Duration = Duration::from_millis(25);
+use crate::contact::{Contact, Period};
+
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// After this much silence, new work for the shard is turned away, so that it cannot crowd out the rest.
-const DOWN_AFTER: Duration = Duration::from_secs(2);
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
 const PLACE_BITS: u32 = 24;
 
 /// Something to send to a node.
 #[derive(Debug)]
 pub enum Dispatch {
-    Requests(GroupId, Vec<Request>),
+    /// On a `detour`, the node is a follower that is to pass them on.
+    Requests { group: GroupId, requests: Vec<Request>, detour: bool },
     /// Who leads the shard that starts at this group's first prefix?
     Probe(GroupId),
 }
@@ -33,10 +33,13 @@ pub(crate) struct Courier<T> {
     pub map: RangeMap,
     calls: Slab<Outstanding<T>>,
     issued: u64,
-    outbox: BTreeMap<(NodeId, GroupId), Vec<Request>>,
+    outbox: BTreeMap<GroupId, Vec<Request>>,
     probes: Vec<(NodeId, GroupId)>,
-    shards: BTreeMap<GroupId, Contact>,
-    down: Vec<IdRange>,
+    contacts: BTreeMap<GroupId, Contact>,
+    /// In ID order, and nearly always empty.
+    limits: Vec<Limit>,
+    /// What the replies that are being taken have shown.
+    replies: Period,
     /// Some call may now have a better place to go.
     news: bool,
 }
@@ -44,24 +47,46 @@ pub(crate) struct Courier<T> {
 struct Outstanding<T> {
     purpose: T,
     request: Request,
-    /// `None` while the leader is unknown.
+    /// The shard and the leader that it was meant for. `None` if it has to go again.
     sent_to: Option<(NodeId, GroupId)>,
     sent: Now,
 }
 
-#[derive(Default)]
-struct Contact {
-    /// Since when it has owed a reply and given none.
-    silent_since: Option<Now>,
-    /// The leader in the map has denied it, and nobody has owned up since.
-    leaderless: bool,
-    next_probe: Now,
+struct Limit {
+    range: IdRange,
+    calls_left: usize,
+    reason: RetryReason,
 }
 
 impl<T> Courier<T> {
     pub fn new(map: RangeMap) -> Self {
-        let (calls, outbox, probes, shards, down) = Default::default();
-        Self { map, calls, issued: 0, outbox, probes, shards, down, news: false }
+        let (calls, outbox, probes, contacts, limits, replies) = Default::default();
+        Self { map, calls, issued: 0, outbox, probes, contacts, limits, replies, news: false }
+    }
+
+    /// Counts new work against the limits of the shards that it needs, or says why it must not start.
+    pub fn admit(&mut self, prefixes: impl Iterator<Item = u32> + Clone) -> Result<(), RetryReason> {
+        if self.limits.is_empty() {
+            return Ok(());
+        }
+        let limit_of = |limits: &[Limit], prefix| {
+            let position = limits.partition_point(|limit| limit.range.last < prefix);
+            limits.get(position).is_some_and(|limit| limit.range.first <= prefix).then_some(position)
+        };
+        let mut limited = prefixes.clone().filter_map(|prefix| limit_of(&self.limits, prefix));
+        if let Some(spent) = limited.find(|&position| self.limits[position].calls_left == 0) {
+            return Err(self.limits[spent].reason);
+        }
+        for prefix in prefixes {
+            if let Some(position) = limit_of(&self.limits, prefix) {
+                self.limits[position].calls_left = self.limits[position].calls_left.saturating_sub(1);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_down(&self, now: Now, prefix: u32) -> bool {
+        self.contacts.get(&self.map.route(prefix).group).is_some_and(|contact| contact.is_down(now))
     }
 
     pub fn ask(&mut self, now: Now, purpose: T, client: ClientId, empty_handed: bool, op: Op) {
@@ -80,25 +105,24 @@ impl<T> Courier<T> {
     }
 
     fn send(&mut self, request: Request) -> Option<(NodeId, GroupId)> {
-        let route = self.map.route(request.op.prefix());
-        let to = (route.serving_node()?, route.group);
-        self.outbox.entry(to).or_default().push(request);
-        Some(to)
+        let (leader, group) = destination(self.map.route(request.op.prefix()))?;
+        self.outbox.entry(group).or_default().push(request);
+        Some((leader, group))
     }
 
     /// Ends the call and returns what it was, unless the reply only says to look elsewhere.
-    pub fn take_reply(&mut self, now: Now, from: NodeId, call: u64, reply: &Reply) -> Option<(T, Op)> {
+    pub fn take_reply(&mut self, now: Now, call: u64, reply: &Reply) -> Option<(T, Op)> {
         let place = (call & ((1 << PLACE_BITS) - 1)) as usize;
         let outstanding = self.calls.get_mut(place).filter(|it| it.request.call == call)?;
         if *reply != Reply::Elsewhere {
-            let Outstanding { purpose, request, .. } = self.calls.remove(place);
+            let Outstanding { purpose, request, sent, .. } = self.calls.remove(place);
+            let logged = matches!((&request.op, reply), (Op::Write(_), Reply::Granted | Reply::Accepted));
+            self.replies.count(logged.then(|| now - sent));
             return Some((purpose, request.op));
         }
-        let denied = outstanding.sent_to.take_if(|(node, _)| *node == from)?;
-        let prefix = outstanding.request.op.prefix();
-        let route = self.map.route(prefix);
-        if route.serving_node().map(|node| (node, route.group)) == Some(denied) {
-            self.shards.entry(route.group).or_default().leaderless = true;
+        let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
+        if destination(self.map.route(prefix)) == Some(denied) {
+            self.contacts.entry(denied.1).or_default().leaderless = true;
             self.probe(now, prefix);
         } else {
             self.news = true;
@@ -106,35 +130,52 @@ impl<T> Courier<T> {
         None
     }
 
-    /// The shard's leader has spoken.
-    pub fn heard(&mut self, group: GroupId) {
-        if let Some(contact) = self.shards.get_mut(&group) {
-            self.news |= contact.leaderless;
-            (contact.silent_since, contact.leaderless) = (None, false);
-            self.down.retain(|range| range.first != group.first());
+    /// The shard's leader has spoken, with the replies that were just taken if any.
+    pub fn heard(&mut self, now: Now, group: GroupId) {
+        let contact = self.contacts.entry(group).or_default();
+        self.news |= contact.leaderless;
+        if contact.is_down(now) {
+            self.limits.retain(|limit| limit.range.first != group.first());
         }
+        contact.heard(&std::mem::take(&mut self.replies));
     }
 
     pub fn learn(&mut self, route: &Route) {
         if self.map.learn(route) {
             self.news = true;
-            self.shards.entry(route.group).or_default().leaderless = false;
+            if let Some(contact) = self.contacts.get_mut(&route.group) {
+                contact.leaderless = false;
+                contact.end_detour();
+            }
         }
     }
 
-    pub fn any_down(&self) -> bool {
-        !self.down.is_empty()
-    }
-
-    pub fn is_down(&self, prefix: u32) -> bool {
-        self.down.iter().any(|range| range.contains_prefix(prefix))
+    /// `serving` says that the node which answers the probe is the leader.
+    pub fn take_probe_answer(&mut self, now: Now, from: NodeId, route: &Route, serving: bool) {
+        self.learn(route);
+        let leader = self.map.route(route.range.first).serving_node();
+        let Some(contact) = self.contacts.get_mut(&route.group) else { return };
+        if serving {
+            self.news |= contact.end_detour();
+            self.heard(now, route.group);
+        } else if leader.is_some()
+            && leader == route.leader
+            && leader != Some(from)
+            && contact.offer_detour(now, from)
+        {
+            reached("courier: took a detour");
+            self.news = true;
+            let stuck = self
+                .calls
+                .iter_mut()
+                .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
+            stuck.for_each(|(_, call)| call.sent_to = None);
+        }
     }
 
     fn probe(&mut self, now: Now, prefix: u32) {
         let route = self.map.route(prefix);
-        let contact = self.shards.entry(route.group).or_default();
-        if now >= contact.next_probe {
-            contact.next_probe = now + PROBE_INTERVAL;
+        if self.contacts.entry(route.group).or_default().take_probe(now) {
             self.probes.extend(route.membership.nodes().map(|node| (node, route.group)));
         }
     }
@@ -145,14 +186,16 @@ impl<T> Courier<T> {
             return;
         }
         let mut due = Vec::new();
-        let mut owing = vec![false; self.map.routes().len()];
+        let mut owed = vec![0; self.map.routes().len()];
         for (place, call) in &self.calls {
             let position = self.map.position(call.request.op.prefix());
             let route = &self.map.routes()[position];
-            owing[position] = true;
-            let misdirected = call.sent_to != route.serving_node().map(|node| (node, route.group));
-            let leaderless = || self.shards.get(&route.group).is_some_and(|contact| contact.leaderless);
-            if now >= call.sent + RESEND_AFTER || (misdirected && !leaderless()) {
+            owed[position] += 1;
+            let is = |state: fn(&Contact) -> bool| self.contacts.get(&route.group).is_some_and(state);
+            // What a congested shard owes is most likely in its queue, where a copy would only add to it.
+            let lost =
+                now >= call.sent + RESEND_AFTER && (!is(Contact::is_congested) || !wanted(&call.purpose));
+            if lost || (call.sent_to != destination(route) && !is(|contact| contact.leaderless)) {
                 due.push((call.request.call, place));
             }
         }
@@ -167,24 +210,25 @@ impl<T> Courier<T> {
             }
         }
         if ticked {
-            self.watch_shards(now, &owing);
+            self.watch_shards(now, &owed);
         }
     }
 
-    fn watch_shards(&mut self, now: Now, owing: &[bool]) {
+    fn watch_shards(&mut self, now: Now, owed: &[usize]) {
         let mut suspects = Vec::new();
-        let was_down = std::mem::take(&mut self.down);
-        for (route, &owing) in self.map.routes().iter().zip(owing) {
-            if !owing && !was_down.iter().any(|range| range.overlaps(&route.range)) {
-                self.shards.remove(&route.group);
-                continue;
+        self.limits.clear();
+        self.contacts
+            .retain(|group, contact| owed[self.map.position(group.first())] > 0 || contact.is_troubled(now));
+        for (route, _) in self.map.routes().iter().zip(owed).filter(|(_, owed)| **owed > 0) {
+            self.contacts.entry(route.group).or_default();
+        }
+        for (group, contact) in &mut self.contacts {
+            let position = self.map.position(group.first());
+            let route = &self.map.routes()[position];
+            if let Some((calls_left, reason)) = contact.tick(now, owed[position]) {
+                self.limits.push(Limit { range: route.range, calls_left, reason });
             }
-            let contact = self.shards.entry(route.group).or_default();
-            let silence = now - *contact.silent_since.get_or_insert(now);
-            if silence >= DOWN_AFTER {
-                self.down.push(route.range);
-            }
-            if silence >= SUSPECT_AFTER || contact.leaderless || route.serving_node().is_none() {
+            if contact.wants_probe(now) || route.serving_node().is_none() {
                 suspects.push(route.range.first);
             }
         }
@@ -192,8 +236,16 @@ impl<T> Courier<T> {
     }
 
     pub fn dispatch(&mut self) -> impl Iterator<Item = (NodeId, Dispatch)> {
-        let requests = std::mem::take(&mut self.outbox).into_iter();
-        let requests = requests.map(|((node, group), requests)| (node, Dispatch::Requests(group, requests)));
-        requests.chain(self.probes.drain(..).map(|(node, group)| (node, Dispatch::Probe(group))))
+        let Self { map, outbox, contacts, probes, .. } = self;
+        let requests = std::mem::take(outbox).into_iter().filter_map(|(group, requests)| {
+            let detour = contacts.get(&group).and_then(Contact::detour);
+            let to = detour.or(map.route(group.first()).serving_node())?;
+            Some((to, Dispatch::Requests { group, requests, detour: detour.is_some() }))
+        });
+        requests.chain(probes.drain(..).map(|(node, group)| (node, Dispatch::Probe(group))))
     }
+}
+
+fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
+    Some((route.serving_node()?, route.group))
 }

@@ -6,6 +6,7 @@
 //! the look-ups.
 
 mod attempt;
+mod contact;
 mod courier;
 mod tickets;
 mod validator;

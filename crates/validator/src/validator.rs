@@ -94,7 +94,7 @@ impl Validator {
 
     /// Gives exactly one answer with this tag, by the deadline.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, question: Question<Payment>) {
-        if let Some(reason) = self.refusal(&question) {
+        if let Err(reason) = self.admit(&question) {
             return self.output.answers.push((tag, question.deferred(retry_later(reason))));
         }
         self.start(now, tag, client, |world| match question {
@@ -104,23 +104,24 @@ impl Validator {
         });
     }
 
-    fn refusal(&self, question: &Question<Payment>) -> Option<RetryReason> {
-        let is_down = |id: PaymentId| self.courier.is_down(id.prefix());
-        let needs_one_down = self.courier.any_down()
-            && match question {
-                Question::Submit(it) => {
-                    is_down(it.id()) || it.inputs().any(|input| is_down(input.coin.payment))
-                }
-                Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => is_down(*payment),
-            };
-        let crowded = self.tasks.len() >= self.tuning.max_tasks;
-        needs_one_down.then_some(RetryReason::NoMajority).or(crowded.then_some(RetryReason::Overloaded))
+    fn admit(&mut self, question: &Question<Payment>) -> Result<(), RetryReason> {
+        match question {
+            _ if self.tasks.len() >= self.tuning.max_tasks => Err(RetryReason::Overloaded),
+            Question::Submit(payment) => {
+                let elsewhere =
+                    payment.inputs().map(|it| it.coin.payment).filter(|it| it.slot() != payment.id().slot());
+                self.courier.admit(elsewhere.chain([payment.id()]).map(|id| id.prefix()))
+            }
+            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => {
+                self.courier.admit([payment.prefix()].into_iter())
+            }
+        }
     }
 
     /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
     /// it never gives the answer.
     pub fn resolve(&mut self, now: Now, stale: Stale) {
-        if self.courier.is_down(stale.payment.prefix()) || !self.resolving.insert(stale) {
+        if self.courier.is_down(now, stale.payment.prefix()) || !self.resolving.insert(stale) {
             return;
         }
         self.start(now, 0, ClientId(0), |world| {
@@ -144,12 +145,10 @@ impl Validator {
         });
     }
 
-    pub fn take_replies(&mut self, now: Now, from: NodeId, group: GroupId, replies: Vec<(u64, Reply)>) {
-        if replies.last().is_some_and(|(_, reply)| *reply != Reply::Elsewhere) {
-            self.courier.heard(group);
-        }
+    pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, Reply)>) {
+        let from_leader = replies.iter().any(|(_, reply)| *reply != Reply::Elsewhere);
         for (call, reply) in replies {
-            let Some((purpose, op)) = self.courier.take_reply(now, from, call, &reply) else { continue };
+            let Some((purpose, op)) = self.courier.take_reply(now, call, &reply) else { continue };
             if let Reply::Dead { floor } = reply {
                 self.tickets.pass(now, floor);
             }
@@ -160,6 +159,9 @@ impl Validator {
                 reached("validator: a late grant released");
                 self.courier.tell(Op::Write(Write::Release { coin: input.coin, ticket }));
             }
+        }
+        if from_leader {
+            self.courier.heard(now, group);
         }
     }
 
@@ -183,12 +185,13 @@ impl Validator {
         }
     }
 
-    /// `serving` says that the news comes from the shard's leader.
-    pub fn learn(&mut self, route: &Route, serving: bool) {
+    pub fn learn(&mut self, route: &Route) {
         self.courier.learn(route);
-        if serving {
-            self.courier.heard(route.group);
-        }
+    }
+
+    /// `serving` says that the node which answers is the shard's leader.
+    pub fn take_probe_answer(&mut self, now: Now, from: NodeId, route: &Route, serving: bool) {
+        self.courier.take_probe_answer(now, from, route, serving);
     }
 
     pub fn map(&self) -> &RangeMap {

@@ -196,7 +196,10 @@ impl Desk {
                     .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
                 match (contested, self.refusal(&pending.write, is_new)) {
                     (Some((_, coin)), _) => {
-                        (Awaited::Coin(coin), patience, Reply::Busy(RetryReason::InputHeld))
+                        // It may be waiting for a copy of itself, and then only the log is to blame.
+                        let is_own = self.taking.get(&coin).copied() == payment_of(&pending.write);
+                        let reason = if is_own { RetryReason::Overloaded } else { RetryReason::InputHeld };
+                        (Awaited::Coin(coin), patience, Reply::Busy(reason))
                     }
                     (None, Some(reason)) => {
                         return pending.caller.reply(&mut self.replies, Reply::Busy(reason));
@@ -240,6 +243,8 @@ impl Desk {
             Write::Commit { payment, .. } if self.full && payment.output_count() > payment.input_count() => {
                 return Some(RetryReason::LedgerFull);
             }
+            // Nobody would send these again, and there are no more of them than there are claims.
+            Write::Settle { .. } | Write::Release { .. } => return None,
             // To refuse some of a payment's claims is to waste the others.
             Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,

@@ -52,7 +52,7 @@ impl Leader {
 
     /// Returns the call, for [`Leader::reply`].
     pub fn send(&mut self, op: Op, empty_handed: bool) -> usize {
-        let from = Requester { node: NodeId(1), lane: 0, validator: 1 };
+        let from = Requester { node: NodeId(1), lane: 0, validator: 1, via: None };
         let request = Request { call: self.replies.len() as u64, client: self.client, empty_handed, op };
         self.replies.push(None);
         self.shard.take(self.now, from, vec![request]).unwrap();
