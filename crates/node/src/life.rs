@@ -49,6 +49,8 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> Result<()> {
 
 async fn live(config: Config, on_ready: impl FnOnce()) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // Left alone, this signal would kill the node without a word. Now the write fails, and the node says why.
+    let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
 
     let (node, api_listener) = tokio::select! {
