@@ -39,9 +39,8 @@ pub struct Coin {
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
     Exchange(Exchange),
-    /// A payment that was built and may never be sent. Any other parent that nobody submits is taken for
-    /// a mint from before the record began.
-    Withheld(Tag),
+    /// A mint of starting coins, which was acked before any exchange.
+    Minted(Tag),
     /// Somebody else injected the faults, so only the cluster's answers tell when it had no majority.
     FaultsUnknown,
     Outage(Outage),

@@ -11,7 +11,7 @@ use tollgate_lab::{Load, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, m
 use tollgate_payment::SecretKey;
 
 use crate::check::Promise;
-use crate::record::Recorder;
+use crate::record::{Entry, Recorder};
 use crate::witness::Witness;
 
 const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
@@ -54,6 +54,7 @@ impl Traffic {
         let ledger = Client::new(endpoints.clone())?.ledger().await?;
         let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
         mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+        (0..stock.mints()).for_each(|mint| record.write(&Entry::Minted(stock.mint(mint).id().into())));
         let threads = settings.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize;
         Ok(Self {
             resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),

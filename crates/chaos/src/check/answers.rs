@@ -46,7 +46,7 @@ impl Case<'_> {
                 self.rejection(payment, inputs, rejection)
             }
             Reply::NotNow(RetryReason::ParentUnseen) => {
-                let all_made = inputs.iter().all(|coin| self.knew(self.facts.known_made(self.part, coin)));
+                let all_made = inputs.iter().all(|coin| self.knew(self.facts.acked(self.part, &coin.parent)));
                 forbid(all_made, self.forgetting(), "every parent had been acked")
             }
             Reply::NotNow(_) | Reply::Lost => Ok(()),
@@ -105,7 +105,7 @@ impl Case<'_> {
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
             Reply::NotFound => {
-                let made = self.knew(self.facts.known_made(self.part, coin));
+                let made = self.knew(self.facts.acked(self.part, &coin.parent));
                 forbid(made, self.forgetting(), "its parent had been acked")?;
                 self.had_majority(&coin.parent, self.exchange.asked)
             }

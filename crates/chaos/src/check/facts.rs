@@ -29,7 +29,7 @@ pub struct Part {
     pub ended: bool,
 }
 
-/// What became of one payment. A time is [`NEVER`] if the thing did not happen.
+/// What became of one payment. A time is [`NEVER`] if the thing did not happen, and zero for a starting mint.
 #[derive(Clone, Copy)]
 struct Story {
     /// When its true bytes first left.
@@ -39,8 +39,6 @@ struct Story {
     rejected: Micros,
     /// When a status query last left that did not find it, or zero.
     last_not_found: Micros,
-    /// A client made it, so it is no mint from before the record.
-    built: bool,
 }
 
 impl Facts {
@@ -62,7 +60,10 @@ impl Facts {
         let part = &mut self.parts[part];
         match entry {
             Entry::Exchange(exchange) => part.learn(exchange),
-            Entry::Withheld(payment) => part.story(*payment).built = true,
+            Entry::Minted(mint) => {
+                let story = part.story(*mint);
+                (story.sent, story.acked) = (0, 0);
+            }
             Entry::FaultsUnknown => part.faults_known = false,
             Entry::Outage(outage) => part.outages.push(outage.clone()),
             Entry::Closing(at) => part.closing = *at,
@@ -94,7 +95,8 @@ impl Facts {
     /// Every payment must end up accepted, rejected, or looked for in vain once the faults were over.
     pub fn judge_doubts(&self, judgement: &mut Judgement) {
         for (index, part) in self.parts.iter().enumerate() {
-            for (payment, story) in part.payments.iter().filter(|(_, story)| story.sent != NEVER) {
+            for (payment, story) in part.payments.iter().filter(|(_, story)| (1..NEVER).contains(&story.sent))
+            {
                 let counted = self.parts[..index].iter().any(|earlier| earlier.sent(payment) != NEVER);
                 let accepted = self.is_accepted(payment);
                 judgement.accepted += u64::from(accepted && !counted);
@@ -107,24 +109,14 @@ impl Facts {
         }
     }
 
-    /// Whether any answer ever said so, or it is a mint from before the records.
+    /// Whether any answer ever said so.
     pub fn is_accepted(&self, payment: &Tag) -> bool {
-        self.stories(payment).any(|story| story.acked != NEVER) || self.is_older(payment)
-    }
-
-    /// Whether it is none of the records' payments. As a coin's parent, it is then a mint from before them.
-    pub fn is_older(&self, payment: &Tag) -> bool {
-        self.stories(payment).all(|story| !story.built)
+        (0..self.parts.len()).any(|part| self.acked(part, payment) != NEVER)
     }
 
     /// When `part` first heard that it was accepted.
     pub fn acked(&self, part: usize, payment: &Tag) -> Micros {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
-    }
-
-    /// When `part` first knew that the coin had been made.
-    pub fn known_made(&self, part: usize, coin: &Coin) -> Micros {
-        if self.is_older(&coin.parent) { 0 } else { self.acked(part, &coin.parent) }
     }
 
     /// When `part` first knew that the coin was spent.
@@ -140,14 +132,10 @@ impl Facts {
     /// The earliest time on the clock of `part` at which the cluster can have seen the payment.
     pub fn earliest(&self, part: usize, payment: &Tag) -> Micros {
         let elsewhere = |(index, other): (usize, &Part)| index != part && other.sent(payment) != NEVER;
-        if self.parts.iter().enumerate().any(elsewhere) || self.is_older(payment) {
+        if self.parts.iter().enumerate().any(elsewhere) {
             return 0;
         }
         self.parts[part].sent(payment)
-    }
-
-    fn stories(&self, payment: &Tag) -> impl Iterator<Item = &Story> {
-        self.parts.iter().filter_map(move |part| part.payments.get(payment))
     }
 }
 
@@ -158,12 +146,8 @@ impl Part {
             self.no_majority.insert(answered.next_multiple_of(100_000));
         }
         match &exchange.question {
-            Asked::Submit { payment, inputs, forged } => {
+            Asked::Submit { payment, inputs, forged: false } => {
                 let story = self.story(*payment);
-                story.built = true;
-                if *forged {
-                    return;
-                }
                 lower(&mut story.sent, asked);
                 match reply {
                     Reply::Accepted => lower(&mut story.acked, answered),
@@ -186,12 +170,12 @@ impl Part {
                 story.last_not_found = story.last_not_found.max(asked);
             }
             Asked::Coin(coin) if reply == Reply::Spent => self.call_spent(*coin, answered),
-            Asked::Status(_) | Asked::Coin(_) => {}
+            _ => {}
         }
     }
 
     fn story(&mut self, payment: Tag) -> &mut Story {
-        let blank = Story { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0, built: false };
+        let blank = Story { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0 };
         self.payments.entry(payment).or_insert(blank)
     }
 

@@ -54,6 +54,7 @@ fn judge_parts(parts: &[&[Entry]]) -> Judgement {
     let paths: Vec<_> = (0..parts.len()).map(|part| folder.path().join(part.to_string())).collect();
     for (entries, path) in parts.iter().zip(&paths) {
         let recorder = Recorder::create(path).unwrap();
+        recorder.write(&Entry::Minted(tag(MINT)));
         entries.iter().for_each(|entry| recorder.write(entry));
         recorder.write(&Entry::Closing(100 * SECOND));
         recorder.finish().unwrap();
@@ -98,6 +99,15 @@ fn a_lost_ack() {
     assert_breaks(&[ack(), look(100, A, Unspent)], &[AckIsSaved]);
     assert_breaks(&[ack(), look(100, coin(1, 0), NotFound)], &[AckIsSaved]);
     assert_breaks(&[look(100, A, NotFound)], &[AckIsSaved]);
+    assert_breaks(&[status(100, MINT, NotFound)], &[AckIsSaved]);
+}
+
+#[test]
+fn a_parent_that_was_never_sent_makes_no_coins() {
+    let orphan = |reply| pay(1, 2, &[coin(1, 0)], reply);
+    let unseen = orphan(NotNow(RetryReason::ParentUnseen));
+    assert_breaks(&[unseen, look(100, coin(1, 0), NotFound), status(100, 2, NotFound)], &[]);
+    assert_breaks(&[orphan(Accepted)], &[AllOrNothing]);
 }
 
 #[test]
@@ -143,7 +153,7 @@ fn a_rejection_without_a_cause() {
 fn a_payment_that_nobody_signed() {
     assert_breaks(&[forge(1, 1, &[A], Accepted)], &[OnlySignedPayments]);
     assert_breaks(&[forge(1, 1, &[A], FORGED), status(2, 1, Accepted)], &[OnlySignedPayments]);
-    assert_breaks(&[Entry::Withheld(tag(1)), status(2, 1, Accepted)], &[OnlySignedPayments]);
+    assert_breaks(&[status(2, 1, Accepted)], &[OnlySignedPayments]);
 }
 
 #[test]
