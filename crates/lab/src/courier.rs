@@ -61,6 +61,8 @@ pub(crate) struct Courier<P> {
     deferred: BinaryHeap<Reverse<(Instant, usize)>>,
     observer: Option<Observer>,
     pub retries: BTreeMap<RetryReason, u64>,
+    /// How many of those were answers to submissions.
+    pub payments_put_off: u64,
     pub failovers: u64,
     /// Answers to no open question.
     pub strays: u64,
@@ -90,6 +92,7 @@ impl<P: Purpose> Courier<P> {
             deferred: BinaryHeap::new(),
             observer,
             retries: BTreeMap::new(),
+            payments_put_off: 0,
             failovers: 0,
             strays: 0,
         }
@@ -189,6 +192,7 @@ impl<P: Purpose> Courier<P> {
         | Answer::Coin(CoinStatus::Unavailable(retry)) = answer
         {
             *self.retries.entry(retry.reason).or_default() += 1;
+            self.payments_put_off += u64::from(matches!(answer, Answer::Submit(_)));
             self.deferred.push(Reverse((at + retry.after(), key)));
             return None;
         }

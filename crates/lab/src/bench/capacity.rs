@@ -6,7 +6,7 @@ const PRECISION: f64 = 1.05;
 const LOWEST_RATE: u64 = 100;
 
 /// The rate to try after these, each with whether it held.
-pub(super) fn next_rate(tried: impl Iterator<Item = (u64, bool)> + Clone) -> Option<u64> {
+pub fn next_rate(tried: impl Iterator<Item = (u64, bool)> + Clone) -> Option<u64> {
     let held = tried.clone().filter(|(_, held)| *held).map(|(rate, _)| rate).max();
     let failed = tried.filter(|(_, held)| !held).map(|(rate, _)| rate).min();
     match (held, failed) {

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::args::Args;
 use self::args::{Command, Output};
+pub use self::capacity::next_rate;
 use self::results::Results;
 use crate::display::whole;
 use crate::target::unless_interrupted;

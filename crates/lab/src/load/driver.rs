@@ -7,6 +7,7 @@ use std::{mem, thread};
 
 use parking_lot::Mutex;
 
+use super::Plan;
 use super::purses::Purses;
 use super::schedule::Schedule;
 use super::script::{OutOfCoins, Script};
@@ -54,12 +55,18 @@ impl Driver {
     }
 
     /// Returns when every question has its final answer, or `patience` after the window.
-    pub fn run(mut self, patience: Duration) -> Result<(Purses, Tally), OutOfCoins> {
+    pub fn run(
+        mut self,
+        Plan { patience, retries_take_turns, .. }: Plan,
+    ) -> Result<(Purses, Tally), OutOfCoins> {
         while !self.board.abandoned.load(Relaxed) {
             let now = Instant::now();
             let end = self.schedule.start_of(self.board.seconds.load(Relaxed));
             let due = self.schedule.turns_before(now.min(end));
             self.traffic.collect().into_iter().for_each(|decision| self.count(decision));
+            if retries_take_turns {
+                self.sent += self.traffic.take_retries();
+            }
             if now >= self.second_ends {
                 self.close_second(due);
             }

@@ -58,6 +58,9 @@ pub struct Plan {
     pub start_at: Option<SystemTime>,
     /// How long after the window to wait for the last answers.
     pub patience: Duration,
+    /// A retry is sent in place of a new payment. A rate beyond capacity then stays as planned, and builds
+    /// no backlog; but the tally counts the turns that were given up as unanswered.
+    pub retries_take_turns: bool,
     pub observer: Option<Observer>,
 }
 
@@ -88,6 +91,7 @@ impl Plan {
             warm_up_s: 0,
             start_at: None,
             patience: Duration::from_secs(60),
+            retries_take_turns: false,
             observer: None,
         }
     }
@@ -120,6 +124,12 @@ impl Load {
         Ok(())
     }
 
+    /// Makes a load of its own from one thread in every `one_in`, and their coins.
+    pub fn split_off(&mut self, one_in: usize) -> Self {
+        let purses = self.purses.split_off(self.purses.len() - self.purses.len().div_ceil(one_in));
+        Self { workload: self.workload.clone(), stock: self.stock.clone(), purses, runs: self.runs }
+    }
+
     /// Runs it to the end.
     pub async fn run(self, endpoints: &[Endpoint], plan: Plan) -> Result<(Self, Tally)> {
         self.start(endpoints, plan).await?.finish().await
@@ -138,7 +148,7 @@ impl Load {
         };
 
         let threads = self.purses.len();
-        let (start, Plan { rate, seconds, warm_up_s, patience, .. }) = (Instant::now() + wait, plan);
+        let (start, Plan { rate, seconds, warm_up_s, .. }) = (Instant::now() + wait, plan.clone());
         let board = Arc::new(Board {
             seconds: seconds.into(),
             abandoned: false.into(),
@@ -154,7 +164,8 @@ impl Load {
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
             let traffic = Traffic::new(self.workload.clone(), self.stock.clone(), courier);
             let driver = Driver::new(script, traffic, schedule, board.clone());
-            drivers.push(tokio::task::spawn_blocking(move || driver.run(patience)));
+            let plan = plan.clone();
+            drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));
         }
         let window_starts = start + Duration::from_secs(warm_up_s);
         Ok(Run { load: self, window_starts, board: AbandonOnDrop(board), drivers })

@@ -78,6 +78,11 @@ impl Traffic {
         self.courier.open()
     }
 
+    /// How often a payment has been told to retry since the last call.
+    pub fn take_retries(&mut self) -> u64 {
+        std::mem::take(&mut self.courier.payments_put_off)
+    }
+
     pub fn violations(&self) -> u64 {
         self.tally.violations
     }
