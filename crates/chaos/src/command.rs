@@ -11,6 +11,7 @@ use tollgate_payment::SecretKey;
 
 use crate::record::Entry;
 use crate::report::Report;
+use crate::scenarios::Heat;
 use crate::traffic::{Settings, Traffic};
 use crate::{check, scenarios, stage};
 
@@ -24,9 +25,10 @@ pub struct Args {
     pub(crate) seed: u64,
     #[command(flatten)]
     pub(crate) load: Settings,
-    /// How long to go on starting rounds of faults. A scenario always finishes its first
-    #[arg(long, default_value_t = 20)]
-    pub(crate) seconds: u64,
+    /// How long to go on starting rounds of faults. A scenario always finishes its first [default: 20, and 30
+    /// for hot coins and overload]
+    #[arg(long)]
+    pub(crate) seconds: Option<u64>,
     /// Keep the record in this file, for `tollgate check`
     #[arg(long, value_name = "FILE")]
     pub(crate) record: Option<PathBuf>,
@@ -36,6 +38,8 @@ pub struct Args {
     /// Print a JSON object for each scenario, and one for their sum if there are several
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    pub(crate) heat: Heat,
 
     /// Instead of a scenario, load the cluster at --endpoints while somebody else causes the faults. This is
     /// its issuer's key: each run mints coins of its own, so several can share a cluster. Never use a ledger
@@ -104,12 +108,14 @@ async fn watch_outside_cluster(args: &Args) -> Result<Report> {
     // Any seed that was used on this ledger before would name coins that are spent.
     let (issuer, seed) = (SecretKey::from_seed(&secret), rand::random::<u32>().into());
 
-    let mut traffic = Traffic::prepare(args.connect.endpoints()?, issuer, &args.load, seed, record).await?;
+    let (endpoints, threads) = (args.connect.endpoints()?, args.load.threads());
+    let mut traffic = Traffic::prepare(endpoints, issuer, &args.load, threads, seed, record).await?;
     traffic.witness.record.write(&Entry::FaultsUnknown);
     let start_at = args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
     traffic.start(args.load.rate, start_at).await?;
-    eprintln!("the load is running for {} s", args.seconds);
-    tokio::time::sleep(Duration::from_secs(args.seconds)).await;
+    let seconds = args.seconds.unwrap_or(scenarios::USUAL_SECONDS);
+    eprintln!("the load is running for {seconds} s");
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
 
     let Settings { rate, coins, .. } = args.load;
     let mut report = Report { scenario: "outside", seed, rate, coins, ..Report::default() };

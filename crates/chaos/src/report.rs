@@ -50,12 +50,17 @@ impl Report {
     /// A figure whose worst value should not pass `limit`.
     pub fn at_most(&mut self, name: &'static str, value: f64, limit: f64) {
         self.worst(name, value);
-        self.bars.retain(|bar| bar.figure != name);
-        self.bars.push(Bar {
-            figure: name,
-            aim: format!("at most {limit}"),
-            met: self.figures[name] <= limit,
-        });
+        self.bar(name, format!("at most {limit}"), self.figures[name] <= limit);
+    }
+
+    pub fn at_least(&mut self, name: &'static str, value: f64, limit: f64) {
+        self.figure(name, value);
+        self.bar(name, format!("at least {limit}"), value >= limit);
+    }
+
+    fn bar(&mut self, figure: &'static str, aim: String, met: bool) {
+        self.bars.retain(|bar| bar.figure != figure);
+        self.bars.push(Bar { figure, aim, met });
     }
 
     /// The figures of the load as a whole.
@@ -74,7 +79,7 @@ impl fmt::Display for Report {
         let Self { scenario, seed, rate, faults, .. } = self;
         writeln!(f, "{scenario}, seed {seed}: {faults} faults at {rate} payments a second")?;
         for (name, value) in &self.figures {
-            write!(f, "  {name:28} {value}")?;
+            write!(f, "  {name:36} {value}")?;
             if let Some(Bar { aim, met, .. }) = self.bars.iter().find(|bar| bar.figure == *name) {
                 write!(f, "  ({aim}: {})", if *met { "met" } else { "missed" })?;
             }

@@ -7,17 +7,19 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Endpoint};
-use tollgate_lab::{Load, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, mint_stock};
-use tollgate_payment::SecretKey;
+use tollgate_lab::bench::next_rate;
+use tollgate_lab::{Load, Observer, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, mint_stock};
+use tollgate_payment::{Question, SecretKey, SignedPayment};
 
-use crate::check::Promise;
-use crate::record::{Entry, Recorder};
+use crate::record::{Entry, Recorder, Reply};
 use crate::witness::Witness;
 
 const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
 /// The load runs until it is stopped.
 const FOR_EVER_S: u64 = 1_000_000;
 const DESERTERS: usize = 32;
+const TRIAL_S: u64 = 2;
+const HELD_P99_MS: f64 = 100.0;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Settings {
@@ -30,6 +32,12 @@ pub struct Settings {
     /// Coins to mint for the load
     #[arg(long, default_value_t = 1_000_000)]
     pub coins: u64,
+}
+
+impl Settings {
+    pub fn threads(&self) -> usize {
+        self.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize
+    }
 }
 
 pub struct Traffic {
@@ -47,6 +55,7 @@ impl Traffic {
         endpoints: Vec<Endpoint>,
         issuer: SecretKey,
         settings: &Settings,
+        threads: usize,
         seed: u64,
         record: &Path,
     ) -> Result<Self> {
@@ -55,7 +64,6 @@ impl Traffic {
         let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
         mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
         (0..stock.mints()).for_each(|mint| record.write(&Entry::Minted(stock.mint(mint).id().into())));
-        let threads = settings.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize;
         Ok(Self {
             resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
             witness: Arc::new(Witness::new(record, &endpoints, stock, issuer)?),
@@ -63,6 +71,35 @@ impl Traffic {
             running: None,
             side_traffic: JoinSet::new(),
         })
+    }
+
+    /// The highest rate that holds for a few seconds, in a search that begins at `first`. Call it before
+    /// [`Traffic::start`]: the load checks these answers by itself, and the record takes them for mints.
+    pub async fn find_capacity(&mut self, first: u64) -> Result<u64> {
+        let witness = self.witness.clone();
+        let observer: Observer = Arc::new(move |exchange| {
+            if let (Question::Submit(bytes), Reply::Accepted) = (exchange.question, exchange.answer.into()) {
+                let payment = SignedPayment::decode(bytes.clone()).expect("it was accepted");
+                witness.record.write(&Entry::Minted(payment.id().into()));
+            }
+        });
+        let (mut tried, mut next) = (Vec::new(), Some(first));
+        while let Some(rate) = next {
+            let load = self.resting.take().context("the load is already running")?;
+            let plan = Plan { observer: Some(observer.clone()), ..Plan::new(rate, TRIAL_S) };
+            let (load, tally) = load.run(&self.endpoints, plan).await?;
+            self.resting = Some(load);
+            self.witness.heed(&tally);
+            tried.push((rate, tally.window().quantile_ms(0.99) <= HELD_P99_MS));
+            next = next_rate(tried.iter().copied());
+        }
+        let held = tried.into_iter().filter_map(|(rate, held)| held.then_some(rate));
+        held.max().context("the cluster holds no rate at all")
+    }
+
+    /// Gives a third of the coins and threads to another client.
+    pub fn lend(&mut self) -> Result<Load> {
+        Ok(self.resting.as_mut().context("the load is running")?.split_off(3))
     }
 
     /// Sends `rate` payments a second until [`Traffic::stop`].
@@ -93,14 +130,7 @@ impl Traffic {
         let (load, tally) = self.running.take().context("the load is not running")?.stop().await?;
         self.resting = Some(load);
         self.side_traffic.shutdown().await;
-        if tally.left_open > 0 {
-            let description =
-                format!("{} questions had no final answer a minute after the load", tally.left_open);
-            self.witness.fail(Promise::Recovers, description);
-        }
-        for example in &tally.examples {
-            self.witness.fail(Promise::Scenario, format!("the load says that {example}"));
-        }
+        self.witness.heed(&tally);
         Ok(tally)
     }
 }

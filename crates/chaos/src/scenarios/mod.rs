@@ -7,6 +7,7 @@
 mod corrupt_disk;
 mod full_disk;
 mod heal;
+mod hot;
 mod kill_all;
 mod leader_kill;
 mod lost_disk;
@@ -26,7 +27,10 @@ use anyhow::Result;
 use futures::future::LocalBoxFuture;
 use tollgate_local::Spec;
 
+pub use self::hot::Heat;
 use crate::stage::Stage;
+
+pub const USUAL_SECONDS: u64 = 20;
 
 pub const ALL: &[Scenario] = &[
     validator_crash::SCENARIO,
@@ -47,6 +51,14 @@ pub const ALL: &[Scenario] = &[
     scale_in::SCENARIO,
     heal::SCENARIO,
     reshard_faults::SCENARIO,
+    hot::storm::SCENARIO,
+    hot::sweeps::RIVALS,
+    hot::chain::SCENARIO,
+    hot::sweeps::FAN_IN,
+    hot::sweeps::SIBLINGS,
+    hot::early_children::SCENARIO,
+    hot::rings::SCENARIO,
+    hot::overload::SCENARIO,
 ];
 
 type Play = fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>;
@@ -60,11 +72,24 @@ pub struct Scenario {
     /// Further nodes, which the scenario may start. Clients know their addresses from the first.
     pub spare_nodes: usize,
     pub adjust: fn(&mut Spec),
+    pub seconds: u64,
+    /// It is about speed. So the nodes run as in production, with no proxies between them, and the load is
+    /// at half of their capacity.
+    pub is_timed: bool,
 }
 
 impl Scenario {
     /// On six nodes in three zones.
     const fn new(name: &'static str, about: &'static str, play: Play) -> Self {
-        Self { name, about, play, nodes: 6, spare_nodes: 0, adjust: |_| {} }
+        Self {
+            name,
+            about,
+            play,
+            nodes: 6,
+            spare_nodes: 0,
+            adjust: |_| {},
+            seconds: USUAL_SECONDS,
+            is_timed: false,
+        }
     }
 }

@@ -40,6 +40,9 @@ pub struct Stage {
     pub witness: Arc<Witness>,
     pub report: Report,
     pub random: Xoshiro256PlusPlus,
+    pub hot_rate: u64,
+    /// How long the scenario is meant to last.
+    pub seconds: u64,
     /// Nodes that have reason to stop by themselves. They are started again, as a supervisor would.
     pub may_stop: BTreeSet<usize>,
     network: Network,
@@ -52,10 +55,10 @@ pub struct Stage {
 /// Plays one scenario on a cluster of its own, and judges the record.
 pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     let machine = std::thread::available_parallelism()?.get();
-    let hurry = HURRY.map(|(key, value)| (key.to_owned(), value.to_owned()));
+    let hurry = HURRY.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
     let mut spec = Spec {
-        proxied: true,
-        settings: hurry.into_iter().chain(args.node_settings.clone()).collect(),
+        proxied: !scenario.is_timed,
+        settings: hurry.chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (scenario.nodes + scenario.spare_nodes)).max(1)),
         ..Spec::new(scenario.nodes)
     };
@@ -67,7 +70,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
         cluster.add_node()?;
     }
     let mut network = Network::default();
-    for node in cluster.nodes() {
+    for node in cluster.nodes().iter().filter(|_| cluster.spec().proxied) {
         network.proxy(node.peer_address, node.peer_listen).await?;
     }
     cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
@@ -76,13 +79,22 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     let endpoints =
         cluster.endpoints().iter().map(|url| Endpoint::new(url)).collect::<Result<Vec<_>, _>>()?;
     let operator = Operator::new(&endpoints)?;
-    let traffic = Traffic::prepare(endpoints, cluster.issuer()?, &args.load, args.seed, &record).await?;
-    let (rate, coins) = (args.load.rate, args.load.coins);
+    let threads = if scenario.is_timed { (machine / 5).max(2) } else { args.load.threads() };
+    let mut traffic =
+        Traffic::prepare(endpoints, cluster.issuer()?, &args.load, threads, args.seed, &record).await?;
+    let rate = match args.heat.capacity {
+        _ if !scenario.is_timed => args.load.rate,
+        Some(capacity) => capacity / 2,
+        None => traffic.find_capacity(args.load.rate).await? / 2,
+    };
+    let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
     let mut stage = Stage {
         claims: ClaimWatch::start(&operator, &traffic.witness),
         witness: traffic.witness.clone(),
         report: Report { scenario: scenario.name, seed: args.seed, rate, coins, ..Report::default() },
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
+        hot_rate: args.heat.hot_rate,
+        seconds,
         may_stop: BTreeSet::new(),
         absent: BTreeSet::new(),
         last_round_starts: Instant::now(),
@@ -93,7 +105,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     };
     stage.traffic.start(rate, None).await?;
     stage.wait(WARM_UP_S).await;
-    stage.last_round_starts = Instant::now() + Duration::from_secs(args.seconds);
+    stage.last_round_starts = Instant::now() + Duration::from_secs(seconds);
     if let Err(error) = (scenario.play)(&mut stage).await {
         stage.fail(Promise::Scenario, format_args!("{error:#}"));
     }

@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tollgate_client::{Client, Endpoint};
-use tollgate_lab::Stock;
+use tollgate_lab::{Stock, Tally};
 use tollgate_payment::{
     Amount, Draft, Input, Output, Payment, PublicKey, Question, RetryReason, SecretKey, SignedPayment,
 };
@@ -82,6 +82,18 @@ impl Witness {
     /// Records a violation that shows in no exchange.
     pub fn fail(&self, promise: Promise, description: impl Into<String>) {
         self.record.write(&Entry::Failure(promise, description.into()));
+    }
+
+    /// Records the violations that a load found by itself.
+    pub fn heed(&self, tally: &Tally) {
+        if tally.left_open > 0 {
+            let description =
+                format!("{} questions had no final answer a minute after the load", tally.left_open);
+            self.fail(Promise::Recovers, description);
+        }
+        for example in &tally.examples {
+            self.fail(Promise::Scenario, format!("the load says that {example}"));
+        }
     }
 
     /// One try at one endpoint. It is recorded even if the caller stops waiting.

@@ -1,0 +1,110 @@
+//! Hot coins, chains, early children and overload: what clients can do to a cluster in which nothing is broken.
+//!
+//! In each scenario a `crowd` makes trouble, while the workload goes on at half of capacity. Its clients are
+//! the `bystanders`, and should hardly notice. A wrong outcome is a violation, and a slow one a missed aim.
+
+mod bystanders;
+pub mod chain;
+mod coins;
+mod crowd;
+pub mod early_children;
+pub mod overload;
+pub mod rings;
+pub mod storm;
+pub mod sweeps;
+mod vitals;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tollgate_admin::ClusterStatus;
+use tollgate_payment::Input;
+use tollgate_topology::IdRange;
+
+use super::{Play, Scenario};
+use crate::operator::numbers;
+use crate::stage::Stage;
+
+/// A steady stream of questions goes out in this many batches a second.
+const BATCHES_PER_S: u64 = 500;
+/// A rate counts as held if this share of it is.
+const HELD: f64 = 0.98;
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Hot coins and overload")]
+pub struct Heat {
+    /// Payments a second that the cluster can take. The load is half of it [default: search, from --rate on]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(2..))]
+    pub capacity: Option<u64>,
+    /// Payments a second on the hot coin, chain or shard. A storm has two fifths as many rivals
+    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(100..))]
+    pub hot_rate: u64,
+}
+
+const fn scenario(name: &'static str, about: &'static str, play: Play) -> Scenario {
+    Scenario { seconds: 30, is_timed: true, ..Scenario::new(name, about, play) }
+}
+
+/// How long and how hard a crowd goes at it.
+#[derive(Clone, Copy)]
+struct Pace {
+    per_s: u64,
+    seconds: u64,
+}
+
+impl Pace {
+    fn of(stage: &Stage) -> Self {
+        Self { per_s: stage.hot_rate, seconds: stage.seconds.max(1) }
+    }
+
+    /// For a lesser part of a scenario.
+    fn briefly(self) -> Self {
+        Self { seconds: self.seconds.div_ceil(3), ..self }
+    }
+
+    fn total(self) -> usize {
+        (self.per_s * self.seconds) as usize
+    }
+
+    fn batch_size(self) -> usize {
+        self.per_s.div_ceil(BATCHES_PER_S) as usize
+    }
+
+    fn batches(self) -> std::ops::Range<usize> {
+        0..self.total() / self.batch_size()
+    }
+
+    /// Starts a task for each item, evenly over the time and whatever became of those before it.
+    async fn spread<I, F>(
+        self,
+        items: impl ExactSizeIterator<Item = I>,
+        work: impl Fn(I) -> F,
+    ) -> Vec<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (began, gap) = (Instant::now(), Duration::from_secs(self.seconds) / items.len().max(1) as u32);
+        let mut tasks = JoinSet::new();
+        for (item, turn) in items.zip(0..) {
+            sleep_until(began + gap * turn).await;
+            tasks.spawn(work(item));
+        }
+        tasks.join_all().await
+    }
+}
+
+fn quantile_ms(latencies: impl IntoIterator<Item = Duration>, quantile: f64) -> f64 {
+    let mut sorted = Vec::from_iter(latencies);
+    sorted.sort_unstable();
+    let place = ((quantile * sorted.len() as f64).ceil() as usize).saturating_sub(1);
+    sorted.get(place).map_or(0.0, |latency| latency.as_secs_f64() * 1e3)
+}
+
+/// The range of the coin's shard, and the node that leads it.
+fn shard_of(status: &ClusterStatus, coin: &Input) -> Result<(IdRange, usize)> {
+    let shard = status.shards.iter().find(|shard| shard.range.contains(&coin.coin.payment));
+    let led = shard.and_then(|shard| Some((shard.range, *numbers(status, shard.leader).first()?)));
+    led.context("the hot shard has no leader")
+}

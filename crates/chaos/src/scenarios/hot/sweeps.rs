@@ -1,0 +1,125 @@
+//! "A merchant's output is spent 50,000 times a second." A coin is spent once, so here are three things
+//! that this may mean. The fourth is a `chain`.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, channel::mpsc, stream};
+use tokio::task::JoinSet;
+use tollgate_payment::{Input, MAX_INPUTS, Placement, SignedPayment};
+
+use super::bystanders::{Bystanders, USUAL};
+use super::coins::{HotSlot, WIDE, pay, scattered};
+use super::crowd::{Crowd, Heard};
+use super::{HELD, Pace, Scenario, quantile_ms, scenario};
+use crate::stage::Stage;
+use crate::witness::outputs;
+
+pub const RIVALS: Scenario =
+    scenario("sweep-rivals", "Try to spend one output, again and again", |stage| Box::pin(rivals(stage)));
+pub const FAN_IN: Scenario =
+    scenario("sweep-fan-in", "Pay one merchant, who gathers it all in wide sweeps", |stage| {
+        Box::pin(fan_in(stage))
+    });
+pub const SIBLINGS: Scenario =
+    scenario("sweep-siblings", "Spend all the outputs of a wide payment at once, again and again", |stage| {
+        Box::pin(siblings(stage))
+    });
+
+async fn rivals(stage: &mut Stage) -> Result<()> {
+    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
+    let (pace, prize) = (Pace::of(stage), slot.coins(&crowd, 1, 1).await?[0]);
+    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    stage.fault(format_args!("{} rivals a second", pace.per_s));
+    let attempts = pace.spread(pace.batches(), |_| {
+        let crowd = crowd.clone();
+        async move { crowd.insist(&take_each(&crowd, vec![prize; pace.batch_size()])).await }
+    });
+    let heard = bystanders.during(USUAL, attempts).await.concat();
+    let winners = heard.iter().filter(|it| it.is_accepted()).count();
+    ensure!(winners == 1, "{winners} rivals won");
+    report(stage, ["rivals_per_s", "rivals_p99_ms"], &heard);
+    bystanders.report(stage).await.map(drop)
+}
+
+async fn fan_in(stage: &mut Stage) -> Result<()> {
+    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
+    let (merchant, pace) = (Crowd::gather(stage).await?, Pace::of(stage));
+    let (coins, head) = (scattered(&crowd, pace.total()).await?, slot.coins(&crowd, 1, 1).await?[0]);
+    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    stage.fault(format_args!("{} payments a second to one merchant", pace.per_s));
+
+    let (till, receipts) = mpsc::unbounded();
+    let customers = pace.spread(coins.chunks(pace.batch_size()), move |coins| {
+        let (crowd, till, coins) = (crowd.clone(), till.clone(), coins.to_vec());
+        async move {
+            let payments = take_each(&crowd, coins);
+            let heard = crowd.insist(&payments).await;
+            let _ = till.unbounded_send(payments);
+            heard
+        }
+    });
+    let receipts = receipts.flat_map(stream::iter).map(|payment| payment.payment().spend(0));
+    let both = async { tokio::join!(customers, sweep_up(merchant, head, receipts)) };
+    let (paid, swept) = bystanders.during(USUAL, both).await;
+    let paid = paid.concat();
+    ensure!(paid.iter().chain(&swept).all(Heard::is_accepted), "an honest payment was refused");
+    report(stage, ["receipts_per_s", "receipts_p99_ms"], &paid);
+    let gathered_per_s = paid.len() as f64 / seconds_for(&[&paid[..], &swept].concat());
+    stage.report.at_least("gathered_per_s", gathered_per_s.round(), HELD * pace.per_s as f64);
+    stage.report.figure("sweeps_p99_ms", quantile_ms(swept.iter().map(Heard::latency), 0.99));
+    bystanders.report(stage).await.map(drop)
+}
+
+/// Each sweep also spends the one before it, without waiting for its answer.
+async fn sweep_up(
+    merchant: Crowd,
+    mut head: Input,
+    receipts: impl StreamExt<Item = Input> + Unpin,
+) -> Vec<Heard> {
+    let (mut piles, mut sweeps) = (receipts.chunks(MAX_INPUTS - 1), JoinSet::new());
+    while let Some(pile) = piles.next().await {
+        let (merchant, sweep) = (merchant.clone(), merchant.witness.take([head].into_iter().chain(pile)));
+        head = sweep.payment().spend(0);
+        sweeps.spawn(async move { merchant.insist(&[sweep]).await[0] });
+    }
+    sweeps.join_all().await
+}
+
+/// The wide payments follow, against custom, so that they and all their children meet on one shard.
+async fn siblings(stage: &mut Stage) -> Result<()> {
+    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
+    let pace = Pace::of(stage);
+    let coins = slot.coins(&crowd, pace.total().div_ceil(WIDE), WIDE as u64).await?;
+    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    stage.fault(format_args!("{} siblings a second", pace.per_s));
+    let families = pace.spread(coins.into_iter(), |coin| {
+        let crowd = crowd.clone();
+        async move {
+            let parent = pay(&crowd.witness, Placement::Follow, &[coin], [1; WIDE]);
+            let children = take_each(&crowd, outputs(parent.payment()));
+            crowd.insist(&[parent]).await;
+            crowd.release(&children, crowd.endpoints()).await
+        }
+    });
+    let heard = bystanders.during(USUAL, families).await.concat();
+    ensure!(heard.iter().all(Heard::is_accepted), "an honest payment was refused");
+    report(stage, ["siblings_per_s", "siblings_p99_ms"], &heard);
+    bystanders.report(stage).await.map(drop)
+}
+
+fn take_each(crowd: &Crowd, coins: impl IntoIterator<Item = Input>) -> Vec<SignedPayment> {
+    coins.into_iter().map(|coin| crowd.witness.take([coin])).collect()
+}
+
+fn report(stage: &mut Stage, [rate, p99]: [&'static str; 2], heard: &[Heard]) {
+    let per_s = heard.len() as f64 / seconds_for(heard);
+    stage.report.at_least(rate, per_s.round(), HELD * stage.hot_rate as f64);
+    stage.report.figure(p99, quantile_ms(heard.iter().map(Heard::latency), 0.99));
+}
+
+/// From the first question to the last answer.
+fn seconds_for(heard: &[Heard]) -> f64 {
+    let first = heard.iter().map(|it| it.asked).min().unwrap_or_else(Instant::now);
+    heard.iter().map(|it| (it.ended - first).as_secs_f64()).fold(0.0, f64::max)
+}
