@@ -27,7 +27,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
         let last_words = node.log_tail(5);
         stage.kill(&[number]);
         let exit = exit.context("the node stayed in service")?;
-        let is_clear = exit.code().is_some_and(|code| code != 0) && last_words.contains("too large");
+        let is_clear = exit.code().is_some_and(|code| code != 0) && last_words.contains("the disk is full");
         ensure!(is_clear, "the node did not stop with a clear error ({exit}):\n{last_words}");
         stage.wait(2.0).await;
         let seconds = stage.recover().await?;
