@@ -23,6 +23,7 @@ mod life;
 mod meters;
 mod metrics;
 mod node;
+mod pace;
 mod process;
 mod routes;
 mod signatures;

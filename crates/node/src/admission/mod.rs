@@ -17,8 +17,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -31,12 +30,10 @@ use self::rota::Rota;
 use self::stream::Account;
 pub use self::stream::Stream;
 use crate::access::ANYONE;
-use crate::meters::Meters;
+use crate::{meters::Meters, pace::Pace};
 
 /// A full batch: about two hundred ordinary payments.
 const BATCH_COST: u64 = 128 << 10;
-/// A batch that is not full starts no sooner than this after the last. An idle node never waits.
-const BATCH_GAP: Duration = Duration::from_millis(1);
 /// A client may hold this many times the free room, and one of its streams just the free room.
 const CLIENT_SHARE: u64 = 4;
 
@@ -69,6 +66,8 @@ struct State {
     clients: Rota<ClientId, Client>,
     /// The cost of all that waits its turn.
     queued: u64,
+    pace: Pace,
+    /// A batch that is not full starts no sooner.
     next_batch: Instant,
     streams_opened: u64,
 }
@@ -82,8 +81,14 @@ struct Client {
 
 impl Admission {
     pub fn new(room: u64, meters: Arc<Meters>) -> Self {
-        let state =
-            State { clients: Rota::default(), queued: 0, next_batch: Instant::now(), streams_opened: 0 };
+        let now = Instant::now();
+        let state = State {
+            clients: Rota::default(),
+            queued: 0,
+            pace: Pace::new(now),
+            next_batch: now,
+            streams_opened: 0,
+        };
         Self { state: Mutex::new(state), has_work: Condvar::new(), room, account: Arc::default(), meters }
     }
 
@@ -207,7 +212,7 @@ impl State {
         {
         }
         self.queued -= taken.served_cost + taken.shed_cost;
-        self.next_batch = now + BATCH_GAP;
+        self.next_batch = self.pace.next_round(now, taken.served_cost);
         taken.parts
     }
 }

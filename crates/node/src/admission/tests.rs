@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tokio::sync::mpsc::UnboundedReceiver;
 use tollgate_payment::Verdict;
 

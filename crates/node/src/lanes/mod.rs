@@ -48,6 +48,17 @@ enum Input {
     HandOver,
 }
 
+impl Input {
+    /// A rough measure of the work that it brings.
+    fn bytes(&self) -> u64 {
+        match self {
+            Self::Asks(Asks { asks, .. }) => asks.iter().map(|ask| ask.cost).sum(),
+            Self::FromPeer(message) => message.payload.len() as u64,
+            _ => 0,
+        }
+    }
+}
+
 /// The way to every lane. What is sent to one that is still loading its replicas waits for it.
 #[derive(Clone)]
 pub struct Lanes(Arc<[Mailbox]>);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
@@ -14,7 +14,7 @@ use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
 use super::{Ask, Asks, Input, unanswered::Unanswered};
-use crate::{node::Node, process};
+use crate::{node::Node, pace::Pace, process};
 
 struct Runner<'a> {
     node: &'a Node,
@@ -41,12 +41,14 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
         inspections: BTreeMap::new(),
         last_tag: 0,
     };
-    let mut inputs = Vec::new();
+    let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now()));
     loop {
         node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
-        let now = node.started.elapsed();
-        inputs.drain(..).for_each(|input| runner.take(now, input));
+        let now = Instant::now();
+        let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
+        inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
         runner.poll();
+        std::thread::sleep(next_round.saturating_duration_since(Instant::now()));
     }
 }
 

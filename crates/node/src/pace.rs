@@ -1,0 +1,55 @@
+//! How soon a thread looks for more work.
+//!
+//! Waking a thread costs about as much as a whole payment, and a lane's every round ends in packets and a
+//! sync that wake more. So the more work comes in, the longer the next batch is left to gather. With little
+//! work there is no wait at all.
+
+use std::time::{Duration, Instant};
+
+/// A payment passes through about ten rounds, on several nodes, and may wait this long for each.
+const LONGEST_GAP: Duration = Duration::from_millis(2);
+/// Below this there is no gap: about 1,500 payments a second through a lane.
+const QUIET_BYTES_PER_S: f64 = 2e6;
+/// From there it grows with the work, up to this.
+const BUSY_BYTES_PER_S: f64 = 6e6;
+const WINDOW: Duration = Duration::from_millis(50);
+
+pub struct Pace {
+    since: Instant,
+    bytes: u64,
+    gap: Duration,
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, bytes: 0, gap: Duration::ZERO }
+    }
+
+    /// The earliest start of the round after one that started at `now` with this much work.
+    pub fn next_round(&mut self, now: Instant, bytes: u64) -> Instant {
+        self.bytes += bytes;
+        let elapsed = now - self.since;
+        if elapsed >= WINDOW {
+            let per_s = self.bytes as f64 / elapsed.as_secs_f64();
+            let share = if per_s < QUIET_BYTES_PER_S { 0.0 } else { (per_s / BUSY_BYTES_PER_S).min(1.0) };
+            *self = Self { since: now, bytes: 0, gap: LONGEST_GAP.mul_f64(share) };
+        }
+        now + self.gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_thread_waits() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        let mut gap =
+            |windows, bytes| pace.next_round(start + windows * WINDOW, bytes) - (start + windows * WINDOW);
+        assert_eq!(gap(1, 10_000), Duration::ZERO);
+        assert_eq!(gap(2, 1_000_000), LONGEST_GAP);
+        assert_eq!(gap(3, 10_000), Duration::ZERO);
+    }
+}
