@@ -32,8 +32,8 @@ pub use self::stream::Stream;
 use crate::access::ANYONE;
 use crate::{meters::Meters, pace::Pace};
 
-/// A full batch: about two hundred ordinary payments.
-const BATCH_COST: u64 = 128 << 10;
+/// A full batch: about a hundred ordinary payments.
+const BATCH_COST: u64 = 64 << 10;
 /// A client may hold this many times the free room, and one of its streams just the free room.
 const CLIENT_SHARE: u64 = 4;
 

@@ -54,7 +54,7 @@ fn clients_share_equally_however_many_streams_they_open() {
     let (greedy, modest) = ([Asker::of(1), Asker::of(1), Asker::of(1), Asker::of(1)], Asker::of(2));
     greedy.iter().chain([&modest]).for_each(|asker| asker.ask(&admission, now, 5000));
 
-    let parts = take(&admission, now, 4);
+    let parts = take(&admission, now, 8);
     assert_eq!(modest.share_of(&parts), 512);
     assert_eq!(greedy.map(|stream| stream.share_of(&parts)), [128; 4]);
 }
@@ -108,7 +108,7 @@ fn work_that_stays_unanswered_always_leaves_room_for_others() {
     let mut flood: Vec<Asker> = (0..50).map(|_| Asker::of(1)).collect();
     flood.iter().for_each(|asker| asker.ask(&admission, now, 1000));
     assert_eq!(flood[0].refused(RetryReason::Overloaded), 500);
-    let parked = take(&admission, now, 10);
+    let parked = take(&admission, now, 20);
 
     let mut other = Asker::of(2);
     other.ask(&admission, now, 100);

@@ -8,7 +8,7 @@ use super::{Asks, Input};
 
 /// New questions wait outside while the lane has yet to take this many. A lane that is busy finishing
 /// payments takes its mail less often, and so starts fewer: this is what paces an overloaded node.
-const MOST_QUESTIONS: usize = 512;
+const MOST_QUESTIONS: usize = 128;
 
 /// Only questions need a bound here. The mesh bounds its messages, and replicas their disk jobs.
 #[derive(Default)]
