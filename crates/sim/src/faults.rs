@@ -21,6 +21,9 @@ pub enum Fault {
     Blackout,
     /// A crash, and a return on a copy of the disk from earlier.
     Rollback,
+    /// The worst rollback. Some of the victim's partners are cut off, and miss what the rest commit. Then the
+    /// victim forgets it too, and instead the only ones who remember are cut off.
+    Ambush,
     /// A crash, and a return with an empty disk, as a new node.
     Wipe,
     /// A crash for good. Another machine is bought.
@@ -46,6 +49,7 @@ impl Fault {
         Self::Blackout,
         Self::Rollback,
         Self::Rollback,
+        Self::Ambush,
         Self::Wipe,
         Self::Death,
         Self::Restart,
@@ -60,12 +64,19 @@ impl Fault {
     ];
 }
 
-/// What ends a fault.
+/// The next part of a fault, or its end.
 #[derive(Debug)]
-pub enum Remedy {
+pub enum Sequel {
     Start(usize),
     /// The end of a graceful stop.
     Restart(usize),
+    /// The second half of an ambush.
+    Spring {
+        victim: NodeId,
+        backup: usize,
+        witnesses: Vec<NodeId>,
+    },
+    CutOff(Vec<NodeId>, Duration),
     Resume(usize),
     Mend(Cut),
 }
@@ -117,19 +128,26 @@ impl World {
                     }
                 }
             }
-            Fault::Rollback | Fault::Wipe | Fault::Death => {
+            Fault::Rollback => {
+                let (backups, reach) =
+                    (self.servers[victim].backups.len(), self.dice.pick(&[1, 4, usize::MAX]));
+                let backup = self.dice.number(backups.saturating_sub(reach)..=backups - 1);
+                self.roll_back(victim, backup, outage);
+            }
+            Fault::Ambush => _ = self.lay_ambush(victim),
+            Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
                 if self.chronicle.try_to_forget(node) {
-                    self.lose_disk(fault, victim);
+                    self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
             Fault::Restart => {
                 self.feed_all(victim, || Input::HandOver);
-                self.remedy(outage, Remedy::Restart(victim));
+                self.later(outage, Sequel::Restart(victim));
             }
             Fault::Pause => {
                 process.backlog.get_or_insert_default();
-                self.remedy(outage, Remedy::Resume(victim));
+                self.later(outage, Sequel::Resume(victim));
             }
             Fault::Isolation => self.separate(|_, other| other == node, outage),
             Fault::Partition => self.separate(|world, other| other == node || world.dice.chance(0.3), outage),
@@ -163,36 +181,52 @@ impl World {
 
     fn crash_for(&mut self, server: usize, outage: Duration) {
         self.crash(server);
-        self.remedy(outage, Remedy::Start(server));
+        self.later(outage, Sequel::Start(server));
     }
 
-    fn lose_disk(&mut self, fault: Fault, victim: usize) {
+    fn lay_ambush(&mut self, server: usize) -> Option<()> {
+        let victim = self.servers[server].node?;
+        let groups = self.chronicle.groups.values().filter(|group| group.membership.on(victim).is_some());
+        let group = self.dice.try_pick(&groups.collect::<Vec<_>>())?;
+        let mut witnesses: Vec<NodeId> = group.membership.nodes().filter(|&node| node != victim).collect();
+        self.dice.shuffle(&mut witnesses);
+        let laggards = witnesses.split_off(witnesses.len().div_ceil(2));
+        let (backup, wait) = (self.servers[server].backups.len(), self.dice.millis(20.0..=4_000.0));
+        self.back_up(server);
+        self.separate(|_, node| laggards.contains(&node), wait);
+        self.later(wait, Sequel::Spring { victim, backup, witnesses });
+        Some(())
+    }
+
+    fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) {
+        self.crash_for(victim, outage);
         let server = &mut self.servers[victim];
-        if let Fault::Rollback = fault {
-            reached("fault: a disk rolled back");
-            let reach = self.dice.pick(&[1, 4, usize::MAX]);
-            let recent = server.backups.len().saturating_sub(reach)..=server.backups.len() - 1;
-            let backup = self.dice.number(recent);
-            tracing::info!(node = ?server.node, backup, "rolled back");
-            let (image, view) = server.backups[backup].clone();
-            for (id, header) in image.headers() {
-                let group = &self.chronicle.groups[&id];
-                if header.range != group.range {
-                    reached("fault: rolled back to before a split");
-                } else if header.membership != group.membership {
-                    reached("fault: rolled back to before a move");
-                }
-            }
-            server.drive.borrow_mut().restore(image);
-            server.view = view;
+        if !server.node.is_some_and(|node| self.chronicle.try_to_forget(node)) {
             return;
         }
+        reached("fault: a disk rolled back");
+        tracing::info!(node = ?server.node, backup, "rolled back");
+        let (image, view) = server.backups[backup].clone();
+        for (id, header) in image.headers() {
+            let group = &self.chronicle.groups[&id];
+            if header.range != group.range {
+                reached("fault: rolled back to before a split");
+            } else if header.membership != group.membership {
+                reached("fault: rolled back to before a move");
+            }
+        }
+        server.drive.borrow_mut().restore(image);
+        server.view = view;
+    }
+
+    fn lose_disk(&mut self, victim: usize, for_good: bool) {
+        let server = &mut self.servers[victim];
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");
         server.drive.borrow_mut().restore(Image::default());
         server.backups.clear();
-        server.destroyed = server.node.take().filter(|_| matches!(fault, Fault::Death));
-        if server.destroyed.is_some() {
+        server.destroyed = server.node.take().filter(|_| for_good);
+        if for_good {
             let zone = server.profile.zone.clone();
             self.buy_server(zone);
         }
@@ -221,7 +255,7 @@ impl World {
     fn cut(&mut self, cut: Cut, outage: Duration) {
         tracing::info!(?cut, ?outage);
         self.cuts.push(cut.clone());
-        self.remedy(outage, Remedy::Mend(cut));
+        self.later(outage, Sequel::Mend(cut));
     }
 
     /// No fault outlasts it.
@@ -229,20 +263,30 @@ impl World {
         self.mix.storm.saturating_sub(self.agenda.now())
     }
 
-    fn remedy(&mut self, after: Duration, remedy: Remedy) {
-        self.agenda.plan(after.min(self.rest_of_storm()), Event::Remedy(remedy));
+    fn later(&mut self, after: Duration, sequel: Sequel) {
+        self.agenda.plan(after.min(self.rest_of_storm()), Event::Sequel(sequel));
     }
 
-    pub fn recover(&mut self, remedy: Remedy) {
-        match remedy {
-            Remedy::Start(server) => self.start(server),
-            Remedy::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
-            Remedy::Resume(server) => self.resume(server),
-            Remedy::Mend(mended) => self.cuts.retain(|cut| *cut != mended),
+    pub fn follow_up(&mut self, sequel: Sequel) {
+        match sequel {
+            Sequel::Start(server) => self.start(server),
+            Sequel::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
+            Sequel::Spring { victim, backup, witnesses } => {
+                let Some(server) = self.server_of(victim) else { return };
+                let (moment, outage) = (self.dice.millis(1.0..=200.0), self.dice.millis(500.0..=6_000.0));
+                self.roll_back(server, backup, moment);
+                // Sometimes they stay for long enough to answer the victim's questions.
+                let delay = self.dice.pick(&[Duration::ZERO, moment + Duration::from_millis(100)]);
+                let delay = self.dice.up_to(2 * delay);
+                self.later(delay, Sequel::CutOff(witnesses, outage));
+            }
+            Sequel::CutOff(nodes, outage) => self.separate(|_, node| nodes.contains(&node), outage),
+            Sequel::Resume(server) => self.resume(server),
+            Sequel::Mend(mended) => self.cuts.retain(|cut| *cut != mended),
         }
     }
 
-    /// Ends the faults that have no remedy of their own.
+    /// Ends the faults that have no end of their own.
     pub fn calm_down(&mut self) {
         tracing::info!("the storm is over");
         self.is_stormy = false;

@@ -14,7 +14,7 @@ use crate::chronicle::Chronicle;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::disk::Queue;
-use crate::faults::{Fault, Remedy};
+use crate::faults::{Fault, Sequel};
 use crate::mix::Mix;
 use crate::network::{Cut, Packet};
 use crate::operator::profile;
@@ -30,7 +30,7 @@ pub enum Event {
     Poll(Place),
     WorkDisk(Place, Queue),
     Ask(Question<Payment>),
-    Remedy(Remedy),
+    Sequel(Sequel),
     Episode,
     Fault,
     Change,
@@ -122,7 +122,7 @@ impl World {
             Event::Poll(place) => self.poll(place),
             Event::WorkDisk(place, queue) => self.work_disk(place, queue),
             Event::Ask(question) => self.ask(question),
-            Event::Remedy(remedy) => self.recover(remedy),
+            Event::Sequel(sequel) => self.follow_up(sequel),
             Event::Episode | Event::Fault | Event::Change if !self.is_stormy => {}
             Event::Episode => {
                 let plan = self.workload.episode();
