@@ -174,7 +174,14 @@ impl<D: Disk + History + 'static> Lane<D> {
             Message::Route { route, serving, .. } => {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
-            Message::Replica(message) => self.host.receive(now, from, message),
+            Message::Replica(message) => {
+                // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
+                let is_removed = |replica| self.agent.view().has_removed(message.group(), replica);
+                if self.host.stranger(&message).is_some_and(is_removed) {
+                    return tollgate_probe::reached("rejoin: a forgotten tombstone made up for");
+                }
+                self.host.receive(now, from, message);
+            }
             Message::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
                 Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
                     directory.receive(now, from, message);

@@ -1,7 +1,7 @@
 //! Taking in messages: checking who wrote, and finding or creating the replica that is meant.
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Now};
+use tollgate_topology::{GroupId, NodeId, Now, ReplicaId};
 
 use super::Host;
 use crate::disk::{Disk, Job, LogWrite, Position};
@@ -58,9 +58,20 @@ impl<M: Machine, D: Disk> Host<M, D> {
             && self.shard_covering(group.first()).is_some()
     }
 
+    /// The replica that the message is for, if this host has no trace of it and would create it blank.
+    pub fn stranger(&self, message: &Message) -> Option<ReplicaId> {
+        let Body::Letter(letter) = &message.body else { return None };
+        self.is_stranger(message.group, letter.to).then_some(letter.to)
+    }
+
+    fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let here =
+            self.replicas.get(&group).map(|it| it.id).or_else(|| Some(self.tombstones.get(&group)?.id));
+        here.is_none_or(|here| here.serial < replica.serial)
+    }
+
     fn deliver(&mut self, group: GroupId, letter: Letter) {
-        let here = self.replicas.get(&group).map(|it| it.id).or(self.tombstones.get(&group).map(|it| it.id));
-        if here.is_none_or(|here| here.serial < letter.to.serial) {
+        if self.is_stranger(group, letter.to) {
             if self.is_pinned(group) || !matches!(letter.content, Content::Raft(_) | Content::Question { .. })
             {
                 return;
