@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use tollgate_directory::Memory;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId};
 
+use crate::ambush::Ambush;
 use crate::clock::Clock;
 use crate::disk::Image;
 use crate::network::Cut;
@@ -21,8 +23,6 @@ pub enum Fault {
     Blackout,
     /// A crash, and a return on a copy of the disk from earlier.
     Rollback,
-    /// The worst rollback. Some of the victim's partners are cut off, and miss what the rest commit. Then the
-    /// victim forgets it too, and instead the only ones who remember are cut off.
     Ambush,
     /// A crash, and a return with an empty disk, as a new node.
     Wipe,
@@ -39,6 +39,8 @@ pub enum Fault {
     /// One group's replicas cannot talk to each other. As often as not, it is the directory.
     SilencedGroup,
     StalledDisk,
+    /// The node is near its memory limit.
+    FullMemory,
     ClockLeap,
     ClockPace,
 }
@@ -50,6 +52,7 @@ impl Fault {
         Self::Rollback,
         Self::Rollback,
         Self::Ambush,
+        Self::Ambush,
         Self::Wipe,
         Self::Death,
         Self::Restart,
@@ -59,6 +62,7 @@ impl Fault {
         Self::BrokenLink,
         Self::SilencedGroup,
         Self::StalledDisk,
+        Self::FullMemory,
         Self::ClockLeap,
         Self::ClockPace,
     ];
@@ -70,14 +74,10 @@ pub enum Sequel {
     Start(usize),
     /// The end of a graceful stop.
     Restart(usize),
-    /// The second half of an ambush.
-    Spring {
-        victim: NodeId,
-        backup: usize,
-        witnesses: Vec<NodeId>,
-    },
-    CutOff(Vec<NodeId>, Duration),
+    Spring(Ambush),
+    Cut(Cut, Duration),
     Resume(usize),
+    FreeMemory(usize),
     Mend(Cut),
 }
 
@@ -149,23 +149,34 @@ impl World {
                 process.backlog.get_or_insert_default();
                 self.later(outage, Sequel::Resume(victim));
             }
-            Fault::Isolation => self.separate(|_, other| other == node, outage),
-            Fault::Partition => self.separate(|world, other| other == node || world.dice.chance(0.3), outage),
+            Fault::Isolation => self.separate(vec![node], outage),
+            Fault::Partition => {
+                let inside = self
+                    .nodes()
+                    .into_iter()
+                    .filter(|&other| other == node || self.dice.chance(0.3))
+                    .collect();
+                self.separate(inside, outage);
+            }
             Fault::BrokenLink => {
                 let mut ends = [vec![node], vec![self.dice.pick(&self.nodes())]];
                 self.dice.shuffle(&mut ends);
                 let [from, to] = ends;
-                self.cut(Cut::OneWay { from, to }, outage);
+                self.cut(Cut { from, to, only: None }, outage);
             }
             Fault::SilencedGroup => {
                 let shard = self.any_group().filter(|_| self.dice.chance(0.5));
-                self.cut(Cut::Group(shard.unwrap_or(GroupId::DIRECTORY)), outage);
+                self.cut(self.silence(shard.unwrap_or(GroupId::DIRECTORY)), outage);
             }
             Fault::StalledDisk => {
                 let queue = self.dice.number(0..=1);
                 for until in process.threads.iter_mut().map(|thread| &mut thread.disk_busy_until[queue]) {
                     *until = (*until).max(self.mix.storm.min(time + outage));
                 }
+            }
+            Fault::FullMemory => {
+                self.feed_all(victim, || Input::Memory(Memory { used_bytes: 1 << 30, limit_bytes: 1 << 30 }));
+                self.later(outage, Sequel::FreeMemory(victim));
             }
             Fault::ClockLeap => {
                 process.clock.leap(self.dice.millis(100.0..=100_000.0));
@@ -184,21 +195,7 @@ impl World {
         self.later(outage, Sequel::Start(server));
     }
 
-    fn lay_ambush(&mut self, server: usize) -> Option<()> {
-        let victim = self.servers[server].node?;
-        let groups = self.chronicle.groups.values().filter(|group| group.membership.on(victim).is_some());
-        let group = self.dice.try_pick(&groups.collect::<Vec<_>>())?;
-        let mut witnesses: Vec<NodeId> = group.membership.nodes().filter(|&node| node != victim).collect();
-        self.dice.shuffle(&mut witnesses);
-        let laggards = witnesses.split_off(witnesses.len().div_ceil(2));
-        let (backup, wait) = (self.servers[server].backups.len(), self.dice.millis(20.0..=4_000.0));
-        self.back_up(server);
-        self.separate(|_, node| laggards.contains(&node), wait);
-        self.later(wait, Sequel::Spring { victim, backup, witnesses });
-        Some(())
-    }
-
-    fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) {
+    pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) {
         self.crash_for(victim, outage);
         let server = &mut self.servers[victim];
         if !server.node.is_some_and(|node| self.chronicle.try_to_forget(node)) {
@@ -240,19 +237,20 @@ impl World {
         server.backups.push((server.drive.borrow().backup(), view));
     }
 
-    fn separate(&mut self, mut is_inside: impl FnMut(&mut Self, NodeId) -> bool, outage: Duration) {
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            self.nodes().into_iter().partition(|&it| is_inside(self, it));
-        let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
-        if mute {
-            self.cut(Cut::OneWay { from: inside.clone(), to: outside.clone() }, outage);
-        }
-        if deaf {
-            self.cut(Cut::OneWay { from: outside, to: inside }, outage);
-        }
+    /// The cuts that keep some nodes from being heard, and from hearing.
+    pub fn around(&self, inside: Vec<NodeId>, only: Option<GroupId>) -> [Cut; 2] {
+        let outside: Vec<NodeId> = self.nodes().into_iter().filter(|node| !inside.contains(node)).collect();
+        [Cut { from: inside.clone(), to: outside.clone(), only }, Cut { from: outside, to: inside, only }]
     }
 
-    fn cut(&mut self, cut: Cut, outage: Duration) {
+    fn separate(&mut self, inside: Vec<NodeId>, outage: Duration) {
+        let mut cuts = self.around(inside, None);
+        self.dice.shuffle(&mut cuts);
+        let ways = self.dice.number(1..=2);
+        cuts.into_iter().take(ways).for_each(|cut| self.cut(cut, outage));
+    }
+
+    pub fn cut(&mut self, cut: Cut, outage: Duration) {
         tracing::info!(?cut, ?outage);
         self.cuts.push(cut.clone());
         self.later(outage, Sequel::Mend(cut));
@@ -263,7 +261,7 @@ impl World {
         self.mix.storm.saturating_sub(self.agenda.now())
     }
 
-    fn later(&mut self, after: Duration, sequel: Sequel) {
+    pub fn later(&mut self, after: Duration, sequel: Sequel) {
         self.agenda.plan(after.min(self.rest_of_storm()), Event::Sequel(sequel));
     }
 
@@ -271,18 +269,11 @@ impl World {
         match sequel {
             Sequel::Start(server) => self.start(server),
             Sequel::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
-            Sequel::Spring { victim, backup, witnesses } => {
-                let Some(server) = self.server_of(victim) else { return };
-                let (moment, outage) = (self.dice.millis(1.0..=200.0), self.dice.millis(500.0..=6_000.0));
-                self.roll_back(server, backup, moment);
-                // Sometimes they stay for long enough to answer the victim's questions.
-                let delay = self.dice.pick(&[Duration::ZERO, moment + Duration::from_millis(100)]);
-                let delay = self.dice.up_to(2 * delay);
-                self.later(delay, Sequel::CutOff(witnesses, outage));
-            }
-            Sequel::CutOff(nodes, outage) => self.separate(|_, node| nodes.contains(&node), outage),
+            Sequel::Spring(ambush) => _ = self.spring(ambush),
+            Sequel::Cut(cut, outage) => self.cut(cut, outage),
             Sequel::Resume(server) => self.resume(server),
-            Sequel::Mend(mended) => self.cuts.retain(|cut| *cut != mended),
+            Sequel::FreeMemory(server) => self.feed_all(server, || Input::Memory(Memory::default())),
+            Sequel::Mend(mended) => _ = self.cuts.extract_if(.., |cut| *cut == mended).next(),
         }
     }
 

@@ -11,6 +11,7 @@
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
 mod agenda;
+mod ambush;
 mod books;
 mod chronicle;
 mod clients;

@@ -38,6 +38,8 @@ pub struct Mix {
     pub changes: Vec<Change>,
     /// The share of faults that wait for some step of the protocol, and strike whoever takes it.
     pub aimed_share: f64,
+    /// The directory has no majority from the end of the storm until every payment is decided.
+    pub headless: bool,
     /// The share of clients that never ask again.
     pub quitter_share: f64,
 }
@@ -69,8 +71,9 @@ impl Mix {
             change_gap: dice.millis(500.0..=4_000.0),
             outage: dice.millis(500.0..=8_000.0),
             faults: dice.menu(Fault::ALL),
-            changes: [dice.menu(Change::ALL), vec![Change::Split]].concat(),
+            changes: dice.menu(Change::ALL),
             aimed_share: dice.pick(&[0.1, 0.5, 0.9]),
+            headless: dice.chance(0.25),
             quitter_share: dice.pick(&[0.0, 0.1, 0.5]),
         }
     }

@@ -45,13 +45,11 @@ impl Weather {
 
 /// Messages that do not get through.
 #[derive(Debug, Clone, PartialEq)]
-pub enum Cut {
-    OneWay {
-        from: Vec<NodeId>,
-        to: Vec<NodeId>,
-    },
-    /// Those among one group's replicas, so that it alone has no majority.
-    Group(GroupId),
+pub struct Cut {
+    pub from: Vec<NodeId>,
+    pub to: Vec<NodeId>,
+    /// Only those among the replicas of this group.
+    pub only: Option<GroupId>,
 }
 
 #[derive(Debug, Clone)]
@@ -83,9 +81,10 @@ impl World {
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {
         let (weather, receiver) = (self.mix.weather, packet.via.unwrap_or(packet.to));
-        let is_cut = self.cuts.iter().any(|cut| match cut {
-            Cut::OneWay { from, to } => from.contains(&sender) && to.contains(&receiver),
-            Cut::Group(group) => matches!(&packet.message, Message::Replica(it) if it.group() == *group),
+        let group =
+            if let Message::Replica(message) = &packet.message { Some(message.group()) } else { None };
+        let is_cut = self.cuts.iter().any(|Cut { from, to, only }| {
+            from.contains(&sender) && to.contains(&receiver) && (only.is_none() || *only == group)
         });
         if sender != receiver && (is_cut || self.dice.chance(weather.lost_share)) {
             return;
@@ -98,6 +97,11 @@ impl World {
             };
             self.agenda.plan(delay, Event::Arrive(packet));
         }
+    }
+
+    /// What leaves one group without a majority, and all else as it is.
+    pub fn silence(&self, group: GroupId) -> Cut {
+        Cut { from: self.nodes(), to: self.nodes(), only: Some(group) }
     }
 
     pub fn arrive(&mut self, packet: Packet) {

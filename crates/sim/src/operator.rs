@@ -58,23 +58,14 @@ pub fn profile(number: usize, zone: String) -> Profile {
 }
 
 impl World {
-    pub fn next_change(&mut self) -> Option<()> {
-        let (change, node, id) =
-            (self.dice.pick(&self.mix.changes), self.dice.pick(&self.nodes()), self.any_group()?);
+    pub fn change(&mut self, change: Change) -> Option<()> {
+        let (node, id) = (self.dice.pick(&self.nodes()), self.any_group()?);
         let group = &self.chronicle.groups[&id];
         let member = self.dice.pick(&group.membership.members).id.node;
         tracing::info!(?change, %node, group = %id, %member, "changing");
         match change {
-            Change::Move => {
-                let outsiders = self.nodes().into_iter().filter(|&it| group.membership.on(it).is_none());
-                let to = self.dice.try_pick(&outsiders.collect::<Vec<_>>())?;
-                self.order(id, Step::Move { from: Some(member), to });
-            }
-            Change::Split if id != GroupId::DIRECTORY && self.chronicle.groups.len() < MOST_GROUPS => {
-                let at = self.dice.number(group.range.first as usize..=group.range.last as usize) as u32;
-                let between_slots = self.dice.chance(0.7);
-                self.order(id, Step::Split(if between_slots { at & 0xffff_0000 } else { at }));
-            }
+            Change::Move => self.order_move(id, member)?,
+            Change::Split => _ = self.order_split(id)?,
             Change::Lead => self.order(id, Step::Lead(member)),
             Change::Drop if group.is_whole(self.mix.replication) => {
                 self.order(id, Step::Drop(member));
@@ -86,9 +77,29 @@ impl World {
             Change::Drain => self.command(UNHEEDED, Command::Drain(node)),
             Change::Undrain => self.command(UNHEEDED, Command::Undrain(node)),
             Change::Vouch => self.vouch_if_current(node),
-            Change::Split | Change::Drop | Change::Grow => {}
+            Change::Drop | Change::Grow => {}
         }
         Some(())
+    }
+
+    pub fn order_move(&mut self, group: GroupId, from: NodeId) -> Option<()> {
+        let mut outsiders = self.nodes();
+        outsiders.retain(|&node| self.chronicle.groups[&group].membership.on(node).is_none());
+        let to = self.dice.try_pick(&outsiders)?;
+        self.order(group, Step::Move { from: Some(from), to });
+        Some(())
+    }
+
+    /// Returns the child that it would make.
+    pub fn order_split(&mut self, group: GroupId) -> Option<GroupId> {
+        if group == GroupId::DIRECTORY || self.chronicle.groups.len() >= MOST_GROUPS {
+            return None;
+        }
+        let range = self.chronicle.groups[&group].range;
+        let anywhere = self.dice.number(range.first as usize..=range.last as usize) as u32;
+        let at = self.dice.pick(&[anywhere, anywhere & 0xffff_0000]);
+        self.order(group, Step::Split(at));
+        Some(group.child(at))
     }
 
     pub fn buy_server(&mut self, zone: String) {
@@ -117,6 +128,20 @@ impl World {
         if let Some(server) = self.any_running().filter(|_| self.is_stormy) {
             self.back_up(server);
         }
+        if let Some(change) = self.missing_change().filter(|_| self.dice.chance(0.5)) {
+            self.change(change);
+        }
+    }
+
+    /// Every run is to have a split and a move.
+    pub fn missing_change(&self) -> Option<Change> {
+        let is_cramped =
+            self.servers.iter().filter(|it| it.destroyed.is_none()).count() == self.mix.replication.into();
+        let wanted = [
+            (Change::Split, "split: applied"),
+            (if is_cramped { Change::Grow } else { Change::Move }, "move: a learner added"),
+        ];
+        wanted.into_iter().find(|(_, mark)| !self.steps_taken.contains_key(mark)).map(|(change, _)| change)
     }
 
     fn join(&mut self, server: usize) {

@@ -29,13 +29,16 @@ impl World {
         self.begin();
         self.run_until(self.mix.storm);
         self.calm_down();
+        if self.missing_change().is_some() {
+            self.note("script: the first split or move came after the storm");
+        }
+        self.cuts.extend(self.mix.headless.then_some(self.silence(GroupId::DIRECTORY)));
         self.clients.hushed = true;
         self.wait_for(CLAIMS_END_WITHIN, |world| {
             if world.has_lost_a_majority() { Ok(()) } else { world.no_claims() }
         });
         if self.has_lost_a_majority() {
-            *self.steps_taken.entry("script: a majority was lost for good").or_default() += 1;
-            return;
+            return self.note("script: a majority was lost for good");
         }
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
 
@@ -43,8 +46,13 @@ impl World {
         self.engage(plan);
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
 
+        self.cuts.clear();
         self.wait_for(REPAIRS_END_WITHIN, |world| world.no_claims().and_then(|()| world.every_group_whole()));
         self.audit();
+    }
+
+    fn note(&mut self, what: &'static str) {
+        *self.steps_taken.entry(what).or_default() += 1;
     }
 
     /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
@@ -119,6 +127,9 @@ impl World {
 
     /// No move is under way, no member is dead or behind, and no removed replica is left.
     fn every_group_whole(&mut self) -> Unmet {
+        if let Some(change) = self.missing_change() {
+            return Err(format!("there has been no {change:?}"));
+        }
         let replicas: Vec<_> = self.replicas().collect();
         for (id, group) in &self.chronicle.groups {
             let here = || replicas.iter().filter(|(_, it)| it.status.group == *id);

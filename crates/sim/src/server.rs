@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use tollgate_directory::{Command, Origin, Profile, View};
+use tollgate_directory::{Command, Memory, Origin, Profile, View};
 use tollgate_lane::{Config, Lane, Message, Output};
 use tollgate_ledger::{Op, Write};
 use tollgate_payment::{Payment, Question};
@@ -65,6 +65,7 @@ pub enum Input {
     Command(u64, Command),
     Order(Order),
     Vouch(Duration),
+    Memory(Memory),
     HandOver,
     /// It is time to look at the clock.
     Nudge,
@@ -167,6 +168,7 @@ impl World {
             Input::Command(tag, command) => lane.command(now, tag, command),
             Input::Order(order) => lane.order(now, order),
             Input::Vouch(duration) => lane.vouch(now, duration),
+            Input::Memory(memory) => lane.set_memory(memory),
             Input::HandOver => lane.hand_over(),
             Input::Nudge => {}
         }

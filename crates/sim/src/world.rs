@@ -134,7 +134,8 @@ impl World {
                 self.recur(self.mix.fault_gap, event);
             }
             Event::Change => {
-                self.next_change();
+                let change = self.dice.pick(&self.mix.changes);
+                self.change(change);
                 self.recur(self.mix.change_gap, event);
             }
             Event::Chores => {

@@ -122,6 +122,7 @@ fn changed(membership: &mut Membership, change: Change) -> (ConfChangeType, Repl
     membership.version += 1;
     match change {
         Change::AddLearner { node, during, replaces } => {
+            reached("move: a learner added");
             let id = ReplicaId { serial: membership.version, node };
             membership.members.push(Member { id, voter: false, added_during: Some(during) });
             membership.leaving = replaces;
