@@ -51,7 +51,7 @@ const HOLE: Coin = [0; COIN_BYTES];
 impl Coins {
     pub fn new(range: IdRange) -> Self {
         let (first_slot, last_slot) = (slot_of(range.first), slot_of(range.last));
-        let slots = vec![Slot::default(); usize::from(last_slot - first_slot) + 1];
+        let slots = (first_slot..=last_slot).map(|_| Slot::default()).collect();
         Self { first_slot, slots, count: 0, hasher: DefaultHashBuilder::default(), capture: None }
     }
 
@@ -115,7 +115,7 @@ impl Coins {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Coin> {
-        self.slots.iter().flat_map(Slot::coins)
+        self.slots.iter().filter(|slot| !slot.slab.is_empty()).flat_map(Slot::coins)
     }
 
     /// Gives up the coins whose prefix is `at` or more.
