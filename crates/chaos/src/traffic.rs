@@ -17,10 +17,6 @@ use crate::witness::Witness;
 const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
 /// The load runs until it is stopped.
 const FOR_EVER_S: u64 = 1_000_000;
-/// On a busy machine signing falls behind, and payments that were never sent would count as failed.
-const SIGN_AHEAD_S: u64 = 60;
-const SIGNATURE_BYTES_PER_PAYMENT: u64 = 80;
-const MOST_SIGN_AHEAD_BYTES: u64 = 256 << 20;
 const DESERTERS: usize = 32;
 const TRIAL_S: u64 = 2;
 const HELD_P99_MS: f64 = 100.0;
@@ -110,10 +106,7 @@ impl Traffic {
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
         let witness = self.witness.clone();
         let observer = Arc::new(move |exchange: &tollgate_lab::Exchange| _ = witness.observe(exchange));
-        let sign_ahead_bytes =
-            rate.saturating_mul(SIGN_AHEAD_S * SIGNATURE_BYTES_PER_PAYMENT).min(MOST_SIGN_AHEAD_BYTES);
-        let plan =
-            Plan { start_at: at, observer: Some(observer), sign_ahead_bytes, ..Plan::new(rate, FOR_EVER_S) };
+        let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
         let load = self.resting.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;
         tokio::time::sleep_until(run.window_starts().into()).await;
