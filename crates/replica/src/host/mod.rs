@@ -109,7 +109,13 @@ impl<M: Machine, D: Disk> Host<M, D> {
             replica.poll(&mut self.io);
             births.append(&mut replica.births);
         }
-        births.into_iter().for_each(|birth| self.give_birth(birth));
+        if !births.is_empty() {
+            births.into_iter().for_each(|birth| self.give_birth(birth));
+            // Only once all are here: a letter for a child that has left its parent would create it blank.
+            for (from, message) in std::mem::take(&mut self.early) {
+                self.receive(now, from, message);
+            }
+        }
         self.submit_writes();
         self.io.outbox.drain(..)
     }
@@ -224,9 +230,6 @@ impl<M: Machine, D: Disk> Host<M, D> {
             reached("split: the child must rejoin");
         }
         self.replicas.insert(group, replica);
-        for (from, message) in std::mem::take(&mut self.early) {
-            self.receive(self.io.now, from, message);
-        }
     }
 
     fn bury_removed(&mut self) {
