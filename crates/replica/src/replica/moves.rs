@@ -95,6 +95,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             reached("move: undone");
             self.propose_change(Change::Remove(learner.id));
         } else if self.is_caught_up(io, learner.id) {
+            // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
+            self.lent_until = io.now;
             self.propose_change(Change::Promote(learner.id));
         }
     }
