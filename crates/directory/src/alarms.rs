@@ -54,6 +54,7 @@ fn of_group(cluster: &Cluster, group: &Group) -> Option<Alarm> {
         Some((node, absent.id))
     });
     let serving = group.voters().filter(|&node| cluster.is_serving(group, node)).count();
+    let up = group.voters().filter(|&node| cluster.hosts[node].is_up()).count();
     let wanted = cluster.hosts.replication;
 
     if let Some((node, absent)) = stalled {
@@ -63,13 +64,13 @@ fn of_group(cluster: &Cluster, group: &Group) -> Option<Alarm> {
              {absent}; or, if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"
         );
         alarm(AlarmKind::RejoinStalled, Some(node), trouble)
-    } else if group.leader.is_none() && (group.report.is_some() || 2 * serving <= wanted) {
+    } else if group.leaderless && (group.report.is_some() || 2 * up <= wanted) {
         alarm(
             AlarmKind::NoLeader,
             None,
             format!("has no leader, with {serving} of {wanted} replicas serving"),
         )
-    } else if group.voters().filter(|&node| cluster.hosts[node].is_up()).count() < wanted {
+    } else if up < wanted {
         alarm(AlarmKind::UnderReplicated, None, format!("has {serving} of {wanted} replicas serving"))
     } else {
         None

@@ -62,6 +62,8 @@ pub(crate) struct Host<'a> {
 pub(crate) struct Group<'a> {
     pub route: &'a Route,
     pub leader: Option<NodeId>,
+    /// No leader has reported for a while, or ever.
+    pub leaderless: bool,
     /// Its leader's last report, however old.
     pub report: Option<&'a ReplicaReport>,
     pub heat: f64,
@@ -92,6 +94,7 @@ impl<'a> Cluster<'a> {
             Group {
                 route,
                 leader,
+                leaderless: !figures.is_some_and(|figures| figures.is_fresh(now)),
                 report: figures.map(|figures| &figures.report),
                 heat,
                 weight: weight as u64,

@@ -72,9 +72,13 @@ impl Heat {
 }
 
 impl Figures {
+    pub fn is_fresh(&self, now: Now) -> bool {
+        now < self.at + DOWN_AFTER
+    }
+
     /// The group's leader, if it is still heard from and `route` knows of no later one.
     pub fn leader(&self, now: Now, route: &Route) -> Option<NodeId> {
-        (now < self.at + DOWN_AFTER && self.report.route.term >= route.term).then_some(self.leader)
+        (self.is_fresh(now) && self.report.route.term >= route.term).then_some(self.leader)
     }
 }
 

@@ -38,6 +38,15 @@ fn three_nodes_grow_to_twelve() {
 }
 
 #[test]
+fn growing_raises_no_alarm() {
+    let mut model = Model::new(3);
+    model.grow_to(6, 3);
+    while !model.status().settled {
+        assert_eq!(model.status().alarms, []);
+    }
+}
+
+#[test]
 fn six_nodes_grow_to_twenty_four_over_a_bad_network() {
     let mut model = Model::new(6);
     model.unreliability = 0.05;
