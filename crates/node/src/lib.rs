@@ -17,6 +17,7 @@ mod admission;
 mod audit;
 pub mod config;
 mod data_dir;
+mod footprint;
 mod join;
 mod lanes;
 mod life;

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use tollgate_directory::{Memory, Standing, View};
 use tollgate_pki::Credentials;
 
-use crate::{DataDir, node::Node, process};
+use crate::{DataDir, footprint::Footprint, node::Node, process};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const READ_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
@@ -23,6 +23,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     tokio::spawn(save_view(node.clone()));
     tokio::spawn(follow_certificate(node.clone(), credentials));
     tokio::spawn(measure(node.clone()));
+    tokio::spawn(sweep(node.clone()));
     Ok(())
 }
 
@@ -91,9 +92,17 @@ async fn follow_certificate(node: Arc<Node>, mut last_read: Credentials) {
 }
 
 async fn measure(node: Arc<Node>) {
+    let mut footprint = Footprint::default();
     loop {
-        let used_bytes = process::resident_bytes();
+        let coins = node.lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
+        let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
         node.lanes.set_memory(Memory { used_bytes, limit_bytes: node.memory_limit_bytes });
+        sleep(MEASURE_EVERY).await;
+    }
+}
+
+async fn sweep(node: Arc<Node>) {
+    loop {
         node.admission.sweep(Instant::now());
         sleep(MEASURE_EVERY).await;
     }
