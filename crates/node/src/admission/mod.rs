@@ -6,7 +6,7 @@
 //! 1. Its client is within its rate limit.
 //! 2. There is room. Whatever is unanswered takes room, here or in a lane, and nobody may hold more than a
 //!    multiple of what is still free. So a flood of payments that sit parked cannot fill the node.
-//! 3. Its turn comes soon enough (`queue`). Clients take turns by cost, and so do a client's streams (`rota`).
+//! 3. Its stream's queue is moving (`queue`). Clients take turns by cost, as do a client's streams (`rota`).
 //!
 //! Turns come as fast as the signature threads ask for work, and those wait when a lane falls behind. So
 //! nothing here needs to know the node's capacity.
@@ -111,9 +111,8 @@ impl Admission {
             state.streams_opened += 1;
             Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
         });
-        state.queued -= queue.shed(now);
-
-        let (fitting, cost) = self.fitting(&queue.stream, &questions);
+        let (fitting, cost) =
+            if queue.admits(now) { self.fitting(&queue.stream, &questions) } else { (0, 0) };
         self.refuse(questions.split_off(fitting), OVERLOADED, replier);
         if fitting > 0 {
             queue.stream.hold(cost);

@@ -1,7 +1,8 @@
-//! One stream's questions that wait their turn, and how long they may wait.
+//! One stream's questions that wait their turn, and when more may join them.
 //!
-//! A burst may wait a good while. But a queue that has not once been emptied in that time is a standing
-//! one: waiting in it only adds delay, so its patience is cut short until the stream has caught up.
+//! Newcomers are turned away at the door while the oldest question has waited too long, so a refusal is
+//! prompt. A stream that has had none lately is given time to ride out a burst or a stall. One that has is
+//! sending more than its share, and a long queue would only add delay.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,8 +12,11 @@ use tollgate_payment::{Retry, RetryReason};
 
 use super::{Asked, Part, Stream, cost, defer};
 
-const BURST_PATIENCE: Duration = Duration::from_millis(250);
-const STANDING_PATIENCE: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE_AFTER_REFUSAL: Duration = Duration::from_millis(20);
+const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
+/// Even a question that was let in is turned away after this long.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// A suspect's signatures are checked one by one, at up to this many times the cost.
 const SUSPECT_SURCHARGE: u64 = 4;
@@ -22,8 +26,7 @@ pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms:
 pub struct Queue {
     pub stream: Arc<Stream>,
     arrivals: VecDeque<(Instant, std::vec::IntoIter<Asked>)>,
-    /// Since when it has had questions that did not get their turn.
-    behind_since: Option<Instant>,
+    refused_at: Option<Instant>,
     last_arrival: Instant,
 }
 
@@ -37,14 +40,21 @@ pub struct Taken {
 
 impl Queue {
     pub fn new(stream: Stream, now: Instant) -> Self {
-        Self { stream: Arc::new(stream), arrivals: VecDeque::new(), behind_since: None, last_arrival: now }
+        Self { stream: Arc::new(stream), arrivals: VecDeque::new(), refused_at: None, last_arrival: now }
+    }
+
+    /// Whether newcomers may join. A no counts as a refusal.
+    pub fn admits(&mut self, now: Instant) -> bool {
+        let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR);
+        let patience = if was_refused { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
+        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
+        if is_behind {
+            self.refused_at = Some(now);
+        }
+        !is_behind
     }
 
     pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {
-        if now > self.last_arrival + BURST_PATIENCE {
-            self.behind_since = None;
-        }
-        self.behind_since.get_or_insert(now);
         self.last_arrival = now;
         self.arrivals.push_back((now, questions.into_iter()));
     }
@@ -65,7 +75,6 @@ impl Queue {
         }
         if questions.len() == 0 {
             self.arrivals.pop_front();
-            self.behind_since.take_if(|_| self.arrivals.is_empty());
         }
         taken.served_cost += cost;
         Some(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost })
@@ -73,10 +82,9 @@ impl Queue {
 
     /// Turns away what has waited too long, and returns its cost.
     pub fn shed(&mut self, now: Instant) -> u64 {
-        let standing = self.behind_since.is_some_and(|since| now > since + BURST_PATIENCE);
-        let patience = if standing { STANDING_PATIENCE } else { BURST_PATIENCE };
         let mut shed = 0;
-        while let Some((_, questions)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + patience)
+        while let Some((_, questions)) =
+            self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + LONGEST_WAIT)
         {
             let cost = questions.as_slice().iter().map(|(_, question)| cost(question)).sum();
             self.stream.answer(defer(questions, OVERLOADED), cost);

@@ -85,21 +85,24 @@ fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
 }
 
 #[test]
-fn a_burst_may_wait_but_a_standing_queue_is_cut_short() {
+fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
     let (admission, start) = with_room_for(100_000);
     let mut asker = Asker::of(1);
-    asker.ask(&admission, start, 1000);
-    asker.ask(&admission, start + 200 * MS, 1000);
-    assert_eq!(asker.refused(RetryReason::Overloaded), 0);
+    let mut refused_at = |ms| {
+        asker.ask(&admission, start + ms * MS, 10);
+        asker.refused(RetryReason::Overloaded)
+    };
+    assert_eq!([0, 90, 110].map(&mut refused_at), [0, 0, 10]);
 
-    asker.ask(&admission, start + 260 * MS, 10);
-    assert_eq!(asker.refused(RetryReason::Overloaded), 2000);
+    // For a while it is kept on a short queue.
+    take(&admission, start + 120 * MS, 1);
+    assert_eq!([120, 135, 145].map(&mut refused_at), [0, 0, 10]);
+    take(&admission, start + 150 * MS, 1);
+    assert_eq!([400, 490].map(&mut refused_at), [0, 0]);
 
-    // Having caught up, it has its patience back.
-    assert_eq!(asker.share_of(&take(&admission, start + 261 * MS, 1)), 10);
-    asker.ask(&admission, start + 262 * MS, 10);
-    assert_eq!(asker.share_of(&take(&admission, start + 400 * MS, 1)), 10);
-    assert_eq!(admission.queued(), 0);
+    // With the lanes stalled, those that were let in get their answer too.
+    admission.sweep(start + 1000 * MS);
+    assert_eq!((asker.refused(RetryReason::Overloaded), admission.queued()), (20, 0));
 }
 
 #[test]
