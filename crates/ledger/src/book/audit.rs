@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::IdRange;
 
-use super::{Book, coins};
+use super::{Book, slot};
 
 /// Equal on replicas that have applied the same entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -26,7 +26,7 @@ impl<H> Book<H> {
         let (mut coins, mut unspent, mut sum) = (0, 0, self.totals.accepted_digest);
         for coin in self.coins.iter() {
             coins += 1;
-            unspent += coins::output_of(coin).map_or(0, |output| u128::from(output.amount.get()));
+            unspent += slot::output_of(coin).map_or(0, |output| u128::from(output.amount.get()));
             sum = sum.wrapping_add(digest(coin));
         }
         let (minted, redeemed) = (self.totals.minted, self.totals.redeemed);

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_replica::disk::History;
 
-use super::coins::{COIN_BYTES, Coin};
+use super::slot::{COIN_BYTES, Coin};
 use super::{Book, Totals};
 use crate::Ticket;
 

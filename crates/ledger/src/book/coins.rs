@@ -1,22 +1,18 @@
 //! The unspent coins of a range, in memory.
 //!
-//! Each slot has a small slab and a small index into it, so nothing ever grows in one long step, and a
+//! Each slot has pages and an index of its own, so nothing ever grows in one long step, and a
 //! split hands over whole slots. A capture walks the slots in order. Changes to a slot that it has not
 //! reached are noted, and undone in the copy, so the copy is of one moment though the shard never stops.
 
-use std::hash::BuildHasher;
+use std::hint::black_box;
 
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use tollgate_payment::{Amount, CoinId, Output, PublicKey};
+use hashbrown::{DefaultHashBuilder, HashMap};
+use tollgate_payment::{CoinId, Output};
 use tollgate_topology::IdRange;
 
-const ID_BYTES: usize = 34;
-const AMOUNT_AT: usize = ID_BYTES + 32;
-pub(super) const COIN_BYTES: usize = AMOUNT_AT + 8;
+use super::slot::{self, Coin, HOLE, Slot, hash, id_of, output_of};
 
-/// ID, owner and amount, as they are also written in a checkpoint. An amount of zero marks a hole.
-pub(super) type Coin = [u8; COIN_BYTES];
-type Key = [u8; ID_BYTES];
+const WARM_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Coins {
@@ -29,14 +25,6 @@ pub(super) struct Coins {
 }
 
 #[derive(Clone, Default)]
-struct Slot {
-    index: HashTable<u32>,
-    slab: Vec<Coin>,
-    /// Each hole holds the position of the next. Their number is what the index lacks of the slab.
-    first_hole: u32,
-}
-
-#[derive(Clone, Default)]
 struct Capture {
     next_slot: usize,
     /// For slots not yet reached: what each position held before it first changed, oldest first.
@@ -44,9 +32,6 @@ struct Capture {
     /// Copied out of a slot and not yet handed on.
     copied: Vec<Coin>,
 }
-
-const WARM_AT_ONCE: usize = 64;
-const HOLE: Coin = [0; COIN_BYTES];
 
 impl Coins {
     pub fn new(range: IdRange) -> Self {
@@ -60,53 +45,43 @@ impl Coins {
     }
 
     pub fn get(&self, id: &CoinId) -> Option<Output> {
-        let key = key(id);
-        let slot = &self.slots[self.slot_number(&key)];
-        let position =
-            slot.index.find(hash(&self.hasher, &key), |&at| *key_of(&slot.slab[at as usize]) == key)?;
-        output_of(&slot.slab[*position as usize])
+        self.slots[self.slot_number(id)].get(hash(&self.hasher, id), id)
     }
 
     /// Brings into the cache what finding or creating these coins will touch. Each costs several misses, one
-    /// after another. In a loop this tight the processor overlaps those of many coins.
+    /// after another. In short loops with no branch to guess, the processor overlaps those of many coins.
     pub fn warm(&self, ids: &[CoinId]) {
         for ids in ids.chunks(WARM_AT_ONCE) {
             let mut places = [(&self.slots[0], 0); WARM_AT_ONCE];
             let places = &mut places[..ids.len()];
-            for (place, key) in places.iter_mut().zip(ids.iter().map(key)) {
-                *place = (&self.slots[self.slot_number(&key)], hash(&self.hasher, &key));
+            for (place, id) in places.iter_mut().zip(ids) {
+                *place = (&self.slots[self.slot_number(id)], hash(&self.hasher, id));
             }
-            for (slot, found) in places.iter_mut() {
-                *found = slot.index.iter_hash(*found).next().map_or(slot.next_position(), |&at| at).into();
-            }
-            let coins = places.iter().filter_map(|(slot, position)| slot.slab.get(*position as usize));
-            std::hint::black_box(coins.fold(0, |any, coin| any ^ coin[0] ^ coin[COIN_BYTES - 1]));
+            black_box(places.iter().fold(0, |any, &(slot, hash)| any ^ slot.touch_index(hash)));
+            places.iter_mut().for_each(|(slot, found)| *found = slot.likely_position(*found));
+            black_box(places.iter().fold(0, |any, &(slot, position)| any ^ slot.touch_coin(position)));
         }
     }
 
     pub fn insert(&mut self, id: &CoinId, output: Output) {
-        let mut coin = HOLE;
-        coin[..ID_BYTES].copy_from_slice(&key(id));
-        coin[ID_BYTES..AMOUNT_AT].copy_from_slice(&output.owner.0);
-        coin[AMOUNT_AT..].copy_from_slice(&output.amount.get().to_le_bytes());
-        self.insert_coin(&coin);
+        self.insert_coin(&slot::coin(id, output));
     }
 
     /// The coin must not be here already.
     pub fn insert_coin(&mut self, coin: &Coin) {
-        let number = self.slot_number(key_of(coin));
-        let position = self.slots[number].insert(coin, &self.hasher);
+        let id = id_of(coin);
+        let number = self.slot_number(&id);
+        let position = self.slots[number].insert(hash(&self.hasher, &id), coin);
         self.count += 1;
         self.note_change(number, position, &HOLE);
     }
 
     /// Returns whether the coin was here.
     pub fn remove(&mut self, id: &CoinId) -> bool {
-        let key = key(id);
-        let number = self.slot_number(&key);
+        let number = self.slot_number(id);
         let slot = &mut self.slots[number];
-        let Some((position, coin)) = slot.remove(&key, &self.hasher) else { return false };
-        if self.capture.is_none() && slot.slab.len() > 2 * slot.index.len() + 64 {
+        let Some((position, coin)) = slot.remove(hash(&self.hasher, id), id) else { return false };
+        if self.capture.is_none() && slot.is_mostly_holes() {
             *slot = Slot::of(slot.coins(), &self.hasher);
         }
         self.count -= 1;
@@ -115,7 +90,7 @@ impl Coins {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Coin> {
-        self.slots.iter().filter(|slot| !slot.slab.is_empty()).flat_map(Slot::coins)
+        self.slots.iter().filter(|slot| slot.count() > 0).flat_map(Slot::coins)
     }
 
     /// Gives up the coins whose prefix is `at` or more.
@@ -127,7 +102,7 @@ impl Coins {
             self.slots.push(Slot::of(shared.coins().filter(|coin| prefix_of(coin) < at), &self.hasher));
             slots[0] = Slot::of(shared.coins().filter(|coin| prefix_of(coin) >= at), &self.hasher);
         }
-        let count = slots.iter().map(|slot| slot.index.len() as u64).sum();
+        let count = slots.iter().map(Slot::count).sum();
         self.count -= count;
         Self { first_slot: slot_of(at), slots, count, hasher: self.hasher.clone(), capture: None }
     }
@@ -135,15 +110,14 @@ impl Coins {
     /// A prefix with about half the coins below it: the start of a slot, unless there is only one.
     pub fn median(&self) -> Option<u32> {
         if let [only] = &self.slots[..] {
-            let stride = only.slab.len() / 256 + 1;
-            let sample = only.slab.iter().step_by(stride).filter(|coin| output_of(coin).is_some());
+            let sample = only.coins().step_by(only.count() as usize / 256 + 1);
             let mut prefixes: Vec<u32> = sample.map(prefix_of).collect();
             prefixes.sort_unstable();
             return prefixes.get(prefixes.len() / 2).copied();
         }
         let mut below = 0;
         let reaches_half = |slot: &Slot| {
-            below += slot.index.len() as u64;
+            below += slot.count();
             2 * below >= self.count
         };
         let lower_slots = if self.count == 0 {
@@ -164,13 +138,12 @@ impl Coins {
         while capture.copied.len() < max_coins
             && let Some(slot) = self.slots.get(capture.next_slot)
         {
-            if !slot.slab.is_empty() {
-                let mut slab = slot.slab.clone();
-                for (position, coin) in capture.undo.remove(&capture.next_slot).into_iter().flatten().rev() {
-                    slab[position as usize] = coin;
-                }
-                capture.copied.extend(slab.iter().filter(|coin| output_of(coin).is_some()));
+            let start = capture.copied.len();
+            capture.copied.extend(slot.positions());
+            for (position, coin) in capture.undo.remove(&capture.next_slot).into_iter().flatten().rev() {
+                capture.copied[start + position as usize] = coin;
             }
+            capture.copied.extract_if(start.., |coin| output_of(coin).is_none()).for_each(drop);
             capture.next_slot += 1;
         }
         let rest = capture.copied.split_off(max_coins.min(capture.copied.len()));
@@ -191,85 +164,17 @@ impl Coins {
         }
     }
 
-    fn slot_number(&self, key: &Key) -> usize {
-        usize::from(u16::from_be_bytes([key[0], key[1]]) - self.first_slot)
+    fn slot_number(&self, id: &CoinId) -> usize {
+        usize::from(id.payment.slot() - self.first_slot)
     }
-}
-
-impl Slot {
-    fn of<'a>(coins: impl Iterator<Item = &'a Coin>, hasher: &DefaultHashBuilder) -> Self {
-        let mut slot = Self::default();
-        for coin in coins {
-            slot.insert(coin, hasher);
-        }
-        slot
-    }
-
-    fn coins(&self) -> impl Iterator<Item = &Coin> {
-        self.slab.iter().filter(|coin| output_of(coin).is_some())
-    }
-
-    /// Where the next coin will go.
-    fn next_position(&self) -> u32 {
-        if self.index.len() < self.slab.len() { self.first_hole } else { self.slab.len() as u32 }
-    }
-
-    fn insert(&mut self, coin: &Coin, hasher: &DefaultHashBuilder) -> u32 {
-        let position = if self.index.len() < self.slab.len() {
-            let hole = &mut self.slab[self.first_hole as usize];
-            let next_hole = u32::from_le_bytes([hole[0], hole[1], hole[2], hole[3]]);
-            *hole = *coin;
-            std::mem::replace(&mut self.first_hole, next_hole)
-        } else {
-            if self.slab.len() == self.slab.capacity() {
-                // Doubling would leave a quarter of the memory empty.
-                self.slab.reserve_exact(self.slab.len() / 8 + 2);
-            }
-            self.slab.push(*coin);
-            self.slab.len() as u32 - 1
-        };
-        let rehash = |&at: &u32| hash(hasher, key_of(&self.slab[at as usize]));
-        self.index.insert_unique(hash(hasher, key_of(coin)), position, rehash);
-        position
-    }
-
-    fn remove(&mut self, key: &Key, hasher: &DefaultHashBuilder) -> Option<(u32, Coin)> {
-        let entry = self.index.find_entry(hash(hasher, key), |&at| key_of(&self.slab[at as usize]) == key);
-        let (position, _) = entry.ok()?.remove();
-        let mut hole = HOLE;
-        hole[..4].copy_from_slice(&std::mem::replace(&mut self.first_hole, position).to_le_bytes());
-        Some((position, std::mem::replace(&mut self.slab[position as usize], hole)))
-    }
-}
-
-/// The ID of a coin that exists is a digest, so its last half tells it apart as well as the whole.
-fn hash(hasher: &DefaultHashBuilder, key: &Key) -> u64 {
-    hasher.hash_one(u128::from_le_bytes(*key.last_chunk().expect("an ID is longer than that")))
 }
 
 fn slot_of(prefix: u32) -> u16 {
     (prefix >> 16) as u16
 }
 
-fn key(id: &CoinId) -> Key {
-    let mut key = [0; ID_BYTES];
-    key[..32].copy_from_slice(&id.payment.0);
-    key[32..].copy_from_slice(&id.index.to_be_bytes());
-    key
-}
-
-fn key_of(coin: &Coin) -> &Key {
-    coin.first_chunk().expect("a coin starts with its ID")
-}
-
 fn prefix_of(coin: &Coin) -> u32 {
-    u32::from_be_bytes([coin[0], coin[1], coin[2], coin[3]])
-}
-
-/// `None` for a hole.
-pub(super) fn output_of(coin: &Coin) -> Option<Output> {
-    let amount = Amount::new(u64::from_le_bytes(*coin.last_chunk()?))?;
-    Some(Output { owner: PublicKey(*coin[ID_BYTES..].first_chunk()?), amount })
+    id_of(coin).payment.prefix()
 }
 
 #[cfg(test)]
@@ -277,7 +182,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use proptest::prelude::*;
-    use tollgate_payment::PaymentId;
+    use tollgate_payment::{Amount, PaymentId, PublicKey};
 
     use super::*;
 

@@ -9,6 +9,8 @@
 mod audit;
 mod capture;
 mod coins;
+mod index;
+mod slot;
 
 use std::collections::BTreeSet;
 
