@@ -103,7 +103,7 @@ impl History for LaneDisk {
         let Shared { history, alarm, .. } = self.shared();
         let key = key(payment);
         // In the order in which a row travels, so that it cannot slip past.
-        let row = self.0.recent.borrow().get(key).or_else(|| alarm.unwrap(history.get(key)));
+        let row = self.0.recent.borrow_mut().get(key).or_else(|| alarm.unwrap(history.get(key)));
         row.map(|row| row.record())
     }
 

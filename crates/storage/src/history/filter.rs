@@ -22,9 +22,13 @@ impl Filter {
         Self(vec![Line::default(); (rows * BITS_PER_ROW / 512 + 1) as usize])
     }
 
-    pub fn add(&mut self, key: Key) {
-        let line = self.line_of(key);
-        self.0[line].0.iter_mut().zip(bits_of(key)).for_each(|(word, bit)| *word |= bit);
+    pub fn add(&mut self, keys: impl Iterator<Item = Key> + Clone) {
+        // Reading the lines first, in a loop this short, lets the cache misses of a large filter overlap.
+        std::hint::black_box(keys.clone().fold(0, |any, key| any ^ self.0[self.line_of(key)].0[0]));
+        for key in keys {
+            let line = self.line_of(key);
+            self.0[line].0.iter_mut().zip(bits_of(key)).for_each(|(word, bit)| *word |= bit);
+        }
     }
 
     /// Inlined and without branches, so that the cache misses of several filters can overlap.
@@ -60,7 +64,7 @@ mod tests {
         let keys: Vec<Key> = (0..200_000).map(|_| random.random()).collect();
         let (added, absent) = keys.split_at(100_000);
         let mut filter = Filter::new(added.len() as u64);
-        added.iter().for_each(|&key| filter.add(key));
+        filter.add(added.iter().copied());
 
         assert!(added.iter().all(|&key| filter.may_have(key)));
         assert!(absent.iter().filter(|&&key| filter.may_have(key)).count() < 150);

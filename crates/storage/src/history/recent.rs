@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, hash::BuildHasher, mem, sync::Arc};
 
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
+use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 
 use super::row::{Key, Row};
@@ -14,16 +14,25 @@ use crate::failure::Result;
 /// Buffers start this small and grow by this factor, so that a quiet lane takes little memory.
 const FIRST_BUFFER_ROWS: usize = 3_000;
 const GROWTH: usize = 4;
+const MOST_UNINDEXED_ROWS: usize = 256;
 
 struct Buffer {
     rows: Vec<Row>,
-    /// Positions in `rows`.
+    /// Positions in `rows`, from the first on. The newest are added when needed, and many at a time, so that
+    /// their cache misses overlap.
     index: HashTable<u32>,
 }
 
 impl Buffer {
     fn new(rows: usize) -> Self {
         Self { rows: Vec::with_capacity(rows), index: HashTable::with_capacity(rows) }
+    }
+
+    fn index_all(&mut self, hasher: &DefaultHashBuilder) {
+        let hash_at = |&at: &u32| hasher.hash_one(self.rows[at as usize].key);
+        for at in self.index.len() as u32..self.rows.len() as u32 {
+            self.index.insert_unique(hash_at(&at), at, hash_at);
+        }
     }
 
     fn get(&self, hash: u64, key: Key) -> Option<Row> {
@@ -41,6 +50,7 @@ impl Frozen {
         let buffer = self.0.lock().front().cloned().expect("there is one flush for each freeze");
         let mut rows = buffer.rows.clone();
         rows.sort_unstable();
+        rows.dedup_by_key(|row| row.key);
         store(&rows)?;
         self.0.lock().pop_front();
         Ok(())
@@ -61,7 +71,8 @@ impl Recent {
         Self { hasher: DefaultHashBuilder::default(), active, frozen: Arc::default(), max_rows }
     }
 
-    pub fn get(&self, key: Key) -> Option<Row> {
+    pub fn get(&mut self, key: Key) -> Option<Row> {
+        self.active.index_all(&self.hasher);
         let hash = self.hasher.hash_one(key);
         self.active
             .get(hash, key)
@@ -70,14 +81,11 @@ impl Recent {
 
     /// Returns whether the buffer is now full, and must be frozen.
     pub fn insert(&mut self, row: Row) -> bool {
-        let Buffer { rows, index } = &mut self.active;
-        let hash_at = |&at: &u32| self.hasher.hash_one(rows[at as usize].key);
-        let is_same = |&at: &u32| rows[at as usize].key == row.key;
-        if let Entry::Vacant(entry) = index.entry(self.hasher.hash_one(row.key), is_same, hash_at) {
-            entry.insert(rows.len() as u32);
-            rows.push(row);
+        self.active.rows.push(row);
+        if self.active.rows.len() - self.active.index.len() >= MOST_UNINDEXED_ROWS {
+            self.active.index_all(&self.hasher);
         }
-        rows.len() == rows.capacity()
+        self.active.rows.len() == self.active.rows.capacity()
     }
 
     /// Begins a new buffer, unless this one is empty. The caller must see to one [`Frozen::flush_oldest`].
@@ -85,6 +93,7 @@ impl Recent {
         if self.active.rows.is_empty() {
             return None;
         }
+        self.active.index_all(&self.hasher);
         let rows = (self.active.rows.len() * GROWTH).max(FIRST_BUFFER_ROWS).min(self.max_rows);
         let buffer = mem::replace(&mut self.active, Buffer::new(rows));
         self.frozen.0.lock().push_back(Arc::new(buffer));

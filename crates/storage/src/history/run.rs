@@ -161,10 +161,7 @@ impl RunWriter {
     }
 
     fn end_block(&mut self) -> Result<()> {
-        // A block at a time, so that the cache misses of a large filter overlap.
-        for row in self.block.as_chunks().0 {
-            self.summary.filter.add(Row::from_bytes(row).key);
-        }
+        self.summary.filter.add(self.block.as_chunks().0.iter().map(|row| Row::from_bytes(row).key));
         self.writer.append(&self.block)?;
         self.block.clear();
         Ok(())
