@@ -6,6 +6,7 @@
 
 mod book;
 mod desk;
+mod entry;
 mod protocol;
 mod shard;
 

@@ -61,7 +61,7 @@ impl Write {
         }
     }
 
-    /// Roughly what it adds to the log.
+    /// Roughly its size before it is packed.
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Commit { payment, .. } => 64 + payment.body().len(),

@@ -7,7 +7,7 @@ use tollgate_replica::{Machine, disk::History};
 use tollgate_topology::{IdRange, Now};
 
 use crate::desk::{Desk, Replies};
-use crate::{Book, Op, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write};
+use crate::{Book, Op, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write, entry};
 
 const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(250);
 /// One request in this many is sampled, to find where the load lies.
@@ -154,11 +154,12 @@ impl<H: History> Machine for Shard<H> {
         if ours {
             return self.desk.as_mut().expect("only a leader has entries of its own").apply(&mut self.book);
         }
-        let writes: Vec<Write> =
-            borsh::from_slice(entry).expect("an entry that passed its checksum is whole");
-        for writes in writes.chunks(WARM_WRITES) {
-            self.book.warm(writes);
+        let (mut rest, mut writes) = (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES));
+        while rest.peek().is_some() {
+            writes.extend(rest.by_ref().take(WARM_WRITES));
+            self.book.warm(&writes);
             writes.iter().for_each(|write| _ = self.book.apply(write));
+            writes.clear();
         }
     }
 

@@ -52,17 +52,24 @@ impl Draft {
         body.put_u16(self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?);
         body.put_u16(self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?);
         body.put_u64(self.nonce);
-        for input in &self.inputs {
-            body.put_slice(&input.coin.payment.0);
-            body.put_u16(input.coin.index);
-            body.put_slice(&input.owner.0);
-            body.put_u64(input.amount.get());
-        }
-        for output in &self.outputs {
-            body.put_slice(&output.owner.0);
-            body.put_u64(output.amount.get());
-        }
+        self.inputs.iter().for_each(|input| input.encode(&mut body));
+        self.outputs.iter().for_each(|output| output.encode(&mut body));
         body.put_slice(&self.reference);
         Ok(body)
+    }
+}
+
+impl Input {
+    pub(crate) fn encode(&self, body: &mut impl BufMut) {
+        body.put_slice(&self.coin.payment.0);
+        body.put_u16(self.coin.index);
+        Output { owner: self.owner, amount: self.amount }.encode(body);
+    }
+}
+
+impl Output {
+    pub(crate) fn encode(&self, body: &mut impl BufMut) {
+        body.put_slice(&self.owner.0);
+        body.put_u64(self.amount.get());
     }
 }

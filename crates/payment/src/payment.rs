@@ -75,13 +75,22 @@ impl Payment {
     pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {
         let body = bytes.slice(..body_length(bytes)?);
         let digest: [u8; 32] = Sha256::digest(&body).into();
-        let mut payment = Self { id: PaymentId(digest), body };
+        let payment = Self { id: PaymentId(digest), body };
         payment.check_rules()?;
-        if payment.placement() == Placement::Follow {
-            let slot = payment.input(0).coin.payment.slot();
-            payment.id.0[..2].copy_from_slice(&slot.to_be_bytes());
+        Ok((payment.placed(), digest))
+    }
+
+    pub(crate) fn of_valid_body(body: Bytes) -> Self {
+        Self { id: PaymentId(Sha256::digest(&body).into()), body }.placed()
+    }
+
+    /// Turns the digest into the ID.
+    fn placed(mut self) -> Self {
+        if self.placement() == Placement::Follow {
+            let slot = self.input(0).coin.payment.slot();
+            self.id.0[..2].copy_from_slice(&slot.to_be_bytes());
         }
-        Ok((payment, digest))
+        self
     }
 
     pub fn id(&self) -> PaymentId {

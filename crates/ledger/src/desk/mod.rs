@@ -19,7 +19,7 @@ use tollgate_topology::{ClientId, IdRange, Now};
 
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
-use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write};
+use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write, entry};
 
 /// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
 const MAX_QUEUED_ENTRIES: usize = 16;
@@ -290,11 +290,10 @@ impl Desk {
             bytes += pending.write.size_bytes();
             writes.push(&pending.write);
         }
-        let mut entry = Vec::with_capacity(bytes + 16);
-        borsh::to_writer(&mut entry, &writes).expect("writing to memory cannot fail");
-        self.proposed += writes.len();
-        self.entries.push_back(writes.len());
-        (entry, writes.len())
+        let count = writes.len();
+        self.proposed += count;
+        self.entries.push_back(count);
+        (entry::encode(writes, bytes), count)
     }
 
     /// Applies this leader's oldest entry, from the writes that it was made of.

@@ -1,0 +1,150 @@
+//! Writes as a log entry. Every byte here goes to three disks and over two links, so they are packed.
+
+use tollgate_payment::{Packer, Unpacker};
+
+use crate::{Ticket, Write};
+
+const CLAIM: u64 = 0;
+const COMMIT: u64 = 1;
+const ABORT: u64 = 2;
+const SETTLE: u64 = 3;
+const RELEASE: u64 = 4;
+const RAISE_FLOOR: u64 = 5;
+
+/// `bytes` is a guess at the size.
+pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
+    let (mut to, mut last) = (Packer::with_capacity(bytes), Ticket::default());
+    for write in writes {
+        match write {
+            Write::Claim { payment, ticket, input } => {
+                to.number(CLAIM);
+                to.id(payment);
+                ticket.pack(&mut to, &mut last);
+                to.input(input);
+            }
+            Write::Commit { payment, ticket, claimed } => {
+                to.number(COMMIT);
+                to.payment(payment);
+                ticket.pack(&mut to, &mut last);
+                to.number(claimed.len() as u64);
+                claimed.iter().for_each(|&position| to.number(position.into()));
+            }
+            Write::Abort { payment, ticket } => {
+                to.number(ABORT);
+                to.id(payment);
+                ticket.pack(&mut to, &mut last);
+            }
+            Write::Settle { coin } => {
+                to.number(SETTLE);
+                to.coin(coin);
+            }
+            Write::Release { coin, ticket } => {
+                to.number(RELEASE);
+                to.coin(coin);
+                ticket.pack(&mut to, &mut last);
+            }
+            Write::RaiseFloor(floor) => {
+                to.number(RAISE_FLOOR);
+                floor.pack(&mut to, &mut last);
+            }
+        }
+    }
+    to.finish()
+}
+
+/// The entry must have passed its checksum.
+pub fn decode(entry: &[u8]) -> impl Iterator<Item = Write> {
+    let (mut from, mut last) = (Unpacker::new(entry), Ticket::default());
+    std::iter::from_fn(move || (!from.is_finished()).then(|| decode_one(&mut from, &mut last)))
+}
+
+fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
+    match from.number() {
+        CLAIM => Write::Claim { payment: from.id(), ticket: Ticket::unpack(from, last), input: from.input() },
+        COMMIT => Write::Commit {
+            payment: from.payment(),
+            ticket: Ticket::unpack(from, last),
+            claimed: (0..from.number()).map(|_| from.number() as u16).collect(),
+        },
+        ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
+        SETTLE => Write::Settle { coin: from.coin() },
+        RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
+        RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
+        kind => panic!("an entry holds a write of unknown kind {kind}"),
+    }
+}
+
+/// A ticket is written as the bits in which it differs from the last: few, since requests come in batches.
+impl Ticket {
+    fn pack(self, to: &mut Packer, last: &mut Self) {
+        to.number(self.time_us ^ last.time_us);
+        to.number(self.validator ^ last.validator);
+        *last = self;
+    }
+
+    fn unpack(from: &mut Unpacker, last: &mut Self) -> Self {
+        last.time_us ^= from.number();
+        last.validator ^= from.number();
+        *last
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+    use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey};
+
+    use super::*;
+
+    /// Often repeated, and often rivals for one place in the packer's memory.
+    fn name() -> impl Strategy<Value = [u8; 32]> {
+        prop_oneof![any::<[u8; 32]>(), (0..4u8).prop_map(|n| [n * 64; 32])]
+    }
+
+    fn input() -> impl Strategy<Value = Input> {
+        (name(), any::<u16>(), name(), 1..1u64 << 61, 0..61u32).prop_map(
+            |(id, index, owner, amount, shift)| Input {
+                coin: PaymentId(id).coin(index),
+                owner: PublicKey(owner),
+                amount: Amount::new((amount >> shift).max(1)).unwrap(),
+            },
+        )
+    }
+
+    fn payment() -> impl Strategy<Value = Payment> {
+        let parts = (vec(input(), 1..5), any::<u64>(), vec(any::<u8>(), 0..=64), 0..4);
+        parts.prop_filter_map("a repeated input", |(inputs, nonce, reference, kind)| {
+            let outputs =
+                inputs.iter().map(|&Input { owner, amount, .. }| Output { owner, amount }).collect();
+            let draft = match kind {
+                0 => Draft::mint(0, outputs),
+                1 => Draft::redeem(inputs, Vec::new()),
+                2 => Draft::transfer(inputs, outputs),
+                _ => Draft { placement: Placement::Scatter, ..Draft::transfer(inputs, outputs) },
+            };
+            Draft { nonce, reference, ..draft }.seal().ok()
+        })
+    }
+
+    fn write() -> impl Strategy<Value = Write> {
+        let parts = (0..6, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
+            let ticket = Ticket { time_us, validator };
+            match kind {
+                0 => Write::Claim { payment: payment.id(), ticket, input },
+                1 => Write::Commit { payment, ticket, claimed },
+                2 => Write::Abort { payment: payment.id(), ticket },
+                3 => Write::Settle { coin: input.coin },
+                4 => Write::Release { coin: input.coin, ticket },
+                _ => Write::RaiseFloor(ticket),
+            }
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn writes_come_back_as_they_went_in(writes in vec(write(), 0..200)) {
+            prop_assert_eq!(Vec::from_iter(decode(&encode(&writes, 0))), writes);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A short form of payments and their parts, for nodes and their disks, which trust each other.
+//!
+//! Numbers take only the bytes that they need. An ID or a key that has just been written takes one byte.
+//! A payment's ID is left out, and worked out again. The rest is digests and keys, which nothing can shorten.
+
+use bytes::{BufMut, BytesMut};
+
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
+use crate::{Amount, CoinId, Input, Output, Payment, PaymentId, PublicKey};
+
+/// Both sides remember this many names, each in the place that its last byte picks.
+const PLACES: usize = 64;
+/// In place of a place: the name follows in full.
+const NEW_NAME: u8 = 0xff;
+/// A payment's version, kind and placement, and the length of its reference.
+const FLAGS_BYTES: usize = 4;
+/// Unpacked payments share buffers of about this size.
+const BODIES_BYTES: usize = 16 << 10;
+
+/// A payment ID or a public key.
+type Name = [u8; 32];
+
+pub struct Packer {
+    bytes: Vec<u8>,
+    names: [Name; PLACES],
+}
+
+impl Packer {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), names: [Name::default(); PLACES] }
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    /// Seven bits to a byte, lowest first. The eighth says that more follow.
+    pub fn number(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.bytes.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.bytes.push(number as u8);
+    }
+
+    pub fn id(&mut self, id: &PaymentId) {
+        self.name(&id.0);
+    }
+
+    pub fn coin(&mut self, coin: &CoinId) {
+        self.id(&coin.payment);
+        self.number(coin.index.into());
+    }
+
+    pub fn input(&mut self, &Input { coin, owner, amount }: &Input) {
+        self.coin(&coin);
+        self.output(&Output { owner, amount });
+    }
+
+    pub fn payment(&mut self, payment: &Payment) {
+        self.bytes.extend_from_slice(&payment.body()[..FLAGS_BYTES]);
+        self.number(payment.input_count().into());
+        self.number(payment.output_count().into());
+        self.number(payment.nonce());
+        payment.inputs().for_each(|input| self.input(&input));
+        payment.outputs().for_each(|output| self.output(&output));
+        self.bytes.extend_from_slice(payment.reference());
+    }
+
+    fn output(&mut self, output: &Output) {
+        self.name(&output.owner.0);
+        self.number(output.amount.get());
+    }
+
+    fn name(&mut self, name: &Name) {
+        let place = place_of(name);
+        if self.names[place] == *name {
+            return self.bytes.push(place as u8);
+        }
+        self.names[place] = *name;
+        self.bytes.push(NEW_NAME);
+        self.bytes.extend_from_slice(name);
+    }
+}
+
+/// Reads what a [`Packer`] wrote, in the same order. It panics at anything else.
+pub struct Unpacker<'a> {
+    bytes: &'a [u8],
+    names: [Name; PLACES],
+    bodies: BytesMut,
+}
+
+impl<'a> Unpacker<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, names: [Name::default(); PLACES], bodies: BytesMut::new() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn number(&mut self) -> u64 {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let [byte] = self.take();
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return number;
+            }
+            shift += 7;
+        }
+    }
+
+    pub fn id(&mut self) -> PaymentId {
+        PaymentId(self.name())
+    }
+
+    pub fn coin(&mut self) -> CoinId {
+        self.id().coin(self.number() as u16)
+    }
+
+    pub fn input(&mut self) -> Input {
+        let (coin, Output { owner, amount }) = (self.coin(), self.output());
+        Input { coin, owner, amount }
+    }
+
+    pub fn payment(&mut self) -> Payment {
+        let flags @ [.., reference_bytes] = self.take::<FLAGS_BYTES>();
+        let (inputs, outputs) = (self.number() as usize, self.number() as usize);
+        let length =
+            HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference_bytes);
+        let mut body = std::mem::take(&mut self.bodies);
+        if body.capacity() < length {
+            body = BytesMut::with_capacity(length.max(BODIES_BYTES));
+        }
+        body.put_slice(&flags);
+        body.put_u16(inputs as u16);
+        body.put_u16(outputs as u16);
+        body.put_u64(self.number());
+        (0..inputs).for_each(|_| self.input().encode(&mut body));
+        (0..outputs).for_each(|_| self.output().encode(&mut body));
+        body.put_slice(self.bytes.split_off(..usize::from(reference_bytes)).expect("it was packed whole"));
+        let payment = Payment::of_valid_body(body.split().freeze());
+        self.bodies = body;
+        payment
+    }
+
+    fn output(&mut self) -> Output {
+        let owner = PublicKey(self.name());
+        Output { owner, amount: Amount::new(self.number()).expect("only amounts are packed as amounts") }
+    }
+
+    fn name(&mut self) -> Name {
+        match self.take() {
+            [NEW_NAME] => {
+                let name = self.take();
+                self.names[place_of(&name)] = name;
+                name
+            }
+            [place] => self.names[usize::from(place)],
+        }
+    }
+
+    fn take<const N: usize>(&mut self) -> [u8; N] {
+        let (taken, rest) = self.bytes.split_first_chunk().expect("it was packed whole");
+        self.bytes = rest;
+        *taken
+    }
+}
+
+fn place_of([.., last]: &Name) -> usize {
+    usize::from(*last) % PLACES
+}
