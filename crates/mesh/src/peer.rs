@@ -89,7 +89,9 @@ impl Peer {
         }
         if let Some(chosen) = state.chosen.as_ref().filter(|chosen| !chosen.link.is_congested()) {
             state.messages = 0;
-            return Flush::Write(chosen.link.clone(), mem::take(&mut state.outbox));
+            // The next is likely to be as long, and growing it step by step would copy it again and again.
+            let next = Vec::with_capacity(state.outbox.len().min(FULL_PACKET_BYTES).next_power_of_two());
+            return Flush::Write(chosen.link.clone(), mem::replace(&mut state.outbox, next));
         }
         // Senders need not list it again: whoever ends the congestion or the dial will.
         state.listed = Some(Class::Replication);

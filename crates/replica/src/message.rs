@@ -92,7 +92,9 @@ pub(crate) struct Raft(pub Box<eraftpb::Message>);
 
 impl BorshSerialize for Raft {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
-        self.0.write_to_bytes()?.serialize(writer)
+        // As a `Vec<u8>` would be written, without copying the entries into one first.
+        self.0.compute_size().serialize(writer)?;
+        Ok(self.0.write_to_writer(writer)?)
     }
 }
 
