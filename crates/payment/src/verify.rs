@@ -7,7 +7,7 @@ use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as wide;
 use commonware_parallel::Sequential;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{Ledger, PublicKey, RejectReason, Rejection, Signature, SignedPayment};
 
@@ -21,7 +21,7 @@ const BEST_BATCH: usize = 64;
 pub enum Backend {
     /// `commonware`, which is several times faster with AVX-512 IFMA and slower without.
     Ifma,
-    /// `ed25519-consensus`.
+    /// `ed25519-zebra`, which uses AVX2 if it can.
     Fallback,
 }
 
@@ -39,7 +39,7 @@ impl Backend {
 pub struct Verifier {
     ledger: Ledger,
     backend: Backend,
-    random: Random,
+    random: StdRng,
 }
 
 struct Check<'a> {
@@ -53,7 +53,7 @@ struct Check<'a> {
 impl Verifier {
     /// Clients must not be able to guess `seed`, or they could make forgeries that cancel out in a batch.
     pub fn new(ledger: Ledger, backend: Backend, seed: [u8; 32]) -> Self {
-        Self { ledger, backend, random: Random(StdRng::from_seed(seed)) }
+        Self { ledger, backend, random: StdRng::from_seed(seed) }
     }
 
     /// One result for each payment, in order.
@@ -118,7 +118,7 @@ impl Verifier {
                 let namespace = self.ledger.id.namespace();
                 let items: Vec<_> = checks.iter().map(|c| (c.for_ifma(), c.digest, &namespace)).collect();
                 wide::VerifyingKey::verify_batch(
-                    &mut self.random.0,
+                    &mut self.random,
                     &items,
                     |_, ((public_key, signature), message, namespace)| BatchEntry {
                         namespace: &namespace[..],
@@ -130,7 +130,7 @@ impl Verifier {
                 )
             }
             Backend::Fallback => {
-                let mut batch = ed25519_consensus::batch::Verifier::new();
+                let mut batch = ed25519_zebra::batch::Verifier::new();
                 checks.iter().for_each(|check| batch.queue(check.for_fallback(&self.ledger)));
                 batch.verify(&mut self.random).is_ok()
             }
@@ -145,31 +145,7 @@ impl Check<'_> {
         (key.expect("any 32 bytes decode"), signature.expect("any 64 bytes decode"))
     }
 
-    fn for_fallback(&self, ledger: &Ledger) -> ed25519_consensus::batch::Item {
-        (self.key.0.into(), (*self.signature).into(), &ledger.id.signed_message(self.digest)).into()
-    }
-}
-
-/// Lends our generator to `ed25519-consensus`, which speaks an older `rand_core`.
-struct Random(StdRng);
-
-impl rand_core_06::CryptoRng for Random {}
-
-impl rand_core_06::RngCore for Random {
-    fn next_u32(&mut self) -> u32 {
-        self.0.next_u32()
-    }
-
-    fn next_u64(&mut self) -> u64 {
-        self.0.next_u64()
-    }
-
-    fn fill_bytes(&mut self, bytes: &mut [u8]) {
-        self.0.fill_bytes(bytes);
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), rand_core_06::Error> {
-        self.0.fill_bytes(bytes);
-        Ok(())
+    fn for_fallback(&self, ledger: &Ledger) -> ed25519_zebra::batch::Item {
+        (self.key.0.into(), self.signature.into(), &ledger.id.signed_message(self.digest)).into()
     }
 }
