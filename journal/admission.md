@@ -1,0 +1,56 @@
+# Admission
+
+A node cannot know its capacity: that depends on the processor, the payments and the other nodes. Figures here
+are from a crowded machine (load average 140 to 270 on 32 cores), so only large differences mean anything.
+
+## What paces a node
+
+We thought first of a fixed window of questions in flight, and dropped it on paper. Work that is stuck, behind
+a shard with no majority or a parent that never comes, fills such a window without using any CPU, and shuts out
+work that could be done. Counting only young work mends that, but lets a slow machine run away.
+
+So there are two separate limits.
+
+- **Pace** comes from the lanes. Signature threads wait while a lane has not taken its last questions, and a
+  lane that is busy finishing payments looks at its mail less often. Stuck work does not enter into it.
+- **Room** only bounds memory. A stream may hold as much as is still free, and a client four times that, so a
+  flood of orphans always leaves some.
+
+What waits in front of the signature threads is served by deficit round robin, among clients and then among a
+client's streams. Cost is counted in bytes, because those are known before anything is decoded.
+
+## How much to hand a lane
+
+Three one-lane nodes held to three cores, `retail`, offered 20,000 to 120,000 a second in turn, with every
+refusal sent again. One run each, on the code of b359741:
+
+| questions that may wait at a lane | accepted a second, offered 30,000 / 45,000 / 120,000 | mean time in the ledger |
+| --- | --- | --- |
+| 512 | 22,695 / 19,173 / 20,728 | 274 ms |
+| 128 | 29,868 / 28,324 / 29,760 | 114 ms |
+
+Either way throughput stayed level at four times the load and more, under millions of refusals. We had chosen
+512 for fear of starving the lanes. It only made their rounds longer, and a payment waits out about ten. We took
+128 (eaa48f0).
+
+## Where to refuse
+
+The first queue (ca6ab0a to eaa48f0) dropped from its head: a question was refused once it had waited 250 ms, or
+20 ms if its stream had not caught up in that long. We expected overload to mean the second case. But a stream
+that is only somewhat over its share does catch up now and then, and each time its next refusals came a quarter
+of a second late.
+
+Now (21c2239) newcomers are refused at the door while the oldest question has waited over 100 ms, or 20 ms if the
+stream was refused lately. `tollgate chaos --scenario overload --rate 12000`, one run each:
+
+| | p99 of the wait for a `retry` | bystanders' p99 in the surge | the same when quiet | leaders lost |
+| --- | --- | --- | --- | --- |
+| from the head | 283 ms | 293 ms | 178 ms | 0 |
+| at the door | 45 ms | 251 ms | 78 ms | 0 |
+
+The second run missed two of the scenario's aims: bystanders' p99 was over twice its quiet value in the surge
+(251 ms) and in the flood of status queries (194 ms). The machine was so crowded that the capacity which the
+scenario found was less than half of what it then accepted, so we cannot say whether admission is at fault.
+
+Refusing at the door has a price that we accept: what was let in just before an overload waits behind the
+rest, up to the overload's factor times the patience. After 500 ms it is refused anyway.
