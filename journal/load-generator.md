@@ -61,6 +61,8 @@ The issuer's key may be real, so mints are signed in the ordinary way.
   profile. Now the choice is made when a payment is first sent.
 - Outputs wait a second before they go back to their owners, so that exactly one payment in ten spends a fresh
   one. With few coins and a high rate, all coins ended up waiting. Now at most half do, and `bench` says so.
+- Payments that were still unsent 2 s after the window counted as unanswered. On a starved machine that blamed
+  the cluster for 188 payments which it never saw. The generator now catches up for as long as it has room.
 
 ## Importing twice
 

@@ -20,8 +20,6 @@ const TICK: Duration = Duration::from_millis(1);
 const MOST_TURNS_AT_ONCE: u64 = 1024;
 /// Bounds the memory. Further turns wait, while their latency runs.
 const MOST_UNDECIDED: usize = 500_000;
-/// Turns that are still unsent this long after the window stay so, and count as unanswered.
-const LAST_CALL: Duration = Duration::from_secs(2);
 
 /// What a run and its drivers tell each other.
 pub(super) struct Board {
@@ -59,6 +57,7 @@ impl Driver {
         mut self,
         Plan { patience, retries_take_turns, .. }: Plan,
     ) -> Result<(Purses, Tally), OutOfCoins> {
+        let mut is_sending = true;
         while !self.board.abandoned.load(Relaxed) {
             let now = Instant::now();
             let end = self.schedule.start_of(self.board.seconds.load(Relaxed));
@@ -71,7 +70,9 @@ impl Driver {
                 self.close_second(due);
             }
 
-            let to_send = if now < end + LAST_CALL { due.saturating_sub(self.sent) } else { 0 };
+            // Turns that a swamped cluster has left no room or time for stay unsent, and count as unanswered.
+            is_sending &= now < end || now < end + patience / 2 && self.traffic.undecided() < MOST_UNDECIDED;
+            let to_send = if is_sending { due.saturating_sub(self.sent) } else { 0 };
             let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now)?;
             self.traffic.dispatch();
             if now >= end && (to_send == 0 && self.traffic.open() == 0 || now >= end + patience) {
