@@ -74,3 +74,16 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   copies. Settle and Release are never refused.
 - **`input_held` with no rival** (`empty-disk`, seed 1). A Commit that waited too long behind its own copy blamed
   another payment. It now says `overloaded`.
+
+## Found by growing a real cluster under load
+
+- **Two splits at once left a shard without a leader for 3.7 s** (3 to 12 nodes, 8 million coins: 8,501 `no_majority`
+  answers). Letters for an unborn child wait for its birth. After each birth all of them were delivered, so a letter
+  for the second child found it neither in its parent nor in the host, and created it blank. Its followers then needed
+  a snapshot of a shard that they already held. No answer was wrong, and the simulator allows such a stall. Letters
+  now wait until all of a poll's children are born (e83e069). The same run then had no `no_majority`, and fetched
+  exactly as many snapshots as it added learners.
+- **A node stayed full after its shards had left** (same run: 1.2 GiB resident, though three quarters of its coins had
+  moved). Near its limit it would have gone on refusing growth until a restart. What departed coins took now counts as
+  free (a99912d).
+- **A false `no_leader` alarm at handovers and splits** (same run). It now takes 4 s without a leader's report (182081d).

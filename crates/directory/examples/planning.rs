@@ -11,7 +11,7 @@ use model::{Model, Work, genesis};
 use tollgate_directory::Command;
 use tollgate_topology::NodeId;
 
-const CASES: [[usize; 3]; 10] = [
+const CASES: [[usize; 3]; 9] = [
     [3, 4, 20],
     [3, 12, 20],
     [3, 13, 20],
@@ -21,7 +21,6 @@ const CASES: [[usize; 3]; 10] = [
     [24, 64, 200],
     [64, 256, 200],
     [900, 1000, 4_000],
-    [900, 1000, 30_000],
 ];
 
 fn main() {

@@ -94,7 +94,7 @@ impl Planner {
 
     fn aim(&mut self, cluster: &Cluster) {
         if cluster.settings.balancing {
-            self.teams = teams::form(&cluster.hosts, &self.teams, cluster.groups.iter().map(Group::members));
+            self.teams = teams::form(&cluster.hosts, &self.teams, &cluster.groups);
         } else {
             // With no teams and no earlier goals, a replica moves only if it cannot stay.
             (self.teams, self.goals) = Default::default();

@@ -7,7 +7,10 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use tollgate_topology::NodeId;
 
-use crate::{Node, Settings, cluster::Hosts};
+use crate::{
+    Node, Settings,
+    cluster::{Group, Hosts},
+};
 
 pub(super) type Team = Vec<NodeId>;
 
@@ -15,16 +18,12 @@ pub(super) type Team = Vec<NodeId>;
 /// ready for the next repair, as long as they are no more than one in this many.
 const NODES_PER_SPARE: usize = 16;
 
-/// Divides the wanted nodes into teams. It keeps the `earlier` teams where it can, and then follows `placements`,
-/// the members of each group, so that as little as possible has to move.
-pub(super) fn form(
-    hosts: &Hosts,
-    earlier: &[Team],
-    placements: impl Iterator<Item = impl Iterator<Item = NodeId>>,
-) -> Vec<Team> {
+/// Divides the wanted nodes into teams. It keeps the `earlier` teams where it can, and then follows the members
+/// of the groups, so that as little as possible has to move.
+pub(super) fn form(hosts: &Hosts, earlier: &[Team], groups: &[Group]) -> Vec<Team> {
     let mut counts: BTreeMap<Team, usize> = BTreeMap::new();
-    for members in placements {
-        let mut members: Team = members.collect();
+    for group in groups {
+        let mut members: Team = group.members().collect();
         members.sort();
         *counts.entry(members).or_default() += 1;
     }
@@ -34,6 +33,7 @@ pub(super) fn form(
 
     let (mut pool, wanted) = (Pool::new(hosts), hosts.wanted().count());
     let mut teams = Vec::new();
+    // Whole teams first, then what is left of others, and last those of nodes that hold nothing.
     for seed in seeds() {
         if pool.free_part(seed).len() == hosts.replication {
             teams.push(pool.take_team(seed));
@@ -109,7 +109,7 @@ pub(crate) fn found(nodes: &[Node], replication: usize, settings: &Settings) -> 
     let each = settings.replicas_for(hosts.wanted().count(), replication);
     let mut borrowed = hosts.each(0);
     let mut shards = Vec::new();
-    for team in form(&hosts, &[], std::iter::empty::<std::vec::IntoIter<NodeId>>()) {
+    for team in form(&hosts, &[], &[]) {
         for shard in 0..each {
             let mut members = team.clone();
             members.rotate_left(shard * team.len() / each);
