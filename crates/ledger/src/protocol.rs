@@ -129,6 +129,8 @@ pub enum Reply {
     Present { output: Output, holder: Option<PaymentId> },
     /// To a read of a coin.
     Spent,
+    /// The write waits for a coin or a parent, however fast the shard is. Another reply follows.
+    Parked,
     /// Not now. An earlier copy of the request may still take effect.
     Busy(RetryReason),
     /// This node does not lead a shard with that ID. The request may still take effect.

@@ -11,6 +11,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "checkpoint: abandoned",
     "checkpoint: finished",
     "desk: parked requests evicted",
+    "desk: parked requests sent on to the next leader",
     "desk: the log overruled the screening",
     "directory: dropping a lost replica",
     "directory: node back after being given up",

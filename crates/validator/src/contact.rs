@@ -1,8 +1,8 @@
 //! How one shard has been answering, and what follows from that.
 //!
-//! A request may rightly go unanswered for seconds, parked at the shard, so the fate of one request says
-//! little. Silence from the whole shard says that its leader may be gone or cut off from us. Writes that
-//! are nearly all slow say that a queue stands somewhere on the way.
+//! The fate of one request says little. Silence from the whole shard says that its leader may be gone or
+//! cut off from us. Writes that are nearly all slow say that a queue stands somewhere on the way, but those
+//! that the shard parked do not count: any client could make it look slow by sending children early.
 
 use std::time::Duration;
 

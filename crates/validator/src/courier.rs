@@ -16,6 +16,8 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 use crate::contact::{Contact, Period};
 
 const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// Longer than a shard lets a request wait.
+const RESEND_PARKED_AFTER: Duration = Duration::from_millis(2500);
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
 const PLACE_BITS: u32 = 24;
 
@@ -50,6 +52,8 @@ struct Outstanding<T> {
     /// The shard and the leader that it was meant for. `None` if it has to go again.
     sent_to: Option<(NodeId, GroupId)>,
     sent: Now,
+    /// The leader has it, and its delay says nothing about the shard.
+    parked: bool,
 }
 
 struct Limit {
@@ -97,7 +101,7 @@ impl<T> Courier<T> {
         if sent_to.is_none() {
             self.probe(now, request.op.prefix());
         }
-        self.calls.insert(Outstanding { purpose, request, sent_to, sent: now });
+        self.calls.insert(Outstanding { purpose, request, sent_to, sent: now, parked: false });
     }
 
     pub fn tell(&mut self, op: Op) {
@@ -110,14 +114,18 @@ impl<T> Courier<T> {
         Some((leader, group))
     }
 
-    /// Ends the call and returns what it was, unless the reply only says to look elsewhere.
+    /// Ends the call and returns what it was, unless the reply only says to wait or to look elsewhere.
     pub fn take_reply(&mut self, now: Now, call: u64, reply: &Reply) -> Option<(T, Op)> {
         let place = (call & ((1 << PLACE_BITS) - 1)) as usize;
         let outstanding = self.calls.get_mut(place).filter(|it| it.request.call == call)?;
+        if *reply == Reply::Parked {
+            outstanding.parked = true;
+            return None;
+        }
         if *reply != Reply::Elsewhere {
-            let Outstanding { purpose, request, sent, .. } = self.calls.remove(place);
+            let Outstanding { purpose, request, sent, parked, .. } = self.calls.remove(place);
             let logged = matches!((&request.op, reply), (Op::Write(_), Reply::Granted | Reply::Accepted));
-            self.replies.count(logged.then(|| now - sent));
+            self.replies.count((logged && !parked).then(|| now - sent));
             return Some((purpose, request.op));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
@@ -186,15 +194,15 @@ impl<T> Courier<T> {
             return;
         }
         let mut due = Vec::new();
-        let mut owed = vec![0; self.map.routes().len()];
+        let mut owed = vec![None; self.map.routes().len()];
         for (place, call) in &self.calls {
             let position = self.map.position(call.request.op.prefix());
             let route = &self.map.routes()[position];
-            owed[position] += 1;
+            *owed[position].get_or_insert(0) += usize::from(!call.parked);
             let is = |state: fn(&Contact) -> bool| self.contacts.get(&route.group).is_some_and(state);
             // What a congested shard owes is most likely in its queue, where a copy would only add to it.
-            let lost =
-                now >= call.sent + RESEND_AFTER && (!is(Contact::is_congested) || !wanted(&call.purpose));
+            let overdue = now >= call.sent + if call.parked { RESEND_PARKED_AFTER } else { RESEND_AFTER };
+            let lost = overdue && (!is(Contact::is_congested) || !wanted(&call.purpose));
             if lost || (call.sent_to != destination(route) && !is(|contact| contact.leaderless)) {
                 due.push((call.request.call, place));
             }
@@ -204,7 +212,8 @@ impl<T> Courier<T> {
         for (_, place) in due {
             if wanted(&self.calls[place].purpose) {
                 let sent_to = self.send(self.calls[place].request.clone());
-                (self.calls[place].sent_to, self.calls[place].sent) = (sent_to, now);
+                let call = &mut self.calls[place];
+                (call.sent_to, call.sent, call.parked) = (sent_to, now, false);
             } else {
                 self.calls.remove(place);
             }
@@ -214,18 +223,20 @@ impl<T> Courier<T> {
         }
     }
 
-    fn watch_shards(&mut self, now: Now, owed: &[usize]) {
+    /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
+    fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
         let mut suspects = Vec::new();
         self.limits.clear();
-        self.contacts
-            .retain(|group, contact| owed[self.map.position(group.first())] > 0 || contact.is_troubled(now));
-        for (route, _) in self.map.routes().iter().zip(owed).filter(|(_, owed)| **owed > 0) {
+        self.contacts.retain(|group, contact| {
+            owed[self.map.position(group.first())].is_some() || contact.is_troubled(now)
+        });
+        for (route, _) in self.map.routes().iter().zip(owed).filter(|(_, owed)| owed.is_some()) {
             self.contacts.entry(route.group).or_default();
         }
         for (group, contact) in &mut self.contacts {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
-            if let Some((calls_left, reason)) = contact.tick(now, owed[position]) {
+            if let Some((calls_left, reason)) = contact.tick(now, owed[position].unwrap_or(0)) {
                 self.limits.push(Limit { range: route.range, calls_left, reason });
             }
             if contact.wants_probe(now) || route.serving_node().is_none() {
@@ -248,4 +259,41 @@ impl<T> Courier<T> {
 
 fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
     Some((route.serving_node()?, route.group))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Ticket, Write};
+    use tollgate_payment::PaymentId;
+    use tollgate_topology::Membership;
+
+    use super::*;
+
+    /// Whether a shard is given new work after its writes have each taken half a second.
+    fn admits_after_slow_writes(were_parked: bool) -> bool {
+        let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
+        let membership = Membership::founding([leader]);
+        let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
+        let mut courier = Courier::new(RangeMap::new([route]));
+        let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+        (0..100).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, Op::Write(write.clone())));
+        let calls: Vec<u64> = courier.outbox[&group].iter().map(|request| request.call).collect();
+        for &call in calls.iter().filter(|_| were_parked) {
+            assert_eq!(courier.take_reply(Now::ZERO, call, &Reply::Parked), None);
+        }
+
+        let later = Duration::from_millis(500);
+        calls[..10]
+            .iter()
+            .for_each(|&call| assert!(courier.take_reply(later, call, &Reply::Accepted).is_some()));
+        courier.heard(later, group);
+        courier.review(later, true, |()| true);
+        courier.admit([0].into_iter()).is_ok()
+    }
+
+    #[test]
+    fn parked_writes_do_not_make_a_shard_look_congested() {
+        assert!(!admits_after_slow_writes(false));
+        assert!(admits_after_slow_writes(true));
+    }
 }

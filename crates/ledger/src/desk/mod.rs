@@ -218,6 +218,9 @@ impl Desk {
             }
             Err(reply) => return pending.caller.reply(&mut self.replies, reply),
         };
+        if is_new {
+            pending.caller.reply(&mut self.replies, Reply::Parked);
+        }
         self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
         if self.parking.bytes() > self.tuning.max_parked_bytes {
             reached("desk: parked requests evicted");
@@ -384,6 +387,9 @@ impl Desk {
 
     /// Sends everyone on to the next leader.
     pub fn close(mut self) -> Replies {
+        if self.parking.bytes() > 0 {
+            reached("desk: parked requests sent on to the next leader");
+        }
         let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
         let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
         let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
