@@ -55,6 +55,7 @@ pub(crate) enum Content {
     /// A starting replica asks what it may have forgotten.
     Question {
         round: u64,
+        committed: Position,
     },
     Answer {
         round: u64,

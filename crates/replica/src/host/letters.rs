@@ -37,7 +37,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 self.io.greet(from, group);
             }
             Body::Letter(letter) if self.is_unborn(group) => {
-                if let Content::Question { round } = letter.content {
+                if let Content::Question { round, .. } = letter.content {
                     self.io.reply(group, &letter, Content::Answer { round, testimony: Testimony::default() });
                     return;
                 }
@@ -101,7 +101,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 let may_fetch = |range| (fetches < MAX_FETCHES).then(|| (self.blank)(group, range));
                 replica.step(io, *message, &may_fetch);
             }
-            Content::Question { round } => {
+            Content::Question { round, committed } => {
+                replica.learn_commit(committed);
                 io.reply(group, &letter, Content::Answer { round, testimony: replica.testimony() });
             }
             Content::Answer { round, testimony } => replica.take_answer(io, letter.from, round, testimony),
@@ -122,7 +123,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     /// Tells a replica that still counts on a removed one what has become of the group.
     fn answer_for_the_removed(&mut self, group: GroupId, letter: &Letter) {
         let round = match letter.content {
-            Content::Question { round } => round,
+            Content::Question { round, .. } => round,
             // No inquiry has this round, but the answer still says what is committed.
             Content::Raft(_) => 0,
             _ => return,

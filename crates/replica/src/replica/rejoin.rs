@@ -15,7 +15,7 @@ use std::time::Duration;
 use raft::GetEntriesContext;
 use raft::eraftpb::{self, MessageType};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{NodeId, Now, ReplicaId};
+use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
 use super::apply::Change;
@@ -44,6 +44,15 @@ struct Inquiry {
 impl Inquiry {
     fn new<D>(io: &mut Io<D>) -> Self {
         Self { round: io.token(), began: io.now, answers: BTreeMap::new() }
+    }
+
+    fn testimonies<'a>(&'a self, own: &'a Testimony) -> impl Iterator<Item = &'a Testimony> {
+        self.answers.values().flatten().chain([own])
+    }
+
+    fn newest_membership<'a>(&'a self, own: &'a Testimony) -> Option<&'a Membership> {
+        let shown = self.testimonies(own).map(|testimony| &testimony.membership);
+        shown.filter(|it| !it.members.is_empty()).max_by_key(|membership| membership.version)
     }
 }
 
@@ -95,7 +104,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     pub fn testimony(&self) -> Testimony {
         let raft = &self.raft.raft;
         let log = &raft.raft_log;
-        let (commit, commit_term) = log.commit_info();
         let unapplied = log.entries(log.applied + 1, None, GetEntriesContext::empty(false));
         let promoted = |entry| match Change::of(&entry) {
             Some(Change::Promote(id)) => Some(id),
@@ -104,7 +112,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         Testimony {
             term: raft.term,
             last: self.last_position(),
-            committed: Position { term: commit_term, index: commit },
+            committed: self.committed(),
             membership: self.removed.as_ref().or(self.membership()).cloned().unwrap_or_default(),
             promoted: unapplied
                 .expect("unapplied entries are kept")
@@ -112,6 +120,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                 .filter_map(promoted)
                 .collect(),
         }
+    }
+
+    fn committed(&self) -> Position {
+        let (index, term) = self.raft.raft.raft_log.commit_info();
+        Position { term, index }
     }
 
     fn last_position(&self) -> Position {
@@ -147,9 +160,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// A removed replica may be the only one to know that its removal is committed. Until the others know it
-    /// too, they count on its vote.
-    fn learn_commit(&mut self, committed: Position) {
+    /// A change of members counts only once it is known to be committed, and the one who knows may be unable
+    /// to lead: it was removed, or is fenced. Without a leader, this is the only way for the news to spread.
+    pub fn learn_commit(&mut self, committed: Position) {
         let raft = &mut self.raft.raft;
         if raft.leader_id == raft::INVALID_ID && raft.raft_log.maybe_commit(committed.index, committed.term) {
             reached("rejoin: learned of a commit from a witness");
@@ -169,18 +182,28 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
         let witnesses = self.witnesses(inquiry).into_iter().flatten();
         for id in witnesses.chain(inquiry.answers.keys().copied()).collect::<BTreeSet<_>>() {
-            self.send(io, id, Content::Question { round: inquiry.round });
+            self.send(io, id, Content::Question { round: inquiry.round, committed: self.committed() });
         }
     }
 
     /// The other voters, by the newest membership that anyone has shown; `None` if nobody has shown one.
     fn witnesses(&self, inquiry: &Inquiry) -> Option<Vec<ReplicaId>> {
         let own = self.testimony();
-        let all = || inquiry.answers.values().flatten().chain([&own]);
-        let known = all().map(|testimony| &testimony.membership).filter(|it| !it.members.is_empty());
-        let newest = known.max_by_key(|membership| membership.version)?;
-        let promoted = all().flat_map(|testimony| testimony.promoted.iter().copied());
+        let newest = inquiry.newest_membership(&own)?;
+        let promoted = inquiry.testimonies(&own).flat_map(|testimony| testimony.promoted.iter().copied());
         Some(newest.voters().chain(promoted).filter(|&id| id != self.id && !newest.has_removed(id)).collect())
+    }
+
+    /// Whether a witness is a learner, as far as anyone knows, and the voters hold all that it may have helped
+    /// to commit. They do unless their number is even and one of them has its promotion.
+    fn is_mere_learner(&self, inquiry: &Inquiry, witness: ReplicaId) -> bool {
+        let own = self.testimony();
+        let others = inquiry.answers.iter().filter(|(id, _)| **id != witness).flat_map(|(_, it)| it);
+        let is_offered = others.chain([&own]).any(|testimony| testimony.promoted.contains(&witness));
+        inquiry.newest_membership(&own).is_some_and(|newest| {
+            newest.learner().is_some_and(|it| it.id == witness)
+                && (newest.voters().count() % 2 == 1 || !is_offered)
+        })
     }
 
     pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
@@ -192,8 +215,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     fn conclude(&mut self, io: &mut Io<D>) {
         let Some(inquiry) = self.standing.inquiry.as_ref().filter(|_| self.removed.is_none()) else { return };
         let Some(witnesses) = self.witnesses(inquiry) else { return };
-        let on_trust = self.waiting_for().is_some_and(|silent| !silent.is_empty());
-        if on_trust {
+        if self.waiting_for().is_some_and(|silent| !silent.is_empty()) {
             if io.now >= io.vouched_until || io.now < inquiry.began + VOUCHED_PATIENCE {
                 return;
             }
@@ -204,8 +226,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let own = self.last_position();
         let (mut term, mut fence, mut horizon) = (0, own, own.index);
         for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
-            // Nobody is going to copy the uncommitted tail of a replica that no longer votes, or cannot rejoin.
-            let tail_counts = witnesses.contains(id) && !(on_trust && self.standing.has_joined());
+            // Nobody is going to copy the uncommitted tail of a replica that cannot stand. If one has blocked an
+            // election and this disk is vouched for, there is no need to wait for it.
+            let is_excused = io.now < io.vouched_until && self.standing.has_joined();
+            let tail_counts = witnesses.contains(id) && !self.is_mere_learner(inquiry, *id) && !is_excused;
             let position = if tail_counts { testimony.last } else { testimony.committed };
             (term, fence, horizon) =
                 (term.max(testimony.term), fence.max(position), horizon.max(position.index));
