@@ -246,6 +246,7 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     fn tick(&mut self, now: Now) {
         self.validator.tick(now);
+        self.search(now);
         let Memory { used_bytes, limit_bytes } = self.memory;
         let full = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
         for (_, machine) in self.host.machines_mut() {
@@ -260,6 +261,15 @@ impl<D: Disk + History + 'static> Lane<D> {
             shards.for_each(|route| self.validator.learn(route));
             self.routes = routes;
         }
+    }
+
+    /// A silent shard may have left all the nodes that we knew it on, while the directory is down. So every
+    /// other node is asked too, one a tick.
+    fn search(&mut self, now: Now) {
+        let nodes = &self.agent.view().nodes;
+        let node = nodes[(now.as_nanos() / self.tick.as_nanos()) as usize % nodes.len()].id;
+        let probe = |group| (node, Message::Probe { group, lane: self.me.lane });
+        self.outbox.extend(self.validator.missing(now).map(probe));
     }
 
     fn poll_agent(&mut self, now: Now, output: &mut Output) {

@@ -89,6 +89,10 @@ impl<T> Courier<T> {
         Ok(())
     }
 
+    pub fn down(&self, now: Now) -> impl Iterator<Item = GroupId> {
+        self.contacts.iter().filter(move |(_, contact)| contact.is_down(now)).map(|(group, _)| *group)
+    }
+
     pub fn is_down(&self, now: Now, prefix: u32) -> bool {
         self.contacts.get(&self.map.route(prefix).group).is_some_and(|contact| contact.is_down(now))
     }

@@ -194,6 +194,11 @@ impl Validator {
         self.courier.take_probe_answer(now, from, route, serving);
     }
 
+    /// The shards that have long been silent.
+    pub fn missing(&self, now: Now) -> impl Iterator<Item = GroupId> {
+        self.courier.down(now)
+    }
+
     pub fn map(&self) -> &RangeMap {
         &self.courier.map
     }
