@@ -87,3 +87,12 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   moved). Near its limit it would have gone on refusing growth until a restart. What departed coins took now counts as
   free (a99912d).
 - **A false `no_leader` alarm at handovers and splits** (same run). It now takes 4 s without a leader's report (182081d).
+These are of 4b7aa6a, which added ambushes and runs without a directory.
+
+- **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
+  learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
+  their fence, and waited for a candidate that had it; but a learner cannot stand. Its tail now counts only when
+  the voters may really lack something committed. See [rejoining.md](rejoining.md).
+- **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
+  split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
+  for a shard that stays silent.
