@@ -165,7 +165,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             Message::Replies { group, to, replies } if to.validator == self.me.validator => {
                 self.validator.take_replies(now, group, replies);
             }
-            Message::Probe { group, lane } => {
+            Message::Probe { group, term, lane } => {
+                self.host.heed_term(group, term);
                 let local = self.host.shard_covering(group.first()).and_then(|group| self.host.route(group));
                 let route = local.unwrap_or_else(|| self.validator.map().route(group.first()).clone());
                 let serving = self.host.leads(route.group);
@@ -304,7 +305,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 let from = Requester { via: detour.then_some(to), ..self.me };
                 (to, Message::Requests { group, from, requests })
             }
-            Dispatch::Probe(group) => (to, Message::Probe { group, lane: self.me.lane }),
+            Dispatch::Probe { group, term } => (to, Message::Probe { group, term, lane: self.me.lane }),
         }));
         output.answers.append(&mut self.validator.output.answers);
         output.contested.append(&mut self.validator.output.contested);

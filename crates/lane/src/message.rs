@@ -20,6 +20,8 @@ pub enum Message {
     /// Who leads the shard that has this group's first prefix?
     Probe {
         group: GroupId,
+        /// Of the leader in the asker's map.
+        term: u64,
         lane: u8,
     },
     /// `serving` says that the sender does.

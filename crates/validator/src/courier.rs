@@ -27,7 +27,7 @@ pub enum Dispatch {
     /// On a `detour`, the node is a follower that is to pass them on.
     Requests { group: GroupId, requests: Vec<Request>, detour: bool },
     /// Who leads the shard that starts at this group's first prefix?
-    Probe(GroupId),
+    Probe { group: GroupId, term: u64 },
 }
 
 /// `T` tells the owner of a call what it was for.
@@ -36,7 +36,7 @@ pub(crate) struct Courier<T> {
     calls: Slab<Outstanding<T>>,
     issued: u64,
     outbox: BTreeMap<GroupId, Vec<Request>>,
-    probes: Vec<(NodeId, GroupId)>,
+    probes: Vec<(NodeId, Dispatch)>,
     contacts: BTreeMap<GroupId, Contact>,
     /// In ID order, and nearly always empty.
     limits: Vec<Limit>,
@@ -188,7 +188,8 @@ impl<T> Courier<T> {
     fn probe(&mut self, now: Now, prefix: u32) {
         let route = self.map.route(prefix);
         if self.contacts.entry(route.group).or_default().take_probe(now) {
-            self.probes.extend(route.membership.nodes().map(|node| (node, route.group)));
+            let probe = || Dispatch::Probe { group: route.group, term: route.term };
+            self.probes.extend(route.membership.nodes().map(|node| (node, probe())));
         }
     }
 
@@ -257,7 +258,7 @@ impl<T> Courier<T> {
             let to = detour.or(map.route(group.first()).serving_node())?;
             Some((to, Dispatch::Requests { group, requests, detour: detour.is_some() }))
         });
-        requests.chain(probes.drain(..).map(|(node, group)| (node, Dispatch::Probe(group))))
+        requests.chain(probes.drain(..))
     }
 }
 

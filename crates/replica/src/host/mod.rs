@@ -82,6 +82,14 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
+    /// Somebody's map has a leader of this term. A leader of an earlier one steps down into it, so that maps,
+    /// which take only later terms, recover even after a whole group was restored from old disks.
+    pub fn heed_term(&mut self, group: GroupId, term: u64) {
+        if let Some(replica) = self.replicas.get_mut(&group) {
+            replica.heed_term(&self.io, term);
+        }
+    }
+
     /// For this long, a replica that is rejoining does not wait for voters that stay silent. If this disk
     /// is in truth an old one, that can lose acknowledged payments.
     pub fn vouch(&mut self, now: Now, duration: Duration) {

@@ -102,6 +102,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
+    pub fn heed_term(&mut self, io: &Io<D>, term: u64) {
+        if self.serving.is_some() && term > self.raft.raft.term {
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+            self.stop_serving(io);
+        }
+    }
+
     pub(super) fn stop_serving(&mut self, io: &Io<D>) {
         self.order = None;
         if let (Some(_), Some(state)) = (self.serving.take(), &mut self.state) {
