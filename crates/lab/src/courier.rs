@@ -54,6 +54,8 @@ pub(crate) struct Reply<P> {
 pub(crate) struct Courier<P> {
     links: Vec<Link>,
     last_link: usize,
+    /// Each batch goes to the endpoint that owes the fewest answers, and not to the next in turn.
+    pub prefers_idle: bool,
     /// An errand's key is its tag on the wire.
     errands: Slab<Errand<P>>,
     due: VecDeque<usize>,
@@ -85,6 +87,7 @@ impl<P: Purpose> Courier<P> {
         }
         Self {
             last_link: rand::random_range(0..links.len()),
+            prefers_idle: false,
             links,
             errands: Slab::new(),
             due: VecDeque::new(),
@@ -175,8 +178,11 @@ impl<P: Purpose> Courier<P> {
     }
 
     fn next_link(&mut self) -> Option<usize> {
-        let mut in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
-        self.last_link = in_turn.find(|&link| self.links[link].is_up())?;
+        let in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
+        // The last link comes last even so, since what is asked apart must go elsewhere.
+        let backlog =
+            |&link: &usize| self.prefers_idle.then(|| (link == self.last_link, self.links[link].owed()));
+        self.last_link = in_turn.filter(|&link| self.links[link].is_up()).min_by_key(backlog)?;
         Some(self.last_link)
     }
 

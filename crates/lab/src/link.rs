@@ -51,6 +51,10 @@ impl Link {
         self.session.is_up.load(Relaxed)
     }
 
+    pub fn owed(&self) -> usize {
+        self.session.owed
+    }
+
     pub fn owes_answers(&self) -> bool {
         self.session.owed > 0
     }

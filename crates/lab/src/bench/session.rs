@@ -156,6 +156,7 @@ impl<'a> Session<'a> {
         let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
+            prefers_idle: true,
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
             ..Plan::new(rate, seconds)
         };

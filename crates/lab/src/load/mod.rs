@@ -61,6 +61,8 @@ pub struct Plan {
     /// A retry is sent in place of a new payment. A rate beyond capacity then stays as planned, and builds
     /// no backlog; but the tally counts the turns that were given up as unanswered.
     pub retries_take_turns: bool,
+    /// Like a load balancer, send to the endpoint that owes the fewest answers. Otherwise, to each in turn.
+    pub prefers_idle: bool,
     pub observer: Option<Observer>,
 }
 
@@ -92,6 +94,7 @@ impl Plan {
             start_at: None,
             patience: Duration::from_secs(60),
             retries_take_turns: false,
+            prefers_idle: false,
             observer: None,
         }
     }
@@ -138,8 +141,9 @@ impl Load {
     /// Connects to every endpoint, and sets the load going.
     pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<Run> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
-        let couriers =
+        let mut couriers =
             join_all(self.purses.iter().map(|_| Courier::connect(endpoints, plan.observer.clone()))).await;
+        couriers.iter_mut().for_each(|courier| courier.prefers_idle = plan.prefers_idle);
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
