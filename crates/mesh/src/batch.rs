@@ -65,14 +65,24 @@ impl<'a> Batch<'a> {
         self.book.peers.get(&node).map(Arc::as_ref)
     }
 
-    /// The first corner that works, if the grid is in use.
+    /// The better of the corners that work, if the grid is in use.
     fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
         self.hub.chooser.count(self.now, &self.peer(to)?.paths);
         if !self.hub.chooser.using_grid() {
             return None;
         }
         let mut last_resort = None;
-        for (rank, relay) in self.book.grid.corners(self.hub.config.node, to).enumerate() {
+        let mut ranked = self.book.grid.corners(self.hub.config.node, to).enumerate();
+        let mut corners = [ranked.next(), ranked.next()];
+        if self.peer(to)?.paths.prefers_second() {
+            corners.reverse();
+        }
+        if let [_, Some((rank, spare))] = corners
+            && self.peer(to)?.paths.spare_wants_probe(self.now, rank, spare)
+        {
+            self.signal(Kind::Probe, spare, to);
+        }
+        for (rank, relay) in corners.into_iter().flatten() {
             let health = self.peer(to)?.paths.check(self.now, rank, relay);
             if health.wants_probe {
                 self.signal(Kind::Probe, relay, to);

@@ -13,6 +13,10 @@ use crate::{Grid, Routing, Tuning, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND}
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
+/// A corner that is not in use is probed only to learn whether it has become the quicker.
+const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
+/// The second corner is taken if the first is half as slow again, and this much more.
+const SLOWER_BY: Duration = Duration::from_millis(4);
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;
@@ -31,7 +35,8 @@ struct Corner {
     next_probe: Now,
     /// When the oldest probe since the last echo was sent.
     unanswered: Option<Now>,
-    has_echoed: bool,
+    /// The round trip of its probes, smoothed. `None` until the first echo.
+    delay: Option<Duration>,
 }
 
 pub struct Health {
@@ -47,8 +52,7 @@ impl Paths {
     pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> Health {
         let slot = &mut self.corners.lock()[rank];
         slot.take_if(|corner| corner.relay != relay);
-        let corner =
-            slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None, has_echoed: false });
+        let corner = slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None, delay: None });
         let wants_probe = corner.next_probe <= now;
         if wants_probe {
             corner.next_probe = now + PROBE_EVERY;
@@ -57,14 +61,34 @@ impl Paths {
         let silence = corner.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since));
         Health {
             works: silence < ECHO_WITHIN,
-            is_new: !corner.has_echoed && silence < STEP_WITHIN,
+            is_new: corner.delay.is_none() && silence < STEP_WITHIN,
             wants_probe,
         }
     }
 
-    pub fn echoed(&self, relay: NodeId) {
+    /// Whether the second corner is clearly the quicker, as when the first is on an overloaded machine.
+    pub fn prefers_second(&self) -> bool {
+        match self.corners.lock().each_ref().map(|corner| corner.as_ref()?.delay) {
+            [Some(first), Some(second)] => first > second * 3 / 2 + SLOWER_BY,
+            _ => false,
+        }
+    }
+
+    /// Whether a corner that is not in use should be probed now. If so, the caller must send one.
+    pub fn spare_wants_probe(&self, now: Now, rank: usize, relay: NodeId) -> bool {
+        let recent = |corner: &Corner| {
+            corner.relay == relay && now + PROBE_EVERY < corner.next_probe + PROBE_SPARE_EVERY
+        };
+        let is_due = !self.corners.lock()[rank].as_ref().is_some_and(recent);
+        is_due && self.check(now, rank, relay).wants_probe
+    }
+
+    pub fn echoed(&self, now: Now, relay: NodeId) {
         for corner in self.corners.lock().iter_mut().flatten().filter(|corner| corner.relay == relay) {
-            (corner.unanswered, corner.has_echoed) = (None, true);
+            if let Some(sent) = corner.unanswered.take() {
+                let delay = now.saturating_sub(sent).min(ECHO_WITHIN);
+                corner.delay = Some(corner.delay.map_or(delay, |before| (3 * before + delay) / 4));
+            }
         }
     }
 }
@@ -136,13 +160,13 @@ mod tests {
             (health.works, health.wants_probe)
         };
         assert_eq!(check(0, relay), (true, true));
-        paths.echoed(relay);
+        paths.echoed(Now::ZERO, relay);
         assert_eq!(check(99, relay), (true, false));
         assert_eq!(check(100, relay), (true, true));
         assert_eq!(check(299, relay), (true, true));
         assert_eq!(check(300, relay), (false, false));
         assert_eq!(check(400, relay), (false, true));
-        paths.echoed(relay);
+        paths.echoed(Duration::from_millis(401), relay);
         assert_eq!(check(401, relay), (true, false));
         assert_eq!(check(402, NodeId(3)), (true, true), "the grid has changed");
     }
@@ -152,9 +176,24 @@ mod tests {
         let paths = Paths::default();
         let is_new = |now, rank| paths.check(now, rank, NodeId(rank as u32)).is_new;
         assert!(is_new(Now::ZERO, 0) && is_new(Now::ZERO, 1));
-        paths.echoed(NodeId(0));
+        paths.echoed(Now::ZERO, NodeId(0));
         assert!(!is_new(ECHO_WITHIN, 0) && is_new(ECHO_WITHIN, 1));
         assert!(!is_new(STEP_WITHIN, 1));
+    }
+
+    #[test]
+    fn a_slow_corner_gives_way_to_a_clearly_quicker_one() {
+        let prefers_second = |delays_ms: [u64; 2]| {
+            let paths = Paths::default();
+            for (rank, relay) in [NodeId(1), NodeId(2)].into_iter().enumerate() {
+                assert!(paths.spare_wants_probe(Now::ZERO, rank, relay));
+                assert!(!paths.spare_wants_probe(PROBE_EVERY, rank, relay));
+                paths.echoed(Duration::from_millis(delays_ms[rank]), relay);
+            }
+            paths.prefers_second()
+        };
+        assert!(!prefers_second([25, 20]));
+        assert!(prefers_second([60, 20]));
     }
 
     /// The choice after each second of requests, spread evenly over the nodes.
