@@ -269,7 +269,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn search(&mut self, now: Now) {
         let nodes = &self.agent.view().nodes;
         let node = nodes[(now.as_nanos() / self.tick.as_nanos()) as usize % nodes.len()].id;
-        let probe = |group| (node, Message::Probe { group, lane: self.me.lane });
+        let probe = |group| (node, Message::Probe { group, term: 0, lane: self.me.lane });
         self.outbox.extend(self.validator.missing(now).map(probe));
     }
 
