@@ -121,7 +121,7 @@ async fn watch_outside_cluster(args: &Args) -> Result<Report> {
     let mut report = Report { scenario: "outside", seed, rate, coins, ..Report::default() };
     report.load(&traffic.stop().await?);
     eprintln!("asking the closing questions");
-    traffic.witness.close().await;
+    traffic.witness.close(rate).await;
     traffic.witness.record.finish()?;
     drop(traffic);
     report.judgement = check::judge(std::slice::from_ref(record))?;

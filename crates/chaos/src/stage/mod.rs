@@ -189,7 +189,7 @@ impl Stage {
             self.stop_load().await?;
         }
         self.note("the closing questions");
-        self.witness.close().await;
+        self.witness.close(self.report.rate).await;
         self.audit().await;
         self.wait(0.0).await;
         recovered.map(drop)

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use hashbrown::HashMap;
 use tokio::task::JoinSet;
 use tollgate_payment::{CoinId, Input, Payment, Question};
 
-use super::{Witness, at_once, memory::Memory, outputs, submit};
+use super::{Witness, memory::Memory, outputs, submit};
 use crate::check::Promise;
 use crate::record::{Entry, Reply};
 
@@ -22,14 +23,15 @@ const TASKS: usize = 4;
 
 struct Closing {
     witness: Arc<Witness>,
+    open_per_task: usize,
     /// After one question has gone unanswered for a minute, the rest are not asked.
     stuck: AtomicBool,
 }
 
 impl Witness {
     /// Looks for every ack. Then tries to spend the inputs and outputs of every payment in doubt, and of a
-    /// sample of the others.
-    pub async fn close(self: &Arc<Self>) {
+    /// sample of the others. `rate` is that of the load, and so what the cluster is known to bear.
+    pub async fn close(self: &Arc<Self>, rate: u64) {
         self.record.write(&Entry::Closing(self.record.now()));
         let Memory { acked, in_doubt, troubled, calm, .. } = mem::take(&mut *self.memory.lock());
         let mut coins = HashMap::new();
@@ -37,11 +39,12 @@ impl Witness {
         let sampled = troubled.payments.iter().chain(&calm.payments);
         coins.extend(sampled.flat_map(|payment| coins_of(payment, MOST_SAMPLED_COINS)));
 
-        let closing = Arc::new(Closing { witness: self.clone(), stuck: false.into() });
+        let open_per_task = (rate as usize / 2 / TASKS).clamp(64, 4096);
+        let closing = Arc::new(Closing { witness: self.clone(), open_per_task, stuck: false.into() });
         let doubts: Vec<_> = in_doubt.into_keys().collect();
         let look_for = |closing: Arc<Closing>, id| async move { _ = closing.ask(Question::Status(id)).await };
-        closing.for_each(acked, look_for).await;
         closing.for_each(doubts.clone(), look_for).await;
+        closing.for_each(acked, look_for).await;
         closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
         // Only now that their inputs are taken is "not found" the last word.
         closing.for_each(doubts, look_for).await;
@@ -80,7 +83,8 @@ impl Closing {
         for task in 0..TASKS {
             let (closing, items) = (self.clone(), items.clone());
             let share = (task..items.len()).step_by(TASKS);
-            tasks.spawn(at_once(share, move |place| work(closing.clone(), items[place])));
+            let ask = move |place| work(closing.clone(), items[place]);
+            tasks.spawn(futures::stream::iter(share).for_each_concurrent(self.open_per_task, ask));
         }
         tasks.join_all().await;
     }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tollgate_client::{Client, Endpoint};
 use tollgate_lab::{Stock, Tally};
 use tollgate_payment::{
-    Amount, Draft, Input, Output, Payment, PublicKey, Question, RetryReason, SecretKey, SignedPayment,
+    Amount, Draft, Input, Output, Payment, PublicKey, Question, SecretKey, SignedPayment,
 };
 
 use self::memory::Memory;
@@ -106,15 +106,14 @@ impl Witness {
 
     /// Tries one endpoint after another for up to a minute, until the reply is not [open](Reply::is_open).
     pub async fn insist(&self, question: Question<Bytes>) -> Reply {
-        let began = Instant::now();
+        let (began, mut endpoint) = (Instant::now(), self.next_endpoint());
         loop {
-            let reply = self.ask(self.next_endpoint(), question.clone()).await;
+            let reply = self.ask(endpoint, question.clone()).await;
             if !reply.is_open() || began.elapsed() > PERSIST_FOR {
                 return reply;
             }
-            if reply != Reply::NotNow(RetryReason::ShuttingDown) {
-                tokio::time::sleep(ASK_AGAIN_AFTER).await;
-            }
+            endpoint = (endpoint + 1) % self.endpoints();
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }
     }
 
