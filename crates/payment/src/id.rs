@@ -1,5 +1,6 @@
 //! Identifiers and amounts, each a type of its own with one text form.
 
+use std::hash::{Hash, Hasher};
 use std::{fmt, num::NonZeroU64, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,8 +34,16 @@ macro_rules! as_text {
 macro_rules! hex_bytes {
     ($(#[$doc:meta])* $name:ident, $length:literal, $what:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
+
+        /// As numbers, which hashers take much faster than a slice.
+        impl Hash for $name {
+            #[inline]
+            fn hash<H: Hasher>(&self, hasher: &mut H) {
+                self.0.as_chunks().0.iter().for_each(|part| hasher.write_u128(u128::from_le_bytes(*part)));
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
