@@ -98,6 +98,8 @@ impl<H: History> Shard<H> {
             return Vec::new();
         }
         self.next_look_at_claims = now + LOOK_AT_CLAIMS_EVERY;
+        self.book.shrink();
+        self.desk.iter_mut().for_each(Desk::shrink);
         self.look_at_claims(now)
     }
 

@@ -225,6 +225,7 @@ impl<T> Courier<T> {
         }
         if ticked {
             self.watch_shards(now, &owed);
+            shrink_after_burst(&mut self.calls);
         }
     }
 
@@ -259,6 +260,13 @@ impl<T> Courier<T> {
             Some((to, Dispatch::Requests { group, requests, detour: detour.is_some() }))
         });
         requests.chain(probes.drain(..))
+    }
+}
+
+/// Otherwise every tick would scan the room that the burst needed, and new work would lie scattered over it.
+pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
+    if slab.capacity() > 8 * slab.len() + 1024 {
+        slab.shrink_to_fit();
     }
 }
 

@@ -12,7 +12,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
 
 use crate::attempt::retry_later;
-use crate::courier::Courier;
+use crate::courier::{Courier, shrink_after_burst};
 use crate::tickets::Tickets;
 use crate::{Attempt, Call, Dispatch, Effect, World};
 
@@ -209,6 +209,7 @@ impl Validator {
 
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
+        shrink_after_burst(&mut self.tasks);
         let late: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| task.deadline <= now).map(|(at, _)| at).collect();
         for place in late {

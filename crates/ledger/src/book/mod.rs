@@ -299,6 +299,11 @@ impl<H: History> Book<H> {
         })
     }
 
+    /// A table that a burst has left far too large misses the cache at every use.
+    pub(crate) fn shrink(&mut self) {
+        self.claims.shrink_to(2 * self.claims.len() + 256);
+    }
+
     pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {
         self.aborts.iter().map(|(_, ticket)| *ticket).max()
     }

@@ -356,6 +356,16 @@ impl Desk {
         self.screen_woken(book);
     }
 
+    /// Tables that a burst has left far too large miss the cache at every use.
+    pub fn shrink(&mut self) {
+        let room = 2 * self.queue.len() + 256;
+        self.taking.shrink_to(room);
+        self.accepting.shrink_to(room);
+        if self.queue.capacity() > 4 * room {
+            self.queue.shrink_to(room);
+        }
+    }
+
     pub fn expire(&mut self, now: Now) {
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
             match reply {
