@@ -9,5 +9,5 @@ mod reports;
 pub use client::{Admin, Error};
 pub use reports::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
 pub use tollgate_directory::{
-    Access, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus,
+    Access, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
 };

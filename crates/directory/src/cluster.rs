@@ -8,7 +8,7 @@ use std::{
 use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use crate::{
-    Memory, Node, ReplicaReport, ReplicaState, Settings, Standing, View,
+    Memory, Node, ReplicaReport, ReplicaState, Settings, Standing, Traffic, View,
     watch::{Heard, Heat, Watch, width},
 };
 
@@ -192,6 +192,10 @@ impl Host<'_> {
 
     pub fn memory(&self) -> Memory {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.heard.map(|heard| heard.traffic).unwrap_or_default()
     }
 
     pub fn lanes(&self) -> usize {

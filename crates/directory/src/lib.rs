@@ -22,6 +22,7 @@ mod settings;
 mod state;
 mod status;
 mod survey;
+mod traffic;
 mod view;
 mod watch;
 
@@ -36,4 +37,5 @@ pub use settings::{Access, Credential, Settings};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,
 };
+pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};
 pub use view::View;

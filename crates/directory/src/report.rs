@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{Incarnation, NodeId, Route};
 
+use crate::Traffic;
+
 /// One lane, during one start of its node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Origin {
@@ -18,6 +20,8 @@ pub struct Origin {
 pub struct Vitals {
     /// The whole node's.
     pub memory: Memory,
+    /// The whole node's too. Boxed, since it is large beside the other messages.
+    pub traffic: Box<Traffic>,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
     /// This lane's, the directory's own included.

@@ -4,12 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, IdRange, NodeId};
 
-use crate::{Memory, Role, Settings};
+use crate::{Memory, Role, Settings, TrafficStatus};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ClusterStatus {
     pub replication: u8,
     pub settings: Settings,
+    /// Of all nodes together.
+    pub traffic: TrafficStatus,
     /// Without those that were removed or replaced and hold nothing any more.
     pub nodes: Vec<NodeStatus>,
     pub zones: Vec<ZoneStatus>,
@@ -47,6 +49,7 @@ pub struct NodeStatus {
     /// Its shards' requests a second, counted twice where it leads.
     pub load: u64,
     pub memory: Memory,
+    pub traffic: TrafficStatus,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

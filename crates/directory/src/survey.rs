@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
-    ClusterStatus, MoveStatus, NodeState, NodeStatus, ReplicaState, ShardStatus, Standing, ZoneStatus,
+    ClusterStatus, MoveStatus, NodeState, NodeStatus, ReplicaState, ShardStatus, Standing, Traffic,
+    ZoneStatus,
     alarms::alarms,
     cluster::{Cluster, Group, Host},
     planner::Planner,
@@ -18,6 +19,7 @@ pub(crate) fn survey(now: Now, cluster: &Cluster, watch: &Watch, planner: &Plann
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
         settings: cluster.settings,
+        traffic: cluster.hosts.iter().map(Host::traffic).sum::<Traffic>().status(),
         zones: zones(&nodes),
         directory: shards.pop().expect("the directory is the last group"),
         shards,
@@ -77,6 +79,7 @@ fn nodes(now: Now, cluster: &Cluster, watch: &Watch) -> Vec<NodeStatus> {
             coins: held.coins,
             load: if host.is_up() { loads[host.id] } else { 0 },
             memory: host.memory(),
+            traffic: host.traffic().status(),
         })
     };
     cluster.hosts.iter().filter_map(status).collect()

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
 
-use crate::{Memory, Node, Origin, ReplicaReport, ReplicaState, Standing, View, Vitals};
+use crate::{Memory, Node, Origin, ReplicaReport, ReplicaState, Standing, Traffic, View, Vitals};
 
 /// A node that has been silent for this long is down.
 pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
@@ -37,6 +37,7 @@ pub(crate) struct Heard {
     up_since: Now,
     stopping: bool,
     pub memory: Memory,
+    pub traffic: Traffic,
     /// The replicas of each lane.
     pub lanes: Vec<Vec<ReplicaReport>>,
 }
@@ -99,8 +100,10 @@ impl Watch {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), Vec::new());
         replicas[usize::from(lane)] = vitals.replicas;
-        let Vitals { memory, stopping, .. } = vitals;
-        self.nodes.insert(node, Heard { incarnation, at: now, up_since, stopping, memory, lanes: replicas });
+        let Vitals { memory, traffic, stopping, .. } = vitals;
+        let heard =
+            Heard { incarnation, at: now, up_since, stopping, memory, traffic: *traffic, lanes: replicas };
+        self.nodes.insert(node, heard);
     }
 
     fn hear_leader(&mut self, now: Now, leader: NodeId, report: &ReplicaReport) {

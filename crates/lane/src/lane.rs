@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tollgate_directory::{Agent, Command, Directory, Event, Genesis, Memory, Origin, Outcome, View, Vitals};
+use tollgate_directory::{
+    Agent, Command, Directory, Event, Genesis, Memory, Origin, Outcome, Traffic, View, Vitals,
+};
 use tollgate_ledger::{Reply, Request, Requester, Shard};
 use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
 use tollgate_replica::disk::{Corrupt, Disk, Done, History};
@@ -59,6 +61,7 @@ pub struct Lane<D: Disk + History> {
     /// What the replicas here knew at the last tick.
     routes: Vec<Route>,
     memory: Memory,
+    traffic: Traffic,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
@@ -106,6 +109,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             reporter: Reporter::default(),
             routes: Vec::new(),
             memory: Memory::default(),
+            traffic: Traffic::default(),
             stopping: false,
             tick,
             next_tick: now,
@@ -154,6 +158,11 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// The whole node's.
     pub fn set_memory(&mut self, memory: Memory) {
         self.memory = memory;
+    }
+
+    /// The whole node's. It is only passed on to the directory.
+    pub fn set_traffic(&mut self, traffic: Traffic) {
+        self.traffic = traffic;
     }
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
@@ -274,9 +283,10 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn poll_agent(&mut self, now: Now, output: &mut Output) {
-        let Self { host, reporter, memory, stopping, .. } = self;
+        let Self { host, reporter, memory, traffic, stopping, .. } = self;
         self.agent.tick(now, || Vitals {
             memory: *memory,
+            traffic: Box::new(*traffic),
             stopping: *stopping,
             replicas: reporter.reports(now, host),
         });

@@ -4,10 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use tollgate_api::Tag;
+use tollgate_directory::{BUCKETS_US, Buckets, Traffic};
 use tollgate_payment::{Answer, CoinStatus, RejectReason, RetryReason, Status, Verdict};
-
-const BUCKETS_US: [u64; 13] =
-    [250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000];
 
 #[derive(Default)]
 pub struct Meters {
@@ -18,12 +16,28 @@ pub struct Meters {
     pub signatures: Mutex<Histogram>,
     /// From then until it is answered.
     pub ledger: Mutex<Histogram>,
+    /// All three together, for accepted payments only.
+    pub accepted: Mutex<Histogram>,
 }
 
 impl Meters {
     pub fn count(&self, answers: &[(Tag, Answer)]) {
         let mut counts = self.answers.lock();
         answers.iter().for_each(|(_, answer)| *counts.entry(classify(answer)).or_default() += 1);
+    }
+
+    /// Since the node started.
+    pub fn traffic(&self) -> Traffic {
+        let mut traffic = Traffic { accepted: self.accepted.lock().counts, ..Traffic::default() };
+        for (kind, count) in self.answers.lock().iter() {
+            match kind {
+                (Subject::Status | Subject::Coin, _) => traffic.look_ups += count,
+                (Subject::Submit, Outcome::Rejected(_)) => traffic.rejected += count,
+                (Subject::Submit, Outcome::Retry(_)) => traffic.deferred += count,
+                (Subject::Submit, _) => {}
+            }
+        }
+        traffic
     }
 }
 
@@ -83,7 +97,7 @@ fn classify(answer: &Answer) -> (Subject, Outcome) {
 
 #[derive(Debug, Clone, Default)]
 pub struct Histogram {
-    counts: [u64; BUCKETS_US.len() + 1],
+    counts: Buckets,
     sum_us: u64,
 }
 

@@ -116,6 +116,12 @@ impl Snapshot {
             histogram.encode_histogram::<NoLabelSet>(times.sum_s(), times.count(), &times.buckets(), None)?;
         }
 
+        let (help, times) =
+            ("From an accepted payment's arrival to its answer", meters.accepted.lock().clone());
+        page.0
+            .encode_descriptor("accepted_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(times.sum_s(), times.count(), &times.buckets(), None)?;
+
         page.gauge("admission_queued_bytes", "Questions that wait their turn", admission.queued())?;
         page.gauge("admission_held_bytes", "Questions that are unanswered", admission.held())?;
         page.gauge("questions_in_flight", "Questions that lanes are working on", self.lanes.tasks as u64)
@@ -133,7 +139,12 @@ impl Snapshot {
         let counters = |figure| each(figure).map(|(shard, value)| (shard, ConstCounter::new(value)));
         page.family("coins", "Unspent coins", "shard", gauges(|it| it.coins))?;
         page.family("claims", "Claims not yet settled or released", "shard", gauges(|it| it.claims))?;
-        page.family("replication_lag_entries", "Log entries behind", "shard", gauges(|it| it.status.lag))?;
+        page.family(
+            "replication_lag_entries",
+            "Not yet applied; at a leader, not yet on every voter",
+            "shard",
+            gauges(|it| it.status.lag),
+        )?;
         page.family("shard_requests", "Requests taken as leader", "shard", counters(|it| it.shard.requests))?;
         page.family("shard_writes", "Requests put into the log", "shard", counters(|it| it.shard.writes))?;
         page.gauge(

@@ -13,6 +13,7 @@ use crate::{node::Node, process, spent::SpentCoins};
 /// A [`Part`] on its way through the checks.
 struct Checking {
     stream: Arc<Stream>,
+    arrived: Instant,
     is_suspect: bool,
     passed: Vec<(Tag, u64, Question<SignedPayment>)>,
     rejected: Vec<(Tag, Answer)>,
@@ -57,7 +58,7 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
     let lane_of = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let mut hands: Vec<Vec<Asks>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
-    for Checking { stream, passed, rejected, rejected_cost, .. } in batch {
+    for Checking { stream, arrived, passed, rejected, rejected_cost, .. } in batch {
         stream.answer(rejected, rejected_cost);
         let expected = passed.len().div_ceil(hands.len());
         for (tag, cost, question) in passed {
@@ -68,7 +69,12 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
             };
             let hand = &mut hands[lane_of(home)];
             if hand.last().is_none_or(|last| last.stream.number != stream.number) {
-                hand.push(Asks { stream: stream.clone(), started, asks: Vec::with_capacity(expected) });
+                hand.push(Asks {
+                    stream: stream.clone(),
+                    arrived,
+                    started,
+                    asks: Vec::with_capacity(expected),
+                });
             }
             hand.last_mut().expect("it was just made").asks.push(Ask { tag, cost, question });
         }
@@ -77,9 +83,9 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
 }
 
 impl Checking {
-    fn decode(Part { stream, questions, .. }: Part, spent: &SpentCoins) -> Self {
+    fn decode(Part { stream, arrived, questions }: Part, spent: &SpentCoins) -> Self {
         let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(questions.len()));
-        let mut part = Self { stream, is_suspect, passed, rejected: Vec::new(), rejected_cost: 0 };
+        let mut part = Self { stream, arrived, is_suspect, passed, rejected: Vec::new(), rejected_cost: 0 };
         for (tag, question) in questions {
             let cost = cost(&question);
             match decode(question, spent) {

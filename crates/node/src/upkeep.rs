@@ -12,6 +12,7 @@ use tollgate_pki::Credentials;
 use crate::{DataDir, footprint::Footprint, node::Node, process};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
+const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
 const READ_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
 const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
 
@@ -24,6 +25,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     tokio::spawn(follow_certificate(node.clone(), credentials));
     tokio::spawn(measure(node.clone()));
     tokio::spawn(sweep(node.clone()));
+    tokio::spawn(count_traffic(node.clone()));
     Ok(())
 }
 
@@ -74,17 +76,20 @@ async fn save_view(node: Arc<Node>) {
     }
 }
 
-async fn follow_certificate(node: Arc<Node>, mut last_read: Credentials) {
+async fn follow_certificate(node: Arc<Node>, in_use: Credentials) {
+    let mut last_read = Ok(in_use);
     loop {
         sleep(READ_CERTIFICATE_EVERY).await;
         let folder = node.config.certificates.clone();
-        let Ok(Ok(read)) = spawn_blocking(move || Credentials::load(&folder)).await else { continue };
+        let load = move || Credentials::load(&folder).map_err(|error| error.to_string());
+        let Ok(read) = spawn_blocking(load).await else { continue };
         if read != last_read {
-            match node.identity.replace(&read) {
+            match read.clone().and_then(|new| node.identity.replace(&new).map_err(|error| error.to_string()))
+            {
                 Ok(()) => {
                     tracing::info!(serial = node.identity.certificate().serial, "using a new certificate")
                 }
-                Err(error) => tracing::warn!(%error, "keeping the old certificate"),
+                Err(error) => tracing::warn!(error, "keeping the old certificate"),
             }
             last_read = read;
         }
@@ -105,5 +110,17 @@ async fn sweep(node: Arc<Node>) {
     loop {
         node.admission.sweep(Instant::now());
         sleep(MEASURE_EVERY).await;
+    }
+}
+
+async fn count_traffic(node: Arc<Node>) {
+    let mut before = node.meters.traffic();
+    loop {
+        let began = Instant::now();
+        sleep(COUNT_TRAFFIC_EVERY).await;
+        let (after, seconds) = (node.meters.traffic(), began.elapsed().as_secs_f64());
+        let per_second = |after, before| ((after - before) as f64 / seconds).round() as u64;
+        node.lanes.set_traffic(after.combine(before, per_second));
+        before = after;
     }
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
-use tollgate_admin::{ClusterStatus, NodeStatus, ShardStatus};
+use tollgate_admin::{ClusterStatus, NodeStatus, ShardStatus, TrafficStatus};
 use tollgate_client::ConnectArgs;
 use tollgate_topology::NodeId;
 
@@ -68,6 +68,9 @@ fn print_summary(status: &ClusterStatus) {
         status.replication
     );
     println!("ledger   {coins} coins; {load} requests/s");
+    let TrafficStatus { accepted, rejected, deferred, p99_ms, .. } = status.traffic;
+    let p99 = p99_ms.map(|ms| format!("; p99 about {ms:.0} ms")).unwrap_or_default();
+    println!("payments {accepted}/s accepted, {rejected}/s rejected, {deferred}/s told to retry{p99}");
     let work = if status.settled { "settled".into() } else { format!("{} moves to go", status.moves_left) };
     println!("balance  the busiest node has {:.2} times the mean load; {work}", status.balance);
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use tollgate_api::Tag;
-use tollgate_directory::{Command, Memory, Outcome, Refusal};
+use tollgate_directory::{Command, Memory, Outcome, Refusal, Traffic};
 use tollgate_lane::{Inspection, Message, Stats};
 use tollgate_payment::{Payment, Question};
 use tollgate_replica::disk::Done;
@@ -23,6 +23,8 @@ use crate::admission::Stream;
 /// Questions of one stream, with their signatures checked.
 pub struct Asks {
     pub stream: Arc<Stream>,
+    /// When the first of them reached the node.
+    pub arrived: Instant,
     /// When their turn came.
     pub started: Instant,
     pub asks: Vec<Ask>,
@@ -44,6 +46,7 @@ enum Input {
     Inspect(NodeId, GroupId, oneshot::Sender<Option<Inspection>>),
     Stats(oneshot::Sender<Stats>),
     Memory(Memory),
+    Traffic(Box<Traffic>),
     Vouch(Duration),
     HandOver,
 }
@@ -115,6 +118,10 @@ impl Lanes {
 
     pub fn set_memory(&self, memory: Memory) {
         self.tell_all(|| Input::Memory(memory));
+    }
+
+    pub fn set_traffic(&self, traffic: Traffic) {
+        self.tell_all(|| Input::Traffic(Box::new(traffic)));
     }
 
     pub fn vouch(&self, duration: Duration) {

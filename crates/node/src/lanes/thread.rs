@@ -93,18 +93,20 @@ impl Runner<'_> {
             }
             Input::Stats(reply) => _ = reply.send(self.lane.stats()),
             Input::Memory(memory) => self.lane.set_memory(memory),
+            Input::Traffic(traffic) => self.lane.set_traffic(*traffic),
             Input::Vouch(duration) => self.lane.vouch(now, duration),
             Input::HandOver => self.lane.hand_over(),
         }
     }
 
-    fn ask(&mut self, now: Now, Asks { stream, started, asks }: Asks) {
+    fn ask(&mut self, now: Now, Asks { stream, arrived, started, asks }: Asks) {
         let waited = (self.node.started + now).saturating_duration_since(started);
         self.node.meters.signatures.lock().record(waited, asks.len());
+        let arrived = arrived.saturating_duration_since(self.node.started);
         let (number, party) = (stream.number, stream.party);
         self.unanswered.expect(stream, asks.len());
         for Ask { tag, cost, question } in asks {
-            self.lane.ask(now, self.unanswered.add(now, number, tag, cost), party, question);
+            self.lane.ask(now, self.unanswered.add(now, arrived, number, tag, cost), party, question);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use slab::Slab;
 use tollgate_api::Tag;
-use tollgate_payment::Answer;
+use tollgate_payment::{Answer, Verdict};
 use tollgate_topology::Now;
 
 use crate::{admission::Stream, meters::Meters};
@@ -23,6 +23,9 @@ struct Asked {
     stream: u64,
     tag: Tag,
     cost: u64,
+    /// At the node.
+    arrived: Now,
+    /// When the lane got it.
     at: Now,
 }
 
@@ -41,8 +44,8 @@ impl Unanswered {
         self.streams.entry(number).or_insert_with(new).questions += questions;
     }
 
-    pub fn add(&mut self, now: Now, stream: u64, tag: Tag, cost: u64) -> u64 {
-        self.questions.insert(Asked { stream, tag, cost, at: now }) as u64
+    pub fn add(&mut self, now: Now, arrived: Now, stream: u64, tag: Tag, cost: u64) -> u64 {
+        self.questions.insert(Asked { stream, tag, cost, arrived, at: now }) as u64
     }
 
     /// Sends each stream its answers, all at once.
@@ -50,10 +53,13 @@ impl Unanswered {
         if answers.is_empty() {
             return;
         }
-        let mut times = meters.ledger.lock();
+        let (mut times, mut accepted) = (meters.ledger.lock(), meters.accepted.lock());
         for (key, answer) in answers.drain(..) {
             let asked = self.questions.remove(key as usize);
             times.record(now - asked.at, 1);
+            if answer == Answer::Submit(Verdict::Accepted) {
+                accepted.record(now.saturating_sub(asked.arrived), 1);
+            }
             let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has questions");
             if waiting.answers.is_empty() {
                 self.answered.push(asked.stream);
@@ -61,7 +67,7 @@ impl Unanswered {
             waiting.answers.push((asked.tag, answer));
             waiting.answered_cost += asked.cost;
         }
-        drop(times);
+        drop((times, accepted));
 
         for number in self.answered.drain(..) {
             let mut waiting = self.streams.remove(&number).expect("it was just answered");

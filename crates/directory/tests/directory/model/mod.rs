@@ -275,7 +275,7 @@ impl Model {
             }
         };
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
-        Vitals { memory, stopping: false, replicas }
+        Vitals { memory, replicas, ..Vitals::default() }
     }
 
     fn handle(&mut self, node: NodeId, event: Event) {
