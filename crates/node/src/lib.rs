@@ -16,6 +16,7 @@ mod access;
 mod admission;
 mod audit;
 pub mod config;
+mod console;
 mod data_dir;
 mod footprint;
 mod join;

@@ -1,6 +1,6 @@
 //! The operator's routes. `tollgate-admin` has their types, and a client.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{Path, State};
@@ -9,12 +9,13 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, middleware::from_extractor, response::IntoResponse};
 use tollgate_admin::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
 use tollgate_api::{Admin, ApiError, Caller};
-use tollgate_directory::{ClusterStatus, Command, Credential, Refusal, Reply, Settings};
+use tollgate_directory::{ClusterStatus, Command, Credential, Refusal, Reply, Settings, View};
+use tollgate_lane::Phase;
 use tollgate_topology::NodeId;
 
 use crate::metrics::Snapshot;
 use crate::node::{Node, Stage};
-use crate::{access, audit};
+use crate::{access, audit, console};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -40,15 +41,21 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/metrics", get(metrics))
         .route_layer(from_extractor::<Caller>());
     let for_all = Router::new().route("/livez", get("alive\n")).route("/readyz", get(ready));
-    for_admins.merge(for_any_credential).merge(for_all).with_state(node)
+    for_admins.merge(for_any_credential).merge(for_all).with_state(node).merge(console::router())
 }
 
 async fn ready(node: ThisNode) -> Result<&'static str> {
     let why_not = match node.stage() {
-        Stage::Ready => return Ok("ready\n"),
-        Stage::Loading => "the node is reading its replicas from disk",
-        Stage::CatchingUp => "some of the node's replicas have yet to rejoin their groups and catch up",
-        Stage::Stopping => "the node is stopping",
+        Stage::Ready => {
+            return Ok("ready
+");
+        }
+        Stage::Loading => "the node is reading its replicas from disk".into(),
+        Stage::CatchingUp => match awaited(&node).await {
+            Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
+            None => "some of the node's replicas have yet to catch up".into(),
+        },
+        Stage::Stopping => "the node is stopping".into(),
     };
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
 }
@@ -63,10 +70,36 @@ async fn metrics(State(node): ThisNode) -> impl IntoResponse {
 }
 
 async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
-    match node.lanes.command(Command::Status).await.map_err(refused)? {
-        Reply::Status(status) => Ok(Json(*status)),
-        other => unreachable!("{other:?} answers another command"),
+    match node.lanes.command(Command::Status).await {
+        Ok(Reply::Status(status)) => Ok(Json(*status)),
+        Ok(other) => unreachable!("{other:?} answers another command"),
+        Err(_) => Err(directory_unavailable(explain_silence(&node).await)),
     }
+}
+
+/// Without the directory there are no alarms, so the node says what it knows itself.
+async fn explain_silence(node: &Node) -> String {
+    let view = node.view.borrow().clone();
+    let members = names(&view, view.directory.membership.nodes());
+    let silence = format!("the directory does not answer; it needs a majority of {members}");
+    let Some(awaited) = awaited(node).await else { return silence };
+    let me = node.identity.certificate().name;
+    format!("{silence}. {me} has started, and waits to hear from {awaited}: see `tollgate vouch --help`")
+}
+
+/// The nodes whose word this one's replicas need before they rejoin.
+async fn awaited(node: &Node) -> Option<String> {
+    let replicas = node.lane_stats().await.replicas;
+    let awaited = replicas.into_iter().flat_map(|replica| match replica.status.phase {
+        Phase::Rejoining { waiting_for } => waiting_for,
+        _ => Vec::new(),
+    });
+    Some(names(&node.view.borrow(), awaited)).filter(|names| !names.is_empty())
+}
+
+fn names(view: &View, nodes: impl Iterator<Item = NodeId>) -> String {
+    let name = |id| view.node(id).map_or(id.to_string(), |node| node.profile.name.clone());
+    Vec::from_iter(BTreeSet::from_iter(nodes.map(name))).join(", ")
 }
 
 async fn audit(node: ThisNode) -> Result<Json<Audit>> {
@@ -146,13 +179,14 @@ fn find(node: &Node, name: &str) -> Result<NodeId> {
 
 fn refused(refusal: Refusal) -> ApiError {
     match refusal {
-        Refusal::Unavailable => {
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", refusal)
-                .retry_after(RETRY_AFTER)
-        }
+        Refusal::Unavailable => directory_unavailable(refusal),
         Refusal::UnknownNode(_) | Refusal::UnknownCredential(_) => {
             ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
         }
         _ => ApiError::new(StatusCode::CONFLICT, "refused", refusal),
     }
+}
+
+fn directory_unavailable(message: impl Display) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", message).retry_after(RETRY_AFTER)
 }

@@ -134,5 +134,6 @@ fn welcome(cluster: &LocalCluster, args: &Args) {
     for command in THINGS_TO_TRY {
         println!("  {program} {command}");
     }
-    println!("\nCtrl-C stops the cluster.");
+    println!("\nThe console is at {}/console/", first.endpoint());
+    println!("Ctrl-C stops the cluster.");
 }

@@ -1,0 +1,29 @@
+// Looking up a payment or a coin.
+
+import { get } from "./api.js";
+import { $, facts, make, whole, words } from "./dom.js";
+import { shardName } from "./maps.js";
+
+const ID = /^([0-9a-f]{8})[0-9a-f]{56}(:\d+)?$/;
+
+export async function lookUp(text, shards) {
+  const panel = $("#found");
+  const close = make("button", "Close");
+  close.onclick = () => (panel.hidden = true);
+  const found = await find(text.trim().toLowerCase(), shards).catch((error) => ({ error: error.message }));
+  panel.replaceChildren(make("h2", "Look-up"), close, facts(found));
+  panel.hidden = false;
+}
+
+async function find(id, shards) {
+  const [, prefix, index] = ID.exec(id) ?? [];
+  if (!prefix) throw new Error("a payment ID is 64 hex digits, and a coin ID adds a colon and the output's index");
+  const { status, owner, amount } = await get(`/v1/${index ? "coins" : "payments"}/${id}`);
+  const home = shards.findLast(({ range }) => range.first <= parseInt(prefix, 16));
+  return {
+    [index ? "coin" : "payment"]: make("code", id),
+    status: make("b", status === "not_found" ? "not found, so far" : words(status)),
+    ...(owner && { amount: whole(BigInt(amount)), owner: make("code", owner) }),
+    ...(home && { shard: make("code", shardName(home)) }),
+  };
+}

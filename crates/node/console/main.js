@@ -1,0 +1,117 @@
+// Asks for the cluster's status again and again, and shows it. The directory has heard from every node,
+// so one request is enough however large the cluster is.
+
+import { Denied, get, token } from "./api.js";
+import { Chart } from "./chart.js";
+import { $, counted, make, millis, short, sum, whole, words } from "./dom.js";
+import { lookUp } from "./lookup.js";
+import { showMaps } from "./maps.js";
+
+const ALARMS_SHOWN_OF_A_KIND = 3;
+/** These stop payments. The others only leave less to spare. */
+const GRAVE = ["rejoin_stalled", "no_leader"];
+
+const charts = [
+  new Chart($("#throughput"), short, [
+    { key: "accepted", label: "accepted", color: "good" },
+    { key: "deferred", label: "told to retry", color: "warn" },
+    { key: "rejected", label: "rejected", color: "bad" },
+  ]),
+  new Chart($("#latency"), millis, [
+    { key: "p99_ms", label: "p99", color: "move" },
+    { key: "p50_ms", label: "median", color: "info" },
+  ]),
+];
+let latest = { nodes: [], shards: [] };
+
+async function watch() {
+  for (;;) {
+    try {
+      latest = await get("/v1/admin/status");
+      showPage({ signedIn: true, stale: false });
+      showStatus(latest);
+    } catch (error) {
+      if (error instanceof Denied) return askForToken(error.message);
+      showPage({ signedIn: true, stale: true });
+      showHealth("bad", "No news");
+      $("#trouble").textContent = error.message;
+    }
+    // A large cluster's status is more work for the directory.
+    await new Promise((resume) => setTimeout(resume, 1000 + 2 * latest.nodes.length));
+  }
+}
+
+function askForToken(refusal) {
+  $("#refusal").textContent = token.get() ? refusal : "";
+  token.forget();
+  showPage({ signedIn: false, stale: true });
+  showHealth("", "Signed out");
+  $("#sign-in").token.focus();
+}
+
+function showPage({ signedIn, stale }) {
+  $("#sign-in").hidden = signedIn;
+  $("main").hidden = $("#lookup").hidden = !signedIn;
+  $("main").classList.toggle("stale", stale);
+  $("#trouble").hidden = !stale;
+  $("#sign-out").hidden = !token.get();
+}
+
+function showHealth(className, textContent) {
+  Object.assign($("#health"), { className, textContent });
+}
+
+function showStatus(status) {
+  showAlarms(status.alarms);
+  showFigures(status);
+  showMaps(status);
+  for (const chart of charts) chart.add(status.traffic);
+}
+
+function showFigures({ traffic, nodes, zones, shards, replication, balance, settled, moves_left }) {
+  const share = (items, counts) => `${whole(items.filter(counts).length)} / ${whole(items.length)}`;
+  const work = settled ? "settled" : `${counted(moves_left, "move")} to go`;
+  const figures = [
+    ["Accepted a second", whole(traffic.accepted), `and ${counted(traffic.look_ups, "look-up")}`],
+    ["p99 latency", millis(traffic.p99_ms), `median ${millis(traffic.p50_ms)}`],
+    ["Nodes up", share(nodes, ({ up }) => up), `in ${counted(zones.length, "zone")}`],
+    ["Shards led", share(shards, ({ leader }) => leader !== null), `${counted(replication, "replica")} of each`],
+    ["Unspent coins", short(sum(shards, ({ coins }) => coins)), "in all shards"],
+    ["Busiest node", `${balance.toFixed(2)} ×`, `the mean; ${work}`],
+  ];
+  const tile = ([name, value, note]) => make("div", make("dt", name), make("dd.value", value), make("dd.note", note));
+  $("#figures").replaceChildren(...figures.map(tile));
+}
+
+/** A lost zone raises an alarm for every shard, so only the first few of each kind are spelled out. */
+function showAlarms(alarms) {
+  const rows = [...new Set(alarms.map(({ kind }) => kind))].map((kind) => {
+    const all = alarms.filter((alarm) => alarm.kind === kind);
+    const lines = all.slice(0, ALARMS_SHOWN_OF_A_KIND).map(({ message }) => make("p", message));
+    if (all.length > lines.length) lines.push(make("p.note", `and ${whole(all.length - lines.length)} more`));
+    return make(GRAVE.includes(kind) ? "li.grave" : "li", make("b", words(kind)), make("div", ...lines));
+  });
+  $("#alarms ul").replaceChildren(...rows);
+  $("#alarms").hidden = alarms.length === 0;
+  if (alarms.length === 0) showHealth("good", "No alarms");
+  else showHealth(GRAVE.includes(alarms[0].kind) ? "bad" : "warn", counted(alarms.length, "alarm"));
+}
+
+$("#sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  token.set(event.target.token.value.trim());
+  event.target.reset();
+  watch();
+};
+
+$("#sign-out").onclick = () => {
+  token.forget();
+  location.reload();
+};
+
+$("#lookup").onsubmit = (event) => {
+  event.preventDefault();
+  lookUp(event.target.sought.value, latest.shards);
+};
+
+watch();

@@ -1,0 +1,152 @@
+"""The web console, in a real browser and against real nodes."""
+
+import os
+import re
+import shutil
+import signal
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from conftest import Cluster, up
+from playwright.sync_api import Page, expect, sync_playwright
+
+from tollgate import Output, Payment, SecretKey
+
+ALICE = SecretKey.generate()
+BROWSERS = [os.environ.get("CHROME", "chromium"), "chromium-browser", "google-chrome"]
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """It must raise no error, and ask for nothing that its content security policy forbids."""
+    chromium = next(filter(None, map(shutil.which, BROWSERS)), None)
+    assert chromium, "install Chromium or Chrome, or name it in CHROME"
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=chromium)
+        page = browser.new_page(ignore_https_errors=True, viewport={"width": 1440, "height": 900})
+        page.set_default_timeout(60_000)
+        errors: list[str] = []
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("console", lambda line: errors.append(line.text) if "Security Policy" in line.text else None)
+        yield page
+        assert errors == []
+
+
+def sign_in(page: Page, token: str) -> None:
+    page.get_by_label("Admin token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def open_as_admin(page: Page, cluster: Cluster) -> None:
+    page.goto(cluster.endpoints[0])
+    sign_in(page, (cluster.admin / "admin.token").read_text().strip())
+    expect(page.locator("#figures")).to_contain_text("Nodes up")
+
+
+def test_only_an_admin_gets_in(page: Page, cluster: Cluster) -> None:
+    page.goto(cluster.endpoints[0])
+    for token, refusal in [("guess", "does not know the credential"), (cluster.token, "needs an admin")]:
+        sign_in(page, token)
+        expect(page.get_by_role("alert")).to_contain_text(refusal)
+        expect(page.locator("main")).to_be_hidden()
+
+    open_as_admin(page, cluster)
+    page.reload()
+    expect(page.locator("#figures")).to_contain_text("3 / 3")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Admin token")).to_be_visible()
+
+
+def test_payments_at_another_node_show_up(page: Page, cluster: Cluster) -> None:
+    open_as_admin(page, cluster)
+    client, figures = cluster.client(cluster.endpoints[2:]), page.locator("#figures .value")
+    for _ in range(300):
+        mints = [Payment.mint([Output(ALICE.public, 1)]) for _ in range(50)]
+        client.submit_all(mint.sign(client.ledger, cluster.issuer) for mint in mints)
+        accepted, p99, *_ = figures.all_inner_texts()
+        if accepted != "0" and p99.endswith(" ms"):
+            return
+        page.wait_for_timeout(200)
+    pytest.fail("the console shows no traffic")
+
+
+def test_looking_up(page: Page, cluster: Cluster) -> None:
+    client = cluster.client()
+    (coin,) = cluster.mint(ALICE, 2**64 - 1)
+    payment = Payment.transfer([coin], [Output(ALICE.public, coin.amount)])
+    client.submit(payment.sign(client.ledger, ALICE))
+    open_as_admin(page, cluster)
+    for sought, shown in [
+        (payment.id, "statusaccepted"),
+        (coin.id, "statusspent"),
+        (payment.coins[0].id, "statusunspentamount18,446,744,073,709,551,615"),
+        ("ab" * 32, "not found"),
+        ("<b>nonsense", "64 hex digits"),
+    ]:
+        page.get_by_label("Payment or coin ID").fill(str(sought))
+        page.keyboard.press("Enter")
+        expect(page.locator("#found")).to_contain_text(shown)
+
+
+def test_an_open_cluster_needs_no_token_and_shows_what_fails(page: Page) -> None:
+    with up() as cluster:
+        page.goto(cluster.endpoints[0])
+        expect(page.get_by_role("status")).to_have_text("No alarms")
+        expect(page.locator("#nodes h3")).to_have_count(3)
+
+        os.kill(cluster.pids[2], signal.SIGKILL)
+        expect(page.locator("#alarms")).to_contain_text(re.compile("node-3 .* has been silent"))
+        expect(page.locator("#nodes .cell.down")).to_contain_text("node-3")
+        os.kill(cluster.pids[0], signal.SIGKILL)
+        expect(page.locator("#trouble")).to_contain_text("any other node serves this console")
+
+
+def a_thousand_nodes(status: Any) -> Any:
+    """A real status, multiplied. Ten nodes are down, three shards have no leader, and forty are moving."""
+    nodes = [
+        status["nodes"][n % 3] | {"id": n + 1, "name": f"node-{n + 1}", "up": n >= 10} for n in range(1000)
+    ]
+    shards = [
+        status["shards"][0]
+        | {
+            "group": n,
+            "range": {"first": n << 20, "last": (n + 1 << 20) - 1},
+            "voters": [n % 333 * 3 + k for k in (1, 2, 3)],
+            "leader": None if n % 1500 == 7 else n % 333 * 3 + 1,
+            "load": 900 if n % 400 == 9 else 150 + n * 37 % 100,
+        }
+        for n in range(4096)
+    ]
+    moves = [
+        {"group": n * 100, "from": 11, "to": 1000, "copied_bytes": n, "total_bytes": 40} for n in range(40)
+    ]
+    alarms = [{"kind": "under_replicated", "message": f"shard {n << 20:08x} is short"} for n in range(500)]
+    return status | {"nodes": nodes, "shards": shards, "moves": moves, "alarms": alarms}
+
+
+def test_a_thousand_nodes_stay_readable(page: Page, cluster: Cluster) -> None:
+    with page.expect_response(lambda it: it.url.endswith("/status") and it.ok) as real:
+        open_as_admin(page, cluster)
+    status = a_thousand_nodes(real.value.json())
+    page.route("**/v1/admin/status", lambda route: route.fulfill(json=status))
+
+    nodes, shards = page.locator("#nodes"), page.locator("#shards")
+    for cells, count in [
+        (nodes.locator(".cell"), 1000),
+        (nodes.locator(".cell.down"), 10),
+        (shards.locator(".cell"), 4096),
+        (shards.locator(".cell.down"), 3),
+        (shards.locator(".cell.moving"), 40),
+    ]:
+        expect(cells).to_have_count(count)
+    expect(page.locator("#alarms")).to_contain_text("and 497 more")
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    assert page.evaluate("document.documentElement.scrollHeight <= 2 * innerHeight")
+    assert shards.locator(".cell").first.evaluate("cell => cell.offsetWidth") >= 10
+
+    shards.locator(".cell.moving").nth(1).hover()
+    expect(page.get_by_role("tooltip")).to_contain_text(re.compile("06400000.*node-11 → node-1000"))
+    expect(nodes.locator(".related")).to_have_count(3)
