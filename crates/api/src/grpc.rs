@@ -1,8 +1,9 @@
 //! The gRPC services: ours, health and reflection.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
-use axum::Router;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::{Extension, Router, extract, extract::State};
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{Answer, MAX_SIGNED_BYTES, Question};
@@ -13,7 +14,8 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
 
-use crate::{Caller, Limits, Service, auth::bearer_token, quota::Quota, stream::Opening};
+use crate::quota::{Quota, keep_until_end_of};
+use crate::{Caller, Limits, Service, auth::bearer_token, stream::Opening};
 
 /// The largest payment, and its framing. Unary calls are many, and only streams have a quota.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
@@ -56,12 +58,32 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let taking =
         |bytes| InterceptedService::new(ours.clone().max_decoding_message_size(bytes), authenticate.clone());
 
+    let rationed = |limit| from_fn_with_state(Quota::new(limit), ration);
+    let health = Router::new()
+        .route_service(&path(&health), health.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .route_layer(rationed(limits.health_calls_per_address));
+    let reflection = Router::new()
+        .route_service(&path(&current), current.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .route_layer(rationed(limits.reflections_per_address));
     Router::new()
         .route_service(&path(&ours).replace("{method}", "Ask"), taking(MAX_BATCH_BYTES))
         .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
-        .route_service(&path(&health), health.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
-        .route_service(&path(&current), current.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
-        .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
+        .merge(health)
+        .merge(reflection)
+}
+
+/// Bounds the calls that one address has open.
+async fn ration(
+    State(quota): State<Quota<IpAddr>>,
+    Extension(from): Extension<IpAddr>,
+    request: extract::Request,
+    next: Next,
+) -> axum::response::Response {
+    match quota.take(from, 1) {
+        Some(share) => next.run(request).await.map(|body| keep_until_end_of(body, share)),
+        None => Status::resource_exhausted("this address has too many such calls open").into_http(),
+    }
 }
 
 fn path<S: NamedService>(_: &S) -> String {

@@ -2,6 +2,8 @@
 
 use std::{collections::HashMap, hash::Hash, sync::Arc};
 
+use axum::body::Body;
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 
 #[derive(Clone)]
@@ -41,4 +43,12 @@ impl<K: Copy + Eq + Hash> Drop for Share<K> {
             held.insert(self.party, total - self.amount);
         }
     }
+}
+
+/// A stream is under way until its last answer, so its response's body keeps what it holds.
+pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
+    Body::new(body.map_err(move |error| {
+        let _kept = &held;
+        error
+    }))
 }

@@ -3,8 +3,7 @@
 use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::http::{Request, StatusCode};
-use axum::{Extension, Router, body::Body, response::IntoResponse};
-use http_body_util::BodyExt;
+use axum::{Extension, Router, response::IntoResponse};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -16,7 +15,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::{ApiError, Service, grpc, http, quota::Quota, quota::Share};
+use crate::{
+    ApiError, Service, grpc, http,
+    quota::{Quota, Share, keep_until_end_of},
+};
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
@@ -32,6 +34,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Limits {
     pub connections: usize,
     pub connections_per_address: usize,
+    /// gRPC health needs no credential, so its calls are counted by address. A watch holds little.
+    pub health_calls_per_address: usize,
+    /// Nor does reflection, whose streams may each hold a window of unread requests.
+    pub reflections_per_address: usize,
     pub streams_per_client: usize,
     /// A stream is not read while this many of its questions are unanswered.
     pub stream_questions: usize,
@@ -52,6 +58,8 @@ impl Default for Limits {
         Self {
             connections: 4096,
             connections_per_address: 1024,
+            health_calls_per_address: 1024,
+            reflections_per_address: 8,
             streams_per_client: 256,
             stream_questions: 1 << 17,
             stream_bytes: 64 << 20,
@@ -113,7 +121,7 @@ impl Server {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
                     Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1) {
-                        connections.spawn(door.clone().serve(socket, share));
+                        connections.spawn(door.clone().serve(socket, peer.ip(), share));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client's connection");
@@ -138,23 +146,24 @@ struct Door {
 }
 
 impl Door {
-    async fn serve(self, socket: TcpStream, _share: Share<IpAddr>) {
+    async fn serve(self, socket: TcpStream, from: IpAddr, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.serve_http(socket).await };
+        let Some(tls) = &self.tls else { return self.serve_http(socket, from).await };
         let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
         if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
-            self.serve_http(socket).await;
+            self.serve_http(socket, from).await;
         }
     }
 
-    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, from: IpAddr) {
         let activity = Activity::default();
-        let respond = service_fn(|request: Request<Incoming>| {
+        let respond = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(from);
             let under_way = activity.begin();
             let response = timeout(self.limits.request_timeout, self.routes.clone().oneshot(request));
             async move {
                 let response = response.await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok);
-                Ok::<_, Infallible>(response.map(|body| under_way.until_end_of(body)))
+                Ok::<_, Infallible>(response.map(|body| keep_until_end_of(body, under_way)))
             }
         });
         let http = http_settings();
@@ -209,16 +218,6 @@ impl Activity {
                 return;
             }
         }
-    }
-}
-
-impl UnderWay {
-    /// A stream is under way until its last answer, so the response's body keeps this alive.
-    fn until_end_of(self, body: Body) -> Body {
-        Body::new(body.map_err(move |error| {
-            let _kept = &self;
-            error
-        }))
     }
 }
 

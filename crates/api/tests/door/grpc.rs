@@ -1,5 +1,6 @@
 use std::time::SystemTime;
 
+use futures::StreamExt;
 use tollgate_client::ConnectionError;
 use tollgate_pki::{Authority, Identity};
 use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
@@ -150,6 +151,28 @@ async fn health_and_reflection_need_no_credential() {
     let mut replies =
         reflection.server_reflection_info(futures::stream::iter([list])).await.unwrap().into_inner();
     assert!(format!("{:?}", replies.message().await).contains("tollgate.v1.Tollgate"));
+}
+
+#[tokio::test]
+async fn a_stranger_has_only_so_many_health_and_reflection_streams() {
+    let limits = Limits { health_calls_per_address: 1, reflections_per_address: 1, ..Limits::default() };
+    let door = Door::with_limits(limits).await;
+    let watch = async || HealthClient::new(channel(&door).await).watch(HealthCheckRequest::default()).await;
+    let hang_up = CancellationToken::new();
+    let reflect = async || {
+        let mut reflection = ServerReflectionClient::new(channel(&door).await);
+        let silence = futures::stream::pending().take_until(hang_up.clone().cancelled_owned());
+        reflection.server_reflection_info(silence).await
+    };
+    let open = (watch().await.unwrap(), reflect().await.unwrap());
+    assert_eq!(watch().await.unwrap_err().code(), Code::ResourceExhausted);
+    assert_eq!(reflect().await.unwrap_err().code(), Code::ResourceExhausted);
+
+    drop(open);
+    hang_up.cancel();
+    while watch().await.is_err() || reflect().await.is_err() {
+        tokio::time::sleep(A_WHILE / 10).await;
+    }
 }
 
 #[tokio::test]
