@@ -38,8 +38,9 @@ class Cluster:
         return SecretKey.load(self.admin / "issuer.key")
 
     def client(self, endpoints: list[str] | None = None, deadline_s: float = 60) -> Client:
-        ca = self.admin / "ca.pem"
-        return Client(endpoints or self.endpoints, token=self.token, ca=ca, deadline_s=deadline_s)
+        """It starts at the first endpoint, so that a test knows which node to harm."""
+        endpoints, ca = endpoints or self.endpoints, self.admin / "ca.pem"
+        return Client(endpoints, token=self.token, ca=ca, deadline_s=deadline_s, in_order=True)
 
     def mint(self, owner: SecretKey, *amounts: int) -> tuple[Coin, ...]:
         mint = Payment.mint(Output(owner.public, amount) for amount in amounts)

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
     Answer, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId, Question, RejectReason,
@@ -66,12 +67,16 @@ pub(crate) enum Setback {
 }
 
 impl Client {
-    /// Uses the first endpoint until it fails, and then the next. Call it inside a Tokio runtime.
+    /// Uses one endpoint until it fails, and then another. It draws their order at random, so that many clients
+    /// with one list spread over all its nodes. Call it inside a Tokio runtime.
     pub fn new(endpoints: impl IntoIterator<Item = Endpoint>) -> Result<Self, ConfigError> {
-        Self::with_timeouts(endpoints, Timeouts::default())
+        let mut endpoints = Vec::from_iter(endpoints);
+        endpoints.shuffle(&mut rand::rng());
+        Self::in_order(endpoints, Timeouts::default())
     }
 
-    pub fn with_timeouts(
+    /// For a client that prefers some endpoints, such as those of its own zone.
+    pub fn in_order(
         endpoints: impl IntoIterator<Item = Endpoint>,
         timeouts: Timeouts,
     ) -> Result<Self, ConfigError> {

@@ -19,8 +19,3 @@ pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;
-
-/// Compiles the guide's Rust example.
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/guide.md")]
-struct Guide;

@@ -1,6 +1,7 @@
 """Calls to a cluster, over its HTTP API."""
 
 import os
+import random
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
@@ -35,6 +36,8 @@ class Client:
     What is not given is read from TOLLGATE_ENDPOINTS, TOLLGATE_TOKEN (or TOLLGATE_TOKEN_FILE) and
     TOLLGATE_CA, and the endpoint defaults to that of `tollgate up`. A call gives up after `deadline_s`, and
     waits at most `patience_s` for one answer from one endpoint.
+
+    The endpoints are tried in a random order, so that many clients spread over them, unless `in_order`.
     """
 
     def __init__(
@@ -45,11 +48,14 @@ class Client:
         ca: str | os.PathLike[str] | None = None,
         deadline_s: float = 30,
         patience_s: float = 4,
+        in_order: bool = False,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("TOLLGATE_ENDPOINTS", LOCAL_ENDPOINT)
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
+        if not in_order:
+            endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
         if token is None:
             path = os.environ.get("TOLLGATE_TOKEN_FILE")
             token = Path(path).read_text() if path else os.environ.get("TOLLGATE_TOKEN", "")

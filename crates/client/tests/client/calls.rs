@@ -31,6 +31,16 @@ async fn concurrent_calls_share_batches() {
 }
 
 #[tokio::test]
+async fn clients_with_one_list_spread_over_its_nodes() {
+    let cluster = Cluster::default();
+    let (first, second) = (cluster.node(|_| Then::Answer).await, cluster.node(|_| Then::Answer).await);
+    for nonce in 0..40 {
+        Client::new([first.0.clone(), second.0.clone()]).unwrap().submit(&payment(nonce)).await.unwrap();
+    }
+    assert!(!first.1.batch_sizes.lock().is_empty() && !second.1.batch_sizes.lock().is_empty());
+}
+
+#[tokio::test]
 async fn a_retry_waits_as_long_as_it_was_told_to() {
     let script = |asked| if asked < 2 { Then::Defer(RetryReason::Overloaded, 200) } else { Then::Answer };
     let client = client(&[Cluster::default().endpoint(script).await]);

@@ -38,11 +38,8 @@ fn mint(nonce: u64, outputs: Vec<Output>) -> SignedPayment {
 }
 
 fn client(endpoints: &[Endpoint]) -> Client {
-    Client::with_timeouts(
-        endpoints.to_vec(),
-        Timeouts { deadline: Duration::from_secs(120), patience: PATIENCE },
-    )
-    .unwrap()
+    Client::in_order(endpoints.to_vec(), Timeouts { deadline: Duration::from_secs(120), patience: PATIENCE })
+        .unwrap()
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ mod bad_input;
 mod commands;
 mod crashes;
 mod doors;
+mod guide;
 mod node_life;
 mod payments;
 mod races;

@@ -49,6 +49,18 @@ async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
 }
 
 #[tokio::test]
+async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
+    let mut cluster = Cluster::start().await;
+    cluster.local.node_mut(2).kill();
+    cluster.local.node_mut(0).restart().unwrap();
+    let is_explained = async || {
+        let refusal = cluster.admin(0).status().await.err()?.to_string();
+        refusal.contains("node-1 has started, and waits to hear from node-3").then_some(())
+    };
+    eventually("an explanation", is_explained).await;
+}
+
+#[tokio::test]
 async fn data_of_another_version_is_refused_and_left_alone() {
     let mut cluster = Cluster::start_as(Spec::new(1)).await;
     let coins = cluster.coins(3).await;
@@ -96,6 +108,7 @@ async fn a_node_that_only_validates_holds_nothing_and_one_that_only_holds_shards
     cluster.local.node_mut(0).restart().unwrap();
     cluster.local.wait_until_ready().await.unwrap();
     let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 10)]));
-    tollgate_client::Client::new(cluster.endpoints.clone()).unwrap().submit(&mint).await.unwrap();
+    let client = tollgate_client::Client::in_order(cluster.endpoints.clone(), Default::default()).unwrap();
+    client.submit(&mint).await.unwrap();
     assert_eq!(cluster.admin(0).stats().await.unwrap().verdicts.get("accepted"), None);
 }

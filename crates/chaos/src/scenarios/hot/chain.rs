@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
-use tollgate_client::{Client, Endpoint};
+use tollgate_client::{Client, Endpoint, Timeouts};
 use tollgate_lab::Exchange;
 use tollgate_payment::{Answer, Input, SignedPayment, Verdict};
 
@@ -81,7 +81,8 @@ async fn sweep(
         });
         links.push((asked, ended));
     };
-    let (client, keys) = (Client::new(endpoints.to_vec())?, [witness.key().clone()]);
+    let (client, keys) =
+        (Client::in_order(endpoints.to_vec(), Timeouts::default())?, [witness.key().clone()]);
     let swept = client.sweep(head, arrivals.flatten(), &keys, accepted).await?;
     ensure!(swept.links == receipts.len() as u64, "the chain ended after {} links", swept.links);
     Ok(links)
