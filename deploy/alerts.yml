@@ -1,0 +1,106 @@
+# Prometheus alert rules, for a job named `tollgate`. Each has an entry in docs/runbook.md.
+# `critical` means that payments are failing or soon will; `warning` can wait for the morning.
+
+groups:
+  - name: payments
+    rules:
+      - alert: TollgateNoMajority
+        expr: sum(rate(tollgate_answers_total{reason="no_majority"}[1m])) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Some shard is not answering, and its payments are told to retry.
+
+      - alert: TollgateShardWithoutLeader
+        expr: |
+          count(count by (shard) (tollgate_coins)) > sum(tollgate_replicas{phase="leading"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A shard or the directory has no leader that Prometheus can reach.
+
+      - alert: TollgateClaimsStuck
+        expr: tollgate_oldest_claim_seconds > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A coin on {{ $labels.instance }} has been claimed for {{ $value | humanizeDuration }}."
+
+      - alert: TollgateLedgerFull
+        expr: sum(rate(tollgate_answers_total{reason="ledger_full"}[1m])) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: A node is out of memory for coins, and payments that add some are told to retry.
+
+      - alert: TollgateOverloaded
+        expr: |
+          sum(rate(tollgate_answers_total{reason="overloaded"}[1m]))
+            / sum(rate(tollgate_answers_total[1m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of questions are turned away for overload."
+
+      - alert: TollgateSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tollgate_accepted_seconds_bucket[1m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The slowest 1% of accepted payments take {{ $value | humanizeDuration }} or more."
+
+  - name: nodes
+    rules:
+      - alert: TollgateNodeDown
+        expr: up{job="tollgate"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TollgateNodeRestarting
+        expr: resets(tollgate_uptime_seconds[30m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in half an hour."
+
+      - alert: TollgateNodeNotReady
+        expr: tollgate_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is running, and has yet to catch up."
+
+      - alert: TollgateRejoinStalled
+        expr: tollgate_replicas{phase="rejoining"} > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that is silent."
+
+      - alert: TollgateReplicaBehind
+        expr: max without (shard) (tollgate_replication_lag_entries) > 1000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard of {{ $labels.instance }} has a replica that is {{ $value }} log entries behind."
+
+      - alert: TollgateDiskSlow
+        expr: rate(tollgate_log_sync_seconds_total[5m]) / rate(tollgate_log_syncs_total[5m]) > 0.025
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }} on average."
+
+      - alert: TollgateMemoryNearLimit
+        expr: tollgate_memory_bytes / (tollgate_memory_limit_bytes > 0) > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory."
+
+      - alert: TollgateCertificateExpiring
+        expr: tollgate_certificate_expiry_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

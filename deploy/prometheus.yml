@@ -1,0 +1,18 @@
+# Scrapes the cluster of docs/deployment.md. Beside this file go alerts.yml, the cluster's ca.pem, and a token:
+#   tollgate credential issue prometheus > prometheus.token
+
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: tollgate
+    scheme: https
+    tls_config: { ca_file: ca.pem }
+    authorization: { credentials_file: prometheus.token }
+    static_configs:
+      - { labels: { zone: east }, targets: ["east-1.example.com:7400", "east-2.example.com:7400"] }
+      - { labels: { zone: west }, targets: ["west-1.example.com:7400", "west-2.example.com:7400"] }
+      - { labels: { zone: north }, targets: ["north-1.example.com:7400", "north-2.example.com:7400"] }
