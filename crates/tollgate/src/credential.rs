@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use tollgate_admin::{Access, CredentialInfo};
 use tollgate_client::ConnectArgs;
+use tollgate_node::check_name;
 
 use crate::operate::{connect, print_json};
 use crate::status::print_table;
@@ -16,6 +17,7 @@ use crate::status::print_table;
 pub enum Command {
     /// Make a token and print it. The cluster keeps only its hash
     Issue {
+        /// Who it is for
         name: String,
         /// Let it use the admin calls too
         #[arg(long)]
@@ -24,7 +26,7 @@ pub enum Command {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         valid_for: Option<Duration>,
         /// Payments and look-ups a second, at each node [default: no limit]
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         rate_limit: Option<u32>,
         /// Print one JSON object
         #[arg(long)]
@@ -34,6 +36,7 @@ pub enum Command {
     },
     /// Make a token stop working, on open streams too
     Revoke {
+        /// As in `tollgate credential list`
         name: String,
         #[command(flatten)]
         to: ConnectArgs,
@@ -63,6 +66,7 @@ pub async fn run(command: Command) -> Result<()> {
             println!("{}", issued.token);
         }
         Command::Revoke { name, to } => {
+            check_name(&name)?;
             connect(&to).await?.revoke(&name).await?;
             println!("{name} is revoked.");
         }

@@ -180,13 +180,15 @@ fn explain(out: &Path, genesis: &Genesis) {
     println!(
         "Formed ledger {}: {} nodes, {} shards, {} replicas of each.
 
-1. Move each node's folder in {out} to its machine, and there run:
+1. Copy each node's folder in {out} to its machine, and there run:
      tollgate node --config {}/node.toml
 2. Keep {out}/{ADMIN} safe and to yourself. It can add nodes and mint coins.
 3. Look at the cluster:
-     export TOLLGATE_ENDPOINTS={}
+     export TOLLGATE_ENDPOINTS={} TOLLGATE_ADMIN_DIR={out}/{ADMIN}
      export TOLLGATE_CA={out}/{ADMIN}/ca.pem TOLLGATE_TOKEN_FILE={out}/{ADMIN}/admin.token
-     tollgate status",
+     tollgate status
+
+docs/deployment.md has the rest.",
         genesis.ledger.id,
         genesis.nodes.len(),
         genesis.shards.len(),

@@ -40,6 +40,7 @@ enum Command {
     /// Judge the records that `tollgate chaos` left on one or more machines
     Check(tollgate_chaos::check::Args),
     /// Print a script that completes these commands in your shell
+    #[command(after_help = "Example, for ~/.bashrc:\n  source <(tollgate completions bash)")]
     Completions {
         shell: clap_complete::Shell,
     },

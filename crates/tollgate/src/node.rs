@@ -70,8 +70,8 @@ fn serve(args: Args) -> Result<()> {
 }
 
 fn start_logging(config: &Config) -> Result<()> {
-    // The libraries under storage tell of every file that they open.
-    let filter = format!("raft_engine=warn,{}", config.log_level);
+    // The log's library tells of every file that it opens, and calls the unwritten end of the last one corrupt.
+    let filter = format!("raft_engine=error,{}", config.log_level);
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logs = logs.log_internal_errors(false);

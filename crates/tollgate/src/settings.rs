@@ -22,7 +22,7 @@ pub struct SettingFlags {
     /// The peer address of any node of the cluster, through which to join if the data directory is empty
     #[arg(long = "seed", visible_alias = "join", value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Option<Vec<String>>,
-    /// [default: `data`, beside node.toml]
+    /// Where to keep the replicas [default: `data`, beside node.toml]
     #[arg(long, value_name = "DIR", value_parser = from_here)]
     data_dir: Option<PathBuf>,
     /// The folder of ca.pem, node.pem and node.key [default: that of node.toml]
@@ -49,6 +49,7 @@ pub struct SettingFlags {
     /// Near this, the node refuses to hold more coins; say, 16GiB [default: all]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
+    /// How to write the log, which goes to standard error [default: text]
     #[arg(long, value_parser = ["text", "json"])]
     log_format: Option<String>,
     /// Any other key; say, --set mesh.routing=grid
