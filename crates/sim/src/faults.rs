@@ -13,7 +13,7 @@ use crate::network::Cut;
 use crate::server::Input;
 use crate::world::{Event, World};
 
-/// An aimed fault that has found no step to strike at gives way to a later one.
+/// While this many faults lie in wait, further ones strike at once.
 const MOST_AIMED: usize = 2;
 
 #[derive(Debug, Clone, Copy)]

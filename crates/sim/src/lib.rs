@@ -5,7 +5,7 @@
 //!
 //! - `mix` draws the kind of run, and `script` plays it;
 //! - `server`, `network`, `disk` and `clock` stand in for the machines;
-//! - `workload` and `clients` ask, `faults` breaks things, and `operator` reshapes the cluster;
+//! - `workload` and `clients` ask, `faults` and `ambush` break things, and `operator` reshapes the cluster;
 //! - `books` judges every answer, and `chronicle` every replica.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.

@@ -5,7 +5,7 @@
 mod model;
 mod shard;
 
-use stateright::{Checker, Model};
+use stateright::{Checker, HasDiscoveries, Model};
 use tollgate_ledger::{Ticket, Write};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey};
 use tollgate_topology::IdRange;
@@ -49,7 +49,8 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     }
 
     let coins = mints.iter().map(|mint| mint.id().coin(0)).collect();
-    let checker = Case { shards, coins, submissions, spare_tickets }.checker().threads(2).spawn_bfs().join();
+    let case = Case { shards, coins, submissions, spare_tickets };
+    let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }

@@ -1,7 +1,6 @@
 //! A real [`Book`] as a plain value, which a model checker can copy, compare and hash.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use tollgate_ledger::Book;
 use tollgate_payment::PaymentId;
@@ -25,13 +24,13 @@ impl History for Rows {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Shard {
     pub range: IdRange,
-    pieces: BTreeSet<Vec<u8>>,
+    pieces: Vec<Vec<u8>>,
     history: BTreeMap<PaymentId, (u64, u16)>,
 }
 
 impl Shard {
     pub fn empty(range: IdRange) -> Self {
-        Self { range, pieces: BTreeSet::new(), history: BTreeMap::new() }
+        Self { range, pieces: Vec::new(), history: BTreeMap::new() }
     }
 
     pub fn book(&self) -> Book<Rows> {
@@ -59,7 +58,8 @@ impl Shard {
 
     fn close(mut book: Book<Rows>, rows: &Rows) -> Self {
         book.begin_capture();
-        let pieces = std::iter::from_fn(|| book.capture_piece(1)).collect();
+        let mut pieces: Vec<_> = std::iter::from_fn(|| book.capture_piece(1)).collect();
+        pieces.sort();
         Self { range: book.range(), pieces, history: rows.0.take() }
     }
 }
