@@ -1,0 +1,52 @@
+# Rejoining, and the holes in it
+
+## The problem
+
+An old disk passes its own checksums. A replica that returns on one has forgotten votes and acknowledgements, and
+Raft's proof assumes that it never does. So at every start a replica asks every other voter what it may have
+forgotten, takes the highest term, and helps to elect nobody whose log is behind the highest position reported: its
+*fence*. The rules are in `crates/replica/src/replica/rejoin.rs`.
+
+Scripted `raft` 0.7 groups broke our first draft in five ways, and each gave a rule: a disk from before a move asked
+only the old members; a replayed split made a blank voter; a delayed acknowledgement from before the rollback was
+counted; copies of an old read let a deposed leader answer; and a fence at a tail that was then lost blocked every
+election. The rules for moves, splits and starts had been checked by nothing when the simulator first ran.
+
+## What the simulator found
+
+No rule gave a wrong answer. But waiting for *everyone*, and for the *highest* tail, stalled in ways that we had not
+seen. Seeds are in [bugs.md](bugs.md).
+
+1. **Answers go out of date.** A replica waited for a dead voter whom the others had since removed. It now keeps
+   asking those who have answered (9557209). A later answer is as good as an earlier one, since any answer given
+   after this start covers all that earlier starts promised.
+2. **Only the removed may know of a removal.** `raft` changes members when it learns of the commit, and a crash can
+   lose that knowledge. So questions and answers now carry the committed position, tombstones answer votes with it,
+   and a change of members syncs it (9557209, cbad5bb).
+3. **A fence needs a candidate.** It is lifted only by a leader that has the tail, so the tail of a replica that
+   cannot stand blocks the group for good. That can be a learner with a pending promotion (cbad5bb).
+
+   Is it safe to ignore a learner's tail? It can have counted only in a majority of the voters plus itself. With
+   three voters that is three of four, so two of the three voters hold the entry, as for any other. With two
+   voters it is two of three, and the leader may be the only other holder. So the tail still counts when the number of
+   voters is even and one of them has the promotion. The learner is asked in any case, for its term and members.
+
+   It can also be a voter that cannot rejoin itself. For that, and for the even case, vouching for a replica whose
+   fence has blocked an election now lowers the fence to what is known to be committed.
+4. **A tombstone can be rolled back too.** We found this one by reading, while working out which disks the simulator
+   may roll back; no seed has shown a wrong answer from it. Say a shard has left A, B and C. B and C, one after the
+   other, return on disks from before they held it. Later A returns on a disk from when it did. A would ask B and C,
+   who would create blank replicas and elect it, and the shard would exist twice. A lane now refuses to create a
+   replica that its view shows to be removed (1c897ca). That check fired 24 times in 3,000 seeds.
+
+## What remains
+
+- While a voter is gone, another that restarts stalls the group until the first is dropped or an operator vouches.
+  That is the design's price. Vouching is for a whole node, so a node that is behind in one group cannot be
+  vouched for in any.
+- The directory drops a dead voter before it adds the successor, so that such restarts need no operator. If the
+  voter was not dead, and another dies before the successor votes, the group has lost its majority although two
+  of its three machines live. The leader now waits for fresh word from those who stay, which narrows the
+  window but cannot close it.
+- The fourth fix rests on the view. If all of a shard's former members return on old disks and none has since heard
+  from the directory or a present member, nothing can tell them that the shard has moved on.

@@ -1,0 +1,93 @@
+# The simulator
+
+## The problem
+
+Our first draft of the replication had five bugs that each took a scripted `raft` group to show (see
+[rejoining.md](rejoining.md)). Nobody can script them all, and real processes try a few dozen faults a minute and
+never the same way twice. We wanted the shipping code under millions of faults, each run repeatable.
+
+## What we built, and why
+
+One thread runs the real `Lane`s of a whole cluster from an agenda of events. The lanes have no I/O of their own, so
+it took no framework: a heap, one random generator, and a disk that keeps the `Disk` contract and nothing more. We
+built no rival design. The choices that mattered:
+
+- **Judge by the truth, not by a search.** A linearizability checker searches for an order that explains the
+  answers. Here the order is known: a payment enters the `Books` when any replica first writes its history row.
+  Every answer is checked against that as it is given, so a failure stops at the event that shows it. It is
+  also stricter, since it needs no second client to notice.
+- **Watch the disks.** The `Chronicle` sees every synced entry, and fails a replica that applies one before a
+  majority has it. `ack-before-sync` is caught so without any crash.
+- **End by spending.** Every coin that ever existed is spent again, because answers alone miss a coin that came back.
+- **Tiny sizes, real timeouts.** Three hundred payments then cause checkpoints, snapshots, splits and full queues.
+- **Each seed leaves out some faults** and repeats others, so that runs differ in kind and not only in timing.
+- **Aim at rare steps.** A fault may lie in wait and strike whichever node takes some step, with a chance of one
+  quarter over the times that step has been taken. Every disk job, kind of request and `reached` mark is a step,
+  so a new mark is a new target and there is no list to keep.
+
+## What it covers, and what it does not
+
+Disks are rolled back or lost only while every group keeps a majority that remembers. The operator vouches only for
+disks that are current. A voter that is dropped as dead just as another loses its disk can still leave a group
+without a majority. Such a run is checked for safety but not for progress, and is counted.
+
+It leaves out signatures, admission, the API, TLS, the mesh's pacing and the real storage. Relays follow the mesh's
+`Grid`, but the simulator does their forwarding itself.
+
+## Can it fail?
+
+`crates/sim/plant-bugs.sh` plants nine bugs in turn. At ab3f19c each was caught within the first twelve seeds:
+
+| bug | seed | how |
+| --- | --- | --- |
+| `timer` | 0 | a coin spent twice |
+| `no-tickets` | 0 | an accepted payment's input was not held |
+| `trust-busy` | 5 | a coin spent twice |
+| `no-floor` | 9 | a spent coin reported unspent |
+| `recreate` | 0 | a coin spent twice |
+| `ack-before-sync` | 2 | an entry applied before a majority had synced it |
+| `read-without-quorum` | 11 | an existing coin reported not found |
+| `history-ahead` | 0 | a rejection without a cause |
+| `skip-rejoin` | 5 | an existing coin reported not found |
+
+Those bugs are coarse. So in a scratch copy we also took out single rules, and counted the seeds until a failure.
+Chance alone was poor at the worst rollback, which led to `ambush.rs`: first for whole nodes (b82536b), then for one
+group's traffic and around splits and moves (0ac5be3).
+
+| rule taken out | first failing seed, b82536b | 4b7aa6a |
+| --- | --- | --- |
+| forget what an earlier start acknowledged | 2 | 1 |
+| drop letters of another start | 6 | 15 |
+| the fence | 25 | 8 |
+| take the highest term | 77 | 94 |
+| ask the voters that answers name | 17 (a stall) | 2 (a stall) |
+| wait for every voter, not a majority | not run | 9 |
+| a blank replica rejoins unless it is new | 567 | 103 |
+| the child of a replayed split rejoins | none in 1,500 | 489 |
+| abort records go with a split | not run | 55 |
+| cast no vote in the highest term | none in 1,500 | not run to the end |
+| ask a learner whose promotion is pending | none in 1,500 | none in 1,000 |
+| never use a read's context twice | not run | none in 1,000 |
+
+The last three rules rest on reasoning and on scripted cases. A clean run of that size says nothing about them.
+
+## The exhaustive check
+
+`crates/sim/tests/claims` gives the real `Book` and `Attempt` to stateright: five cases of two or three attempts,
+376,541 states in all, with no violation. With `no-tickets`, `trust-busy`, `no-floor` or `recreate` planted, it
+fails. At first it missed `recreate`: we kept a shard as a *set* of checkpoint pieces, which merged the two copies
+of a coin. We found that only because we planted the bug.
+
+## Wrong guesses
+
+- We expected the first run to be full of wrong answers. It gave none, and none has come since without a planted
+  bug. Every find has been a stall ([bugs.md](bugs.md)), so the checks on progress earned more than those on safety.
+- Our first checks on progress demanded more than is promised, in five ways: full repair with no operator after a
+  third of the nodes died; an end to claims that a late message had only just made; one particular reason for an
+  orphan's `retry`; progress after a majority was lost for good; and progress that needed vouching for an old disk.
+
+## Speed
+
+A seed is about 27 simulated seconds, 300 accepted payments and 25 faults. It took 0.16 s of CPU on a busy machine
+(3,000 seeds, just after b9829c1), and up to 0.29 s on a very busy one. About 30% of a profile was the ledger walking
+65,536 slots that are nearly all empty at this size.
