@@ -91,8 +91,9 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
 
 - **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
   learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
-  their fence, and waited for a candidate that had it; but a learner cannot stand. Its tail now counts only when
-  the voters may really lack something committed. See [rejoining.md](rejoining.md).
+  their fence, and waited for a candidate that had it; but a learner cannot stand. A first fix left the
+  case of two voters, which seed 12749 of ab3f19c then hit. Now a leader proposes nothing while a change of members
+  is uncommitted, and a learner's tail never counts. See [rejoining.md](rejoining.md).
 - **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
   split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
   for a shard that stays silent.

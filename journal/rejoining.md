@@ -24,15 +24,20 @@ seen. Seeds are in [bugs.md](bugs.md).
    lose that knowledge. So questions and answers now carry the committed position, tombstones answer votes with it,
    and a change of members syncs it (9557209, cbad5bb).
 3. **A fence needs a candidate.** It is lifted only by a leader that has the tail, so the tail of a replica that
-   cannot stand blocks the group for good. That can be a learner with a pending promotion (cbad5bb).
+   cannot stand blocks the group for good. That can be a learner with a pending promotion.
 
-   Is it safe to ignore a learner's tail? It can have counted only in a majority of the voters plus itself. With
-   three voters that is three of four, so two of the three voters hold the entry, as for any other. With two
-   voters it is two of three, and the leader may be the only other holder. So the tail still counts when the number of
-   voters is even and one of them has the promotion. The learner is asked in any case, for its term and members.
+   Ignoring a learner's tail is safe with three voters: it can have counted only in a majority of three out of four,
+   so two voters hold the entry too. With two voters, the leader may be the only other holder. So our first
+   fix (cbad5bb) ignored the tail unless the number of voters was even and one of them had the promotion. We
+   guessed that what was left was too rare to matter, and the simulator reached it in under 13,000 seeds.
 
-   It can also be a voter that cannot rejoin itself. For that, and for the even case, vouching for a replica whose
-   fence has blocked an election now lowers the fence to what is known to be committed.
+   The second fix removes the case. A leader proposes nothing while a change of members is uncommitted, which costs
+   one round for each change. Every later entry then arrives with word that the promotion is committed, so a
+   replica that helped to commit one knows that it votes. One that still calls itself a learner holds nothing
+   that the voters need. It is asked all the same, for its term and its members.
+
+   A voter that cannot rejoin cannot stand either. So a replica that is vouched for, and whose fence has blocked an
+   election, lowers the fence to what is known to be committed.
 4. **A tombstone can be rolled back too.** We found this one by reading, while working out which disks the simulator
    may roll back; no seed has shown a wrong answer from it. Say a shard has left A, B and C. B and C, one after the
    other, return on disks from before they held it. Later A returns on a disk from when it did. A would ask B and C,

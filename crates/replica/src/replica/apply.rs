@@ -106,6 +106,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     fn change_membership(&mut self, io: &mut Io<D>, change: Change) {
         let state = self.state.as_mut().expect("it applies entries");
         let (change_type, replica) = changed(&mut state.membership, change);
+        if change_type == ConfChangeType::AddLearnerNode {
+            reached("move: a learner added");
+        }
         state.changed_at = state.applied.index;
         let membership = state.membership.clone();
         self.heed_removal(io, &membership);
@@ -118,11 +121,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 }
 
-fn changed(membership: &mut Membership, change: Change) -> (ConfChangeType, ReplicaId) {
+pub(super) fn changed(membership: &mut Membership, change: Change) -> (ConfChangeType, ReplicaId) {
     membership.version += 1;
     match change {
         Change::AddLearner { node, during, replaces } => {
-            reached("move: a learner added");
             let id = ReplicaId { serial: membership.version, node };
             membership.members.push(Member { id, voter: false, added_during: Some(during) });
             membership.leaving = replaces;

@@ -18,7 +18,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
-use super::apply::Change;
+use super::apply::{Change, changed};
 use crate::Machine;
 use crate::disk::{Disk, Position};
 use crate::io::Io;
@@ -102,24 +102,20 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     pub fn testimony(&self) -> Testimony {
-        let raft = &self.raft.raft;
-        let log = &raft.raft_log;
-        let unapplied = log.entries(log.applied + 1, None, GetEntriesContext::empty(false));
-        let promoted = |entry| match Change::of(&entry) {
-            Some(Change::Promote(id)) => Some(id),
-            _ => None,
-        };
-        Testimony {
-            term: raft.term,
-            last: self.last_position(),
-            committed: self.committed(),
-            membership: self.removed.as_ref().or(self.membership()).cloned().unwrap_or_default(),
-            promoted: unapplied
-                .expect("unapplied entries are kept")
-                .into_iter()
-                .filter_map(promoted)
-                .collect(),
+        let (raft, committed) = (&self.raft.raft, self.committed());
+        let (mut membership, mut promoted) = (self.membership().cloned().unwrap_or_default(), Vec::new());
+        let unapplied =
+            raft.raft_log.entries(raft.raft_log.applied + 1, None, GetEntriesContext::empty(false));
+        for entry in unapplied.expect("unapplied entries are kept") {
+            match Change::of(&entry) {
+                None | Some(Change::Split { .. }) => {}
+                Some(change) if entry.index <= committed.index => _ = changed(&mut membership, change),
+                Some(Change::Promote(id)) => promoted.push(id),
+                Some(_) => {}
+            }
         }
+        let membership = self.removed.clone().unwrap_or(membership);
+        Testimony { term: raft.term, last: self.last_position(), committed, membership, promoted }
     }
 
     fn committed(&self) -> Position {
@@ -194,18 +190,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         Some(newest.voters().chain(promoted).filter(|&id| id != self.id && !newest.has_removed(id)).collect())
     }
 
-    /// Whether a witness is a learner, as far as anyone knows, and the voters hold all that it may have helped
-    /// to commit. They do unless their number is even and one of them has its promotion.
-    fn is_mere_learner(&self, inquiry: &Inquiry, witness: ReplicaId) -> bool {
-        let own = self.testimony();
-        let others = inquiry.answers.iter().filter(|(id, _)| **id != witness).flat_map(|(_, it)| it);
-        let is_offered = others.chain([&own]).any(|testimony| testimony.promoted.contains(&witness));
-        inquiry.newest_membership(&own).is_some_and(|newest| {
-            newest.learner().is_some_and(|it| it.id == witness)
-                && (newest.voters().count() % 2 == 1 || !is_offered)
-        })
-    }
-
     pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
         let inquiry = self.standing.inquiry.as_ref()?;
         let silent = |id: &ReplicaId| inquiry.answers.get(id).is_none_or(Option::is_none);
@@ -214,8 +198,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     fn conclude(&mut self, io: &mut Io<D>) {
         let Some(inquiry) = self.standing.inquiry.as_ref().filter(|_| self.removed.is_none()) else { return };
-        let Some(witnesses) = self.witnesses(inquiry) else { return };
-        if self.waiting_for().is_some_and(|silent| !silent.is_empty()) {
+        let own = self.testimony();
+        let Some(newest) = inquiry.newest_membership(&own) else { return };
+        let on_trust = self.waiting_for().is_some_and(|silent| !silent.is_empty());
+        if on_trust {
             if io.now >= io.vouched_until || io.now < inquiry.began + VOUCHED_PATIENCE {
                 return;
             }
@@ -223,13 +209,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
         }
 
-        let own = self.last_position();
-        let (mut term, mut fence, mut horizon) = (0, own, own.index);
+        let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
         for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
-            // Nobody is going to copy the uncommitted tail of a replica that cannot stand. If one has blocked an
-            // election and this disk is vouched for, there is no need to wait for it.
-            let is_excused = io.now < io.vouched_until && self.standing.has_joined();
-            let tail_counts = witnesses.contains(id) && !self.is_mere_learner(inquiry, *id) && !is_excused;
+            // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
+            // removed, or perhaps one that cannot rejoin. A learner helps to commit only what tells it that it votes.
+            let tail_counts =
+                newest.voters().any(|voter| voter == *id) && !(on_trust && self.standing.has_joined());
             let position = if tail_counts { testimony.last } else { testimony.committed };
             (term, fence, horizon) =
                 (term.max(testimony.term), fence.max(position), horizon.max(position.index));
@@ -243,7 +228,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             self.standing.horizon = Some(horizon);
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
-        (self.standing.inquiry, self.standing.fence) = (None, (fence > own).then_some(fence));
+        (self.standing.inquiry, self.standing.fence) = (None, (fence > own.last).then_some(fence));
     }
 
     pub(super) fn lift_fence(&mut self) {

@@ -78,8 +78,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     pub(super) fn proposal_due(&self, tuning: &Tuning) -> Option<Now> {
         let (serving, state, raft) = (self.serving.as_ref()?, self.state.as_ref()?, &self.raft.raft);
         let room = raft.raft_log.last_index() - raft.raft_log.committed < tuning.max_uncommitted_entries;
-        (room && raft.lead_transferee.is_none() && state.machine.has_proposal())
-            .then_some(serving.next_proposal)
+        // Whatever follows a promotion must bring word that it is committed, or rejoining could miss an entry.
+        let is_steady = raft.lead_transferee.is_none() && !raft.has_pending_conf();
+        (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
 
     fn start_serving_if_elected(&mut self, io: &Io<D>) {
