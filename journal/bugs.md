@@ -97,3 +97,7 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
 - **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
   split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
   for a shard that stays silent.
+- **The detour came too late for a shard that already counted as down** (`partition`, seed 1, unchanged: 17 claims).
+  After 2 s of silence a validator sends a shard no work, so nothing showed that the third detour led there; the first two
+  had been the node itself and a follower on its own side of the cut. Each detour now begins with a read, and members
+  take turns.

@@ -181,6 +181,10 @@ impl<D: Disk + History + 'static> Lane<D> {
                 let serving = self.host.leads(route.group);
                 self.outbox.push((from, Message::Route { lane, route, serving }));
             }
+            // This node's own follower is no way round a leader that this node cannot reach.
+            Message::Route { route, serving: false, .. } if from == self.me.node => {
+                self.validator.learn(&route)
+            }
             Message::Route { route, serving, .. } => {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }

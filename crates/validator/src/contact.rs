@@ -33,6 +33,8 @@ pub(crate) struct Contact {
     next_probe: Now,
     /// A member that passes requests on to a leader that we cannot reach, and since when.
     detour: Option<(NodeId, Now)>,
+    /// The members that have been detours. Each gets a turn before any gets a second.
+    tried: Vec<NodeId>,
     period: Period,
     /// The replies of the last period, if that showed congestion.
     congested: Option<usize>,
@@ -84,10 +86,15 @@ impl Contact {
 
     /// `member` has answered a probe, and names the leader that is silent to us. Returns whether to go by it.
     pub fn offer_detour(&mut self, now: Now, member: NodeId) -> bool {
-        let taken = self.silence(now) >= DETOUR_AFTER
-            && self.detour.is_none_or(|(tried, since)| tried != member && now >= since + DETOUR_TRIAL);
+        let waited = self.detour.map_or(Duration::MAX, |(_, since)| now - since);
+        if waited >= 3 * DETOUR_TRIAL {
+            self.tried.clear();
+        }
+        let taken =
+            self.silence(now) >= DETOUR_AFTER && waited >= DETOUR_TRIAL && !self.tried.contains(&member);
         if taken {
             self.detour = Some((member, now));
+            self.tried.push(member);
         }
         taken
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Reply, Request};
-use tollgate_payment::RetryReason;
+use tollgate_ledger::{Op, Read, Reply, Request};
+use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
 
@@ -173,6 +173,7 @@ impl<T> Courier<T> {
         } else if leader.is_some()
             && leader == route.leader
             && leader != Some(from)
+            && route.membership.on(from).is_some()
             && contact.offer_detour(now, from)
         {
             reached("courier: took a detour");
@@ -182,6 +183,10 @@ impl<T> Courier<T> {
                 .iter_mut()
                 .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
             stuck.for_each(|(_, call)| call.sent_to = None);
+            // A shard that counts as down gets no work, so something else must show that the detour leads there.
+            let mut any_id = PaymentId([0; 32]);
+            any_id.0[..4].copy_from_slice(&route.range.first.to_be_bytes());
+            self.tell(Op::Read(Read::Status(any_id)));
         }
     }
 
@@ -277,7 +282,6 @@ fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
 #[cfg(test)]
 mod tests {
     use tollgate_ledger::{Ticket, Write};
-    use tollgate_payment::PaymentId;
     use tollgate_topology::Membership;
 
     use super::*;
@@ -302,6 +306,29 @@ mod tests {
         courier.heard(later, group);
         courier.review(later, true, |()| true);
         courier.admit([0].into_iter()).is_ok()
+    }
+
+    #[test]
+    fn a_shard_that_is_down_comes_back_by_the_second_detour() {
+        let (group, nodes) = (GroupId::shard(0, 0), [1, 2, 3].map(NodeId));
+        let membership = Membership::founding(nodes);
+        let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(nodes[0]) };
+        let mut courier = Courier::new(RangeMap::new([route.clone()]));
+        courier.ask(Now::ZERO, (), ClientId(1), true, Op::Read(Read::Status(PaymentId([0; 32]))));
+        courier.review(Now::ZERO, true, |()| true);
+        courier.review(Duration::from_secs(5), true, |()| false);
+        assert_eq!(courier.admit([0].into_iter()), Err(RetryReason::NoMajority));
+        courier.dispatch().for_each(drop);
+
+        for (seconds, expected) in [(6, nodes[1]), (7, nodes[2])] {
+            for follower in [nodes[1], nodes[2]] {
+                courier.take_probe_answer(Duration::from_secs(seconds), follower, &route, false);
+            }
+            let sent: Vec<_> = courier.dispatch().collect();
+            assert!(matches!(sent[..], [(to, Dispatch::Requests { detour: true, .. })] if to == expected));
+        }
+        courier.heard(Duration::from_secs(7), group);
+        assert_eq!(courier.admit([0].into_iter()), Ok(()));
     }
 
     #[test]
