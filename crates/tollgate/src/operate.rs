@@ -28,8 +28,10 @@ pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
             Ok(_) | Err(Error::Refused { .. }) => return Ok(admin),
         }
     }
-    Err(unreachable.context("there is no endpoint")?)
-        .context("cannot reach the cluster; start one with `tollgate up`, or give --endpoints")
+    Err(unreachable.context("there is no endpoint")?).context(
+        "cannot reach the cluster; start one with `tollgate up`, or give --endpoints \
+         (for a secure one, with https and --ca)",
+    )
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {

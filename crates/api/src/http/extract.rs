@@ -7,7 +7,7 @@ use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::{StatusCode, request::Parts};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::Shared;
@@ -64,6 +64,11 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
     }
     let mut reader = serde_json::Deserializer::from_slice(json);
     let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
+        // Serde takes an enum with no key, or with two, for broken JSON.
+        if error.inner().is_syntax() && serde_json::from_slice::<IgnoredAny>(json).is_ok() {
+            let hint = "a payment is an object with one key, `encoded` or `fields`";
+            return ApiError::bad_request(format_args!("{}: {hint}", error.inner()));
+        }
         let bad = ApiError::bad_request(error.inner());
         let in_a_field = error.inner().is_data() && error.path().iter().len() > 0;
         if in_a_field { bad.at_field(error.path()) } else { bad }

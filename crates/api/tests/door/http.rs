@@ -95,6 +95,8 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
     ] {
         assert_eq!(call(door.address, Some("client"), line, body).await.error(), expected, "{line}");
     }
+    let empty = call(door.address, Some("client"), "POST /v1/payments", "{}").await;
+    assert!(empty.json["message"].as_str().unwrap().contains("`encoded` or `fields`"));
     assert!(door.hears_nothing().await);
 }
 

@@ -33,6 +33,8 @@ pub enum WalletError {
     File(PathBuf, #[source] io::Error),
     #[error("there is no wallet in {}; make one with `tollgate wallet new`", .0.display())]
     NoWallet(PathBuf),
+    #[error("there is already a wallet in {}; for another, name its folder with --wallet", .0.display())]
+    Exists(PathBuf),
     #[error("the wallet in {} is in use by another program", .0.display())]
     InUse(PathBuf),
     #[error("{needed} is needed, and the wallet holds {held}")]
@@ -81,7 +83,11 @@ pub struct Wallet {
 impl Wallet {
     /// Makes a wallet with a new key, and returns its address. It never replaces one.
     pub fn create(folder: &Path) -> Result<PublicKey, WalletError> {
-        create_key(&folder.join(KEY_FILE)).map(|key| key.public())
+        let path = folder.join(KEY_FILE);
+        if path.exists() {
+            return Err(WalletError::Exists(folder.into()));
+        }
+        create_key(&path).map(|key| key.public())
     }
 
     /// The public key that others pay to.
