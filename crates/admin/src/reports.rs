@@ -33,6 +33,9 @@ pub struct NodeStats {
     /// To other nodes.
     pub packets_sent: u64,
     pub bytes_sent: u64,
+    /// From other nodes.
+    pub messages_received: u64,
+    pub bytes_received: u64,
     pub disk_bytes: u64,
     pub disk_written_bytes: u64,
     pub log_disk_bytes: u64,

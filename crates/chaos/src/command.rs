@@ -11,7 +11,7 @@ use tollgate_payment::SecretKey;
 
 use crate::record::Entry;
 use crate::report::Report;
-use crate::scenarios::Heat;
+use crate::scenarios::{Heat, Scenario};
 use crate::traffic::{Settings, Traffic};
 use crate::{check, scenarios, stage};
 
@@ -29,6 +29,9 @@ pub struct Args {
     /// for hot coins and overload]
     #[arg(long)]
     pub(crate) seconds: Option<u64>,
+    /// For the scenario `thousand`. A node takes about 40 MB of memory
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(3..))]
+    pub(crate) nodes: u16,
     /// Keep the record in this file, for `tollgate check`
     #[arg(long, value_name = "FILE")]
     pub(crate) record: Option<PathBuf>,
@@ -56,7 +59,7 @@ pub struct Args {
 
 fn scenario_names() -> PossibleValuesParser {
     let each = scenarios::ALL.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.about));
-    each.chain([PossibleValue::new("all").help("Every scenario in turn")]).into()
+    each.chain([PossibleValue::new("all").help("Every scenario in turn, but for `thousand`")]).into()
 }
 
 fn key_and_value(text: &str) -> Result<(String, String)> {
@@ -76,7 +79,8 @@ pub async fn run(args: &Args) -> Result<()> {
             if !args.connect.endpoints.is_empty() {
                 eprintln!("a scenario makes a cluster of its own, and leaves the given endpoints alone");
             }
-            for scenario in scenarios::ALL.iter().filter(|scenario| name == "all" || name == scenario.name) {
+            let is_chosen = |it: &&Scenario| name == it.name || name == "all" && !it.is_large;
+            for scenario in scenarios::ALL.iter().filter(is_chosen) {
                 publish(stage::perform(scenario, args).await.context(scenario.name)?);
             }
         }

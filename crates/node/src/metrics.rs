@@ -60,6 +60,8 @@ impl Snapshot {
                 .collect(),
             packets_sent: mesh.packets_sent,
             bytes_sent: mesh.bytes_sent,
+            messages_received: mesh.messages_received,
+            bytes_received: mesh.bytes_received,
             disk_bytes: disk.log_disk_bytes + disk.checkpoint_disk_bytes + disk.history_disk_bytes,
             disk_written_bytes: disk.log_written_bytes
                 + disk.log_rewritten_bytes

@@ -20,6 +20,7 @@ mod reshard_faults;
 mod rolling_restart;
 mod scale_in;
 mod scale_out;
+mod thousand;
 mod validator_crash;
 mod zone_loss;
 
@@ -28,6 +29,7 @@ use futures::future::LocalBoxFuture;
 use tollgate_local::Spec;
 
 pub use self::hot::Heat;
+pub use self::thousand::measure_rest;
 use crate::stage::Stage;
 
 pub const USUAL_SECONDS: u64 = 20;
@@ -51,6 +53,7 @@ pub const ALL: &[Scenario] = &[
     scale_in::SCENARIO,
     heal::SCENARIO,
     reshard_faults::SCENARIO,
+    thousand::SCENARIO,
     hot::storm::SCENARIO,
     hot::sweeps::RIVALS,
     hot::chain::SCENARIO,
@@ -76,6 +79,8 @@ pub struct Scenario {
     /// It is about speed. So the nodes run as in production, with no proxies between them, and the load is
     /// at half of their capacity.
     pub is_timed: bool,
+    /// It has as many nodes as `--nodes` says, which is too many for proxies, and they first rest for a while.
+    pub is_large: bool,
 }
 
 impl Scenario {
@@ -90,6 +95,7 @@ impl Scenario {
             adjust: |_| {},
             seconds: USUAL_SECONDS,
             is_timed: false,
+            is_large: false,
         }
     }
 }

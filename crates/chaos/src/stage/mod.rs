@@ -25,7 +25,7 @@ use crate::faults::network::Network;
 use crate::operator::Operator;
 use crate::record::{Entry, Micros, Outage};
 use crate::report::Report;
-use crate::scenarios::Scenario;
+use crate::scenarios::{Scenario, measure_rest};
 use crate::traffic::Traffic;
 use crate::witness::Witness;
 
@@ -56,11 +56,12 @@ pub struct Stage {
 pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     let machine = std::thread::available_parallelism()?.get();
     let hurry = HURRY.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
+    let nodes = if scenario.is_large { args.nodes.into() } else { scenario.nodes };
     let mut spec = Spec {
-        proxied: !scenario.is_timed,
+        proxied: !scenario.is_timed && !scenario.is_large,
         settings: hurry.chain(args.node_settings.clone()).collect(),
-        cores_per_node: Some((machine / (scenario.nodes + scenario.spare_nodes)).max(1)),
-        ..Spec::new(scenario.nodes)
+        cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
+        ..Spec::new(nodes)
     };
     (scenario.adjust)(&mut spec);
     let mut cluster = LocalCluster::temporary(spec)?;
@@ -73,12 +74,21 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     for node in cluster.nodes().iter().filter(|_| cluster.spec().proxied) {
         network.proxy(node.peer_address, node.peer_listen).await?;
     }
+    let started = Instant::now();
     cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
     cluster.wait_until_ready().await?;
 
     let endpoints =
         cluster.endpoints().iter().map(|url| Endpoint::new(url)).collect::<Result<Vec<_>, _>>()?;
     let operator = Operator::new(&endpoints)?;
+    let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
+    let mut report = Report { scenario: scenario.name, seed: args.seed, coins, ..Report::default() };
+    if scenario.is_large {
+        report.figure("nodes", nodes as f64);
+        report.figure("formed_s", started.elapsed().as_secs_f64());
+        measure_rest(&operator, &mut report).await?;
+        eprintln!("{} at rest: {:?}", scenario.name, report.figures);
+    }
     let threads = if scenario.is_timed { (machine / 5).max(2) } else { args.load.threads() };
     let mut traffic =
         Traffic::prepare(endpoints, cluster.issuer()?, &args.load, threads, args.seed, &record).await?;
@@ -87,11 +97,10 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
         Some(capacity) => capacity / 2,
         None => traffic.find_capacity(args.load.rate).await? / 2,
     };
-    let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
     let mut stage = Stage {
         claims: ClaimWatch::start(&operator, &traffic.witness),
         witness: traffic.witness.clone(),
-        report: Report { scenario: scenario.name, seed: args.seed, rate, coins, ..Report::default() },
+        report: Report { rate, ..report },
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
         hot_rate: args.heat.hot_rate,
         seconds,
