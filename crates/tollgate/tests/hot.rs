@@ -1,0 +1,33 @@
+//! Every scenario of hot coins and overload, briefly and lightly. Aims for speed are not held to here.
+
+use std::process::Command;
+
+const LIGHT: [&str; 8] = ["--seconds", "0", "--capacity", "600", "--hot-rate", "500", "--coins", "20000"];
+
+/// Plays a scenario that must find no violation, and returns its report.
+fn play(scenario: &str) -> serde_json::Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    let output = command.args(["chaos", "--json", "--scenario", scenario]).args(LIGHT).output().unwrap();
+    let (report, timeline) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{timeline}{report}");
+    serde_json::from_str(report.lines().last().unwrap()).unwrap()
+}
+
+/// One after another, so that a small machine has only one cluster to run.
+#[test]
+fn every_scenario_keeps_the_promises() {
+    for (scenario, figure) in [
+        ("storm", "claims_log_requests"),
+        ("sweep-rivals", "rivals_per_s"),
+        ("sweep-chain", "chain_links_per_s"),
+        ("sweep-fan-in", "gathered_per_s"),
+        ("sweep-siblings", "siblings_per_s"),
+        ("early-children", "early_payments"),
+        ("conflict-rings", "ring_winners"),
+        ("overload", "accepted_to_capacity"),
+    ] {
+        let report = play(scenario);
+        assert!(report[figure].as_f64() > Some(0.0), "{report}");
+    }
+}
