@@ -23,6 +23,7 @@ pub struct Report {
     /// Aims for speed. They depend on the machine, so missing one fails nothing.
     pub bars: Vec<Bar>,
     pub accepted_each_second: Vec<u64>,
+    pub p99_ms_each_second: Vec<u64>,
     /// What was done, and when by the record's clock.
     pub timeline: Vec<String>,
     /// Where the record and the nodes' folders were left after a violation.
@@ -71,6 +72,7 @@ impl Report {
         self.figure("slowest_ms", window.quantile_ms(1.0));
         self.figure("unanswered", window.unanswered() as f64);
         self.accepted_each_second = tally.seconds.iter().map(|second| second.accepted).collect();
+        self.p99_ms_each_second = tally.seconds.iter().map(|it| it.quantile_ms(0.99).ceil() as u64).collect();
     }
 }
 
