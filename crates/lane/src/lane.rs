@@ -1,5 +1,6 @@
 //! Handing each event to the part that it is for, and gathering what comes out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -19,6 +20,8 @@ use crate::{Inspection, LedgerTuning, Message, ReplicaTuning, Stats, ValidatorTu
 
 /// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
 const FULL_AT_PERCENT: u64 = 90;
+/// A follower counts as full for this long after it last said so.
+const FULL_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -62,6 +65,8 @@ pub struct Lane<D: Disk + History> {
     routes: Vec<Route>,
     memory: Memory,
     traffic: Traffic,
+    /// Shards with a follower that is full, and until when to believe it.
+    full_elsewhere: BTreeMap<GroupId, Now>,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
@@ -110,6 +115,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             routes: Vec::new(),
             memory: Memory::default(),
             traffic: Traffic::default(),
+            full_elsewhere: BTreeMap::new(),
             stopping: false,
             tick,
             next_tick: now,
@@ -188,6 +194,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             Message::Route { route, serving, .. } => {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
+            Message::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
             Message::Replica(message) => {
                 // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
                 let is_removed = |replica| self.agent.view().has_removed(message.group(), replica);
@@ -261,19 +268,30 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn tick(&mut self, now: Now) {
         self.validator.tick(now);
         self.search(now);
-        let Memory { used_bytes, limit_bytes } = self.memory;
-        let full = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
-        for (_, machine) in self.host.machines_mut() {
-            if let Group::Shard(shard) = machine {
-                shard.tick(now, full).into_iter().for_each(|stale| self.validator.resolve(now, stale));
-            }
-        }
+        self.tick_shards(now);
         let routes: Vec<Route> = self.host.statuses().filter_map(|status| status.route).collect();
         if routes != self.routes {
             self.agent.hurry();
             let shards = routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
             shards.for_each(|route| self.validator.learn(route));
             self.routes = routes;
+        }
+    }
+
+    /// A follower must apply whatever its leader accepts, so a shard is full as soon as any of its nodes is.
+    fn tick_shards(&mut self, now: Now) {
+        let Memory { used_bytes, limit_bytes } = self.memory;
+        let full_here = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
+        if full_here {
+            let shards = self.routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
+            self.outbox.extend(shards.filter_map(|route| Some((route.leader?, Message::Full(route.group)))));
+        }
+        self.full_elsewhere.retain(|_, until| now < *until);
+        for (group, machine) in self.host.machines_mut() {
+            if let Group::Shard(shard) = machine {
+                let full = full_here || self.full_elsewhere.contains_key(&group);
+                shard.tick(now, full).into_iter().for_each(|stale| self.validator.resolve(now, stale));
+            }
         }
     }
 

@@ -30,6 +30,8 @@ pub enum Message {
         route: Route,
         serving: bool,
     },
+    /// To the shard's leader, again and again: the sender follows it, and has no memory for more coins.
+    Full(GroupId),
     Replica(tollgate_replica::Message),
     Directory {
         lane_key: u8,
@@ -59,9 +61,10 @@ impl Message {
     /// A node with `n` lanes hands it to lane `lane_key % n`.
     pub fn lane_key(&self) -> u8 {
         match self {
-            Self::Requests { group, .. } | Self::Probe { group, .. } | Self::Inspect { group, .. } => {
-                group.lane_key()
-            }
+            Self::Requests { group, .. }
+            | Self::Probe { group, .. }
+            | Self::Full(group)
+            | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
@@ -75,7 +78,7 @@ impl Message {
         match self {
             Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
             Self::Replica(message) => message.is_urgent(),
-            Self::Directory { .. } => false,
+            Self::Directory { .. } | Self::Full(_) => false,
             _ => true,
         }
     }

@@ -6,7 +6,7 @@ use tollgate_client::Error;
 use tollgate_local::Spec;
 use tollgate_payment::{Draft, RetryReason};
 
-use crate::support::{Cluster, eventually, to};
+use crate::support::{Cluster, eventually, to, with_home};
 
 const EXIT_WITHIN: Duration = Duration::from_secs(90);
 
@@ -95,6 +95,28 @@ async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
     };
     eventually("a refusal", is_refused).await;
     cluster.accept_all(&[cluster.spend(&coins)]).await;
+}
+
+#[tokio::test]
+async fn a_full_follower_stops_the_growth_of_its_shards_until_it_has_room() {
+    let mut cluster = Cluster::start().await;
+    cluster.local.node_mut(0).set("memory_limit", "1MiB");
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+
+    for shard in cluster.shards().await {
+        let is_refused = async || {
+            let mint = cluster.sign(&with_home(&shard, Draft::mint(0, vec![to(&cluster.alice, 10)])));
+            let answer = cluster.via(1).with_deadline(Duration::from_secs(1)).submit(&mint).await;
+            matches!(answer, Err(Error::InDoubt(why)) if why.contains(&RetryReason::LedgerFull.to_string()))
+                .then_some(())
+        };
+        eventually("a refusal", is_refused).await;
+    }
+
+    cluster.local.node_mut(0).set("memory_limit", "1TiB");
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.coins(30).await;
 }
 
 #[tokio::test]
