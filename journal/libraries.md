@@ -33,7 +33,7 @@ some calls, so the simulator plugs in above it, at our own `Disk` trait.
 A node picks the first if its processor has IFMA, and `ed25519-consensus` otherwise. Nodes must agree, and so must a batch
 and its parts, so validity is ZIP-215 in both. `ed25519-dalek` was ruled out because its strict and batch checks
 disagreed on 1,443 of 6,400 signatures with torsion. The fast library is marked alpha, so it is pinned, and a test
-compares the two on odd cases.
+compares the two on odd cases. The fallback was [later changed](fallback-verifier.md) to `ed25519-zebra`.
 
 ## Coins: our own slab, indexed by `hashbrown`
 
@@ -45,7 +45,8 @@ compares the two on odd cases.
 | RocksDB | 22 | 23 B | needs libclang |
 | fjall | 37 | 31 B | |
 
-Any store on disk would cost more than the signatures, three times over, since every replica pays it.
+Any store on disk would cost more than the signatures, three times over, since every replica pays it. The slabs later
+became [pages](coin-memory.md).
 
 ## History: `fjall`, at first
 
