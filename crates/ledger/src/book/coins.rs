@@ -81,7 +81,7 @@ impl Coins {
         let number = self.slot_number(id);
         let slot = &mut self.slots[number];
         let Some((position, coin)) = slot.remove(hash(&self.hasher, id), id) else { return false };
-        if self.capture.is_none() && slot.is_mostly_holes() {
+        if self.capture.is_none() && slot.has_many_holes() {
             *slot = Slot::of(slot.coins(), &self.hasher);
         }
         self.count -= 1;

@@ -43,8 +43,9 @@ impl Slot {
         self.index.len().into()
     }
 
-    pub fn is_mostly_holes(&self) -> bool {
-        u64::from(self.used) > 2 * self.count() + 64
+    /// Coins drift between slots, and each would otherwise keep the memory of its fullest day.
+    pub fn has_many_holes(&self) -> bool {
+        u64::from(self.used) - self.count() > self.count() / 8 + PAGE_COINS as u64
     }
 
     /// What every position holds, in order.
