@@ -20,6 +20,8 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_PARKED_AFTER: Duration = Duration::from_millis(2500);
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
 const PLACE_BITS: u32 = 24;
+/// Requests for one shard in one round, under load.
+const USUAL_BATCH: usize = 16;
 
 /// Something to send to a node.
 #[derive(Debug)]
@@ -114,7 +116,7 @@ impl<T> Courier<T> {
 
     fn send(&mut self, request: Request) -> Option<(NodeId, GroupId)> {
         let (leader, group) = destination(self.map.route(request.op.prefix()))?;
-        self.outbox.entry(group).or_default().push(request);
+        self.outbox.entry(group).or_insert_with(|| Vec::with_capacity(USUAL_BATCH)).push(request);
         Some((leader, group))
     }
 
