@@ -24,7 +24,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { routing: Routing::Auto, packets_per_s: 6_000 }
+        Self { routing: Routing::Auto, packets_per_s: 3_000 }
     }
 }
 

@@ -3,7 +3,8 @@
 //! Each flush is paid for out of a budget. While there is credit, an urgent message goes at once. In
 //! debt, outboxes fill until the debt is paid, and then all go in one round, so that the flusher wakes
 //! once for many links. A payment meets many such waits, so debt beyond [`MAX_WAIT`] is forgiven: a node
-//! with too many busy links overspends, until it turns to the grid.
+//! with too many busy links overspends, until it turns to the grid. But not without end, since a machine
+//! that spends itself on packets is slow at everything: a round of very many links earns a longer wait.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +12,9 @@ use tollgate_topology::{NodeId, Now};
 
 /// The runtime's timers add up to a millisecond.
 const MAX_WAIT: Duration = Duration::from_millis(4);
-/// The longest time between two rounds.
+const WAIT_PER_LINK: Duration = Duration::from_micros(330);
+const MAX_WAIT_OF_MANY: Duration = Duration::from_millis(10);
+/// The longest time between two rounds of a dozen links or fewer.
 pub const SLOWEST_ROUND: Duration = Duration::from_millis(5);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
@@ -68,13 +71,16 @@ impl Pacer {
             self.waiting.iter().filter(|(_, (class, since))| self.due(*class, *since) <= now + slack(*class));
         round.extend(due.map(|(&node, &(class, _))| (class, node)));
         round.sort_unstable_by(|a, b| b.cmp(a));
+        let max_wait = (WAIT_PER_LINK * round.len() as u32).clamp(MAX_WAIT, MAX_WAIT_OF_MANY);
         for (class, node) in round {
             self.waiting.remove(node);
             let paid = match class {
                 Class::Replication => &mut self.replication_paid,
                 Class::Request | Class::Lazy => &mut self.requests_paid,
             };
-            *paid = ((*paid).max(now.saturating_sub(MAX_CREDIT)) + self.packet_cost).min(now + MAX_WAIT);
+            *paid = ((*paid).max(now.saturating_sub(MAX_CREDIT)) + self.packet_cost)
+                .min(now + max_wait)
+                .max(*paid);
         }
     }
 
@@ -147,7 +153,7 @@ mod tests {
     #[test]
     fn many_requests_neither_wait_long_nor_delay_replication() {
         let [(_, request_wait), replication] = saturate(200);
-        assert_eq!(request_wait, MAX_WAIT);
+        assert_eq!(request_wait, MAX_WAIT_OF_MANY);
         assert_eq!(replication, saturate(0)[1]);
     }
 

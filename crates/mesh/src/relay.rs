@@ -214,8 +214,8 @@ mod tests {
     #[test]
     fn the_grid_is_for_large_and_busy_clusters() {
         assert_eq!(choices(6, [200_000]), [false]);
-        assert_eq!(choices(16, [200_000]), [false]);
-        assert_eq!(choices(64, [1_000, 3_500, 20_000, 3_500, 1_000]), [false, false, true, true, false]);
+        assert_eq!(choices(16, [200_000]), [true]);
+        assert_eq!(choices(64, [1_000, 2_500, 20_000, 2_500, 1_000]), [false, false, true, true, false]);
         assert_eq!(choices(256, [20_000]), [true]);
         assert_eq!(choices(1_000, [5_000, 20_000]), [false, true]);
     }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 /// A payment passes through about ten rounds, on several nodes, and may wait this long for each.
 const LONGEST_GAP: Duration = Duration::from_millis(2);
+/// A node with one lane has one thread to wake, and is mostly one of many, between which payments wait enough.
+const LONGEST_GAP_ALONE: Duration = Duration::from_millis(1);
 /// Below this there is no gap: about 1,500 payments a second through a lane.
 const QUIET_BYTES_PER_S: f64 = 2e6;
 /// From there it grows with the work, up to this.
@@ -15,14 +17,16 @@ const BUSY_BYTES_PER_S: f64 = 6e6;
 const WINDOW: Duration = Duration::from_millis(50);
 
 pub struct Pace {
+    longest_gap: Duration,
     since: Instant,
     bytes: u64,
     gap: Duration,
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Self {
-        Self { since: now, bytes: 0, gap: Duration::ZERO }
+    pub fn new(now: Instant, lanes: usize) -> Self {
+        let longest_gap = if lanes == 1 { LONGEST_GAP_ALONE } else { LONGEST_GAP };
+        Self { longest_gap, since: now, bytes: 0, gap: Duration::ZERO }
     }
 
     /// The earliest start of the round after one that started at `now` with this much work.
@@ -32,7 +36,7 @@ impl Pace {
         if elapsed >= WINDOW {
             let per_s = self.bytes as f64 / elapsed.as_secs_f64();
             let share = if per_s < QUIET_BYTES_PER_S { 0.0 } else { (per_s / BUSY_BYTES_PER_S).min(1.0) };
-            *self = Self { since: now, bytes: 0, gap: LONGEST_GAP.mul_f64(share) };
+            *self = Self { since: now, bytes: 0, gap: self.longest_gap.mul_f64(share), ..*self };
         }
         now + self.gap
     }
@@ -45,7 +49,7 @@ mod tests {
     #[test]
     fn only_a_busy_thread_waits() {
         let start = Instant::now();
-        let mut pace = Pace::new(start);
+        let mut pace = Pace::new(start, 4);
         let mut gap =
             |windows, bytes| pace.next_round(start + windows * WINDOW, bytes) - (start + windows * WINDOW);
         assert_eq!(gap(1, 10_000), Duration::ZERO);

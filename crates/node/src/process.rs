@@ -48,7 +48,7 @@ pub fn die_with_any_task() {
 pub fn yield_to_other_threads() {
     // Elsewhere, niceness belongs to the whole process.
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(5);
+        let _ = rustix::process::nice(2);
     }
 }
 

@@ -80,12 +80,12 @@ struct Client {
 }
 
 impl Admission {
-    pub fn new(room: u64, meters: Arc<Meters>) -> Self {
+    pub fn new(room: u64, lanes: usize, meters: Arc<Meters>) -> Self {
         let now = Instant::now();
         let state = State {
             clients: Rota::default(),
             queued: 0,
-            pace: Pace::new(now),
+            pace: Pace::new(now, lanes),
             next_batch: now,
             streams_opened: 0,
         };

@@ -41,7 +41,7 @@ impl Asker {
 }
 
 fn with_room_for(payments: u64) -> (Admission, Instant) {
-    (Admission::new(payments * PAYMENT_COST, Arc::default()), Instant::now())
+    (Admission::new(payments * PAYMENT_COST, 1, Arc::default()), Instant::now())
 }
 
 fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {

@@ -41,7 +41,7 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
         inspections: BTreeMap::new(),
         last_tag: 0,
     };
-    let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now()));
+    let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now(), node.lanes.count()));
     loop {
         node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
         let now = Instant::now();

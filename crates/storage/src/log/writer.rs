@@ -28,9 +28,10 @@ use crate::{
 const FULL_WRITE_BYTES: usize = 4 << 20;
 
 /// A sync costs CPU whatever its size. So after a write this large, which shows that the node is busy, jobs
-/// gather until the gap has passed. A quiet node does not wait.
+/// gather until the gap has passed. A quiet node does not wait. Slow syncs are dear ones, and get a longer gap.
 const BUSY_WRITE_BYTES: usize = 8 << 10;
-const BUSY_WRITE_GAP: Duration = Duration::from_millis(2);
+const SHORTEST_BUSY_GAP: Duration = Duration::from_millis(2);
+const LONGEST_BUSY_GAP: Duration = Duration::from_millis(5);
 
 const DROP_ALL_ENTRIES: Command = Command::Compact { index: u64::MAX };
 
@@ -128,7 +129,7 @@ impl LogWriter {
                 let start = Instant::now();
                 let bytes = self.commit(&shared.log).at(shared.log.engine.path().as_ref())?;
                 if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
-                    next_write = start + BUSY_WRITE_GAP;
+                    next_write = start + (3 * start.elapsed()).clamp(SHORTEST_BUSY_GAP, LONGEST_BUSY_GAP);
                 }
                 let mut stats = shared.stats.lock();
                 stats.log_written_bytes += bytes;
