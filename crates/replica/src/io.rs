@@ -23,6 +23,8 @@ pub(crate) struct Io<D> {
     /// The last log job that is synced.
     pub logged: u64,
     pub last_token: u64,
+    /// The bytes that all replicas here have applied, fading so that it stands for about the last second.
+    pub recent_log_bytes: f64,
     /// The operator says that this node's disk is current.
     pub vouched_until: Now,
     /// The node is about to stop, and wants to lead nothing.

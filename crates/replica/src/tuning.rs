@@ -19,6 +19,7 @@ pub struct Tuning {
     /// Higher writes less to disk; lower restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
     pub piece_bytes: usize,
+    /// At most. A checkpoint that nobody waits for is spread out.
     pub checkpoint_bytes_per_s: u64,
     pub snapshot_bytes_per_s: u64,
 }
@@ -34,7 +35,7 @@ impl Default for Tuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 32 << 20,
             log_to_state_ratio: 2.0,
-            piece_bytes: 512 << 10,
+            piece_bytes: 256 << 10,
             checkpoint_bytes_per_s: 32 << 20,
             snapshot_bytes_per_s: 48 << 20,
         }

@@ -107,6 +107,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         // Ticks that were missed are not made up: after a pause, a follower first listens for its leader.
         if now >= self.next_tick {
             self.next_tick = now + self.io.tuning.tick;
+            self.io.recent_log_bytes /= 1.0 + self.io.tuning.tick.as_secs_f64();
             self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.io));
             self.schedule_checkpoints();
             self.bury_removed();

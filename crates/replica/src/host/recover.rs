@@ -56,6 +56,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             sequence: 1,
             logged: 0,
             last_token: 0,
+            recent_log_bytes: 0.0,
             vouched_until: Now::ZERO,
             stopping: false,
         };

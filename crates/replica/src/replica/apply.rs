@@ -54,6 +54,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
             state.applied = Position { term: entry.term, index: entry.index };
             state.log_bytes += entry.data.len() as u64;
+            io.recent_log_bytes += entry.data.len() as f64;
             match Change::of(entry) {
                 Some(Change::Split { at }) => self.split(io, at),
                 Some(change) => self.change_membership(io, change),

@@ -66,7 +66,18 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.capture = Some(Capture { header, token: io.token(), stage: Stage::Resting(io.now) });
     }
 
+    /// A burst of writing slows every payment on a small machine. So unless somebody waits for it, a
+    /// checkpoint goes only half as fast again as it must to keep up with the logs.
+    fn checkpoint_bytes_per_s(&self, io: &Io<D>) -> u64 {
+        let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
+        if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
+            return most;
+        }
+        ((1.5 * io.recent_log_bytes / io.tuning.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
+    }
+
     pub(super) fn poll_capture(&mut self, io: &mut Io<D>) {
+        let bytes_per_s = self.checkpoint_bytes_per_s(io);
         let (Some(capture), Some(state)) = (&mut self.capture, &mut self.state) else { return };
         if capture.deadline().is_none_or(|due| due > io.now) {
             return;
@@ -74,7 +85,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let (group, token) = (self.group, capture.token);
         match state.machine.capture_piece(io.tuning.piece_bytes) {
             Some(piece) => {
-                capture.stage = Stage::Writing(io.now + pace(piece.len(), io.tuning.checkpoint_bytes_per_s));
+                capture.stage = Stage::Writing(io.now + pace(piece.len(), bytes_per_s));
                 io.disk.submit(Job::WritePiece { group, piece: Piece::State(piece.into()), token });
             }
             None => {
