@@ -1,6 +1,6 @@
 //! A whole zone dies. Later, while it is still gone, another node restarts and an operator vouches for it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::Scenario;
 use crate::stage::Stage;
@@ -10,15 +10,17 @@ pub const SCENARIO: Scenario =
         Box::pin(play(stage))
     });
 
+/// Longer than a claim may last.
+const WATCH_S: f64 = 12.0;
+
 async fn play(stage: &mut Stage) -> Result<()> {
     loop {
         let node = stage.any_node();
         let zone = stage.zone_of(node);
         stage.kill(&zone);
-        let lost = stage.now();
-        let seconds = stage.wait_until(backlog_is_gone(lost)).await?;
+        let seconds = watch_backlog(stage).await;
         stage.report.at_most("throughput_back_s", seconds, 3.0);
-        stage.wait(12.0 - stage.seconds_since(lost)).await;
+        demand_service(stage).await?;
         restart_and_vouch(stage).await?;
         let seconds = stage.recover().await?;
         stage.report.worst("recovery_s", seconds);
@@ -29,13 +31,23 @@ async fn play(stage: &mut Stage) -> Result<()> {
     }
 }
 
-/// The load reports each second as it ends, so the first reports after a fault are from before it.
-fn backlog_is_gone(since: u64) -> impl AsyncFn(&Stage) -> Option<String> {
-    async move |stage| {
-        let backlog = stage.traffic.run()?.progress().latest.backlog;
-        let gone = stage.seconds_since(since) > 1.2 && backlog < stage.report.rate / 10;
-        (!gone).then(|| format!("{backlog} payments are overdue"))
+/// When, in the next [`WATCH_S`], the load first had less than a tenth of a second's payments overdue.
+async fn watch_backlog(stage: &mut Stage) -> f64 {
+    let (lost, mut caught_up) = (stage.now(), WATCH_S);
+    // The load reports each second as it ends, so the first reports are from before the fault.
+    stage.wait(1.2).await;
+    while stage.seconds_since(lost) < WATCH_S {
+        if stage.traffic.run().is_some_and(|run| run.progress().latest.backlog < stage.report.rate / 10) {
+            caught_up = caught_up.min(stage.seconds_since(lost));
+        }
+        stage.wait(0.2).await;
     }
+    caught_up
+}
+
+/// So many mints reach every shard.
+async fn demand_service(stage: &Stage) -> Result<()> {
+    stage.witness.mint(1000, 1).await.map(drop).context("a shard does not serve without the zone")
 }
 
 /// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until it is told.
@@ -51,5 +63,5 @@ async fn restart_and_vouch(stage: &mut Stage) -> Result<()> {
     let seconds = stage.wait_until_ready(&[node]).await?;
     stage.report.worst("ready_after_vouch_s", seconds);
     stage.outage_since(stalled, &[]);
-    stage.wait_until(backlog_is_gone(stage.now())).await.map(drop)
+    demand_service(stage).await
 }
