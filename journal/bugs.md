@@ -101,3 +101,6 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
   After 2 s of silence a validator sends a shard no work, so nothing showed that the third detour led there; the first two
   had been the node itself and a follower on its own side of the cut. Each detour now begins with a read, and members
   take turns.
+- **A live voter helped to commit its own removal, and the group was lost** (seed 17373 of ed249cf, the only failure
+  in 20,000). The order to drop it was a false alarm, and another voter died while the entry was pending. A leader now
+  refuses to drop a voter that it still hears. One that is silent and then returns can still do this.

@@ -34,21 +34,26 @@ impl World {
         }
         self.cuts.extend(self.mix.headless.then_some(self.silence(GroupId::DIRECTORY)));
         self.clients.hushed = true;
-        self.wait_for(CLAIMS_END_WITHIN, |world| {
-            if world.has_lost_a_majority() { Ok(()) } else { world.no_claims() }
-        });
-        if self.has_lost_a_majority() {
-            return self.note("script: a majority was lost for good");
+        if self.expect_progress().is_none() {
+            self.note("script: a majority was lost for good");
         }
-        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
+    }
+
+    /// `None` if it cannot be expected.
+    fn expect_progress(&mut self) -> Option<()> {
+        self.wait_for(CLAIMS_END_WITHIN, Self::no_claims)?;
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         let plan = self.workload.spend_everything(&self.books);
         self.engage(plan);
-        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered);
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         self.cuts.clear();
-        self.wait_for(REPAIRS_END_WITHIN, |world| world.no_claims().and_then(|()| world.every_group_whole()));
+        self.wait_for(REPAIRS_END_WITHIN, |world| {
+            world.no_claims().and_then(|()| world.every_group_whole())
+        })?;
         self.audit();
+        Some(())
     }
 
     fn note(&mut self, what: &'static str) {
@@ -70,15 +75,19 @@ impl World {
         })
     }
 
-    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) {
+    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) -> Option<()> {
         let deadline = self.agenda.now() + limit;
         while let Err(unmet) = condition(self) {
             if self.agenda.now() >= deadline {
+                if self.has_lost_a_majority() {
+                    return None;
+                }
                 self.trace_replicas();
                 panic!("after {limit:?} without faults, {unmet}");
             }
             self.run_until(self.agenda.now() + LOOK_EVERY);
         }
+        Some(())
     }
 
     fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {

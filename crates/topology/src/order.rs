@@ -18,7 +18,7 @@ pub enum Step {
     /// Adds a replica on `to`, and once it votes removes the one on `from`. From its first log entry on,
     /// the group's leaders finish or undo the move by themselves.
     Move { from: Option<NodeId>, to: NodeId },
-    /// Removes the replica on a node that is given up for dead, if the others are alive and up to date.
+    /// Removes the replica on a node that is given up for dead, if it is silent and the others are up to date.
     Drop(NodeId),
     /// Hands leadership to the voter on this node.
     Lead(NodeId),

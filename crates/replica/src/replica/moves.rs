@@ -69,7 +69,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                 });
             }
             Step::Drop(node) => {
-                if let Some(dead) = replica_on(node).filter(|&id| id != self.id) {
+                if let Some(dead) = replica_on(node).filter(|&id| id != self.id && !self.is_alive(io, id)) {
                     // If one that stays has only just died, the one given up may be the group's last hope.
                     return self.remove_if_spare(io, dead, membership, io.now - since);
                 }
