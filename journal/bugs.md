@@ -104,3 +104,10 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
 - **A live voter helped to commit its own removal, and the group was lost** (seed 17373 of ed249cf, the only failure
   in 20,000). The order to drop it was a false alarm, and another voter died while the entry was pending. A leader now
   refuses to drop a voter that it still hears. One that is silent and then returns can still do this.
+
+## Found by CI
+
+- **A paused node outlived a killed `tollgate up`** (`up_keeps_its_data_grows_and_leaves_no_process_behind`, on a busy
+  machine). We relied on the kernel hanging up on a stopped process group whose parent is gone, but it does so only if
+  the stop is complete by then. With the two signals sent back to back, 30 of 60 nodes stayed. A supervised node now asks
+  Linux to kill it with its parent, and 0 of 60 stay. The test is unchanged.

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -111,10 +113,10 @@ impl LocalNode {
             command.arg("--set").arg(format!("{key}={value}"));
         }
         // A supervised node ends when its input closes, which it does however we end. A paused node cannot
-        // notice, but the kernel hangs up on a stopped process group whose parent is gone.
+        // notice, so Linux kills it, and other systems hang up on its stopped process group.
         command.stdin(Stdio::piped()).process_group(0);
         command.envs(self.env.iter().cloned()).stdout(log.try_clone()?).stderr(log);
-        let process = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let process = spawn(command).with_context(|| format!("cannot run {}", self.binary.display()))?;
         self.process = Some(process);
         Ok(())
     }
@@ -190,4 +192,17 @@ impl Drop for LocalNode {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+/// Linux takes the *thread* that started a node for its parent, so they all get one that never ends.
+fn spawn(command: Command) -> io::Result<Child> {
+    type Order = (Command, mpsc::Sender<io::Result<Child>>);
+    static PARENT: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
+        let (parent, orders) = mpsc::channel::<Order>();
+        thread::spawn(|| orders.into_iter().for_each(|(mut command, reply)| _ = reply.send(command.spawn())));
+        parent
+    });
+    let (reply, child) = mpsc::channel();
+    PARENT.send((command, reply)).expect("the thread never ends");
+    child.recv().expect("the thread never ends")
 }

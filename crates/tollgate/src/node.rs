@@ -61,6 +61,8 @@ fn serve(args: Args) -> Result<()> {
     start_logging(&config)?;
     let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
     if args.supervised {
+        #[cfg(target_os = "linux")]
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
             std::process::exit(1);
