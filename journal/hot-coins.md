@@ -51,7 +51,14 @@ other writes are quick enough to hide the slow ones. The gain we could measure i
   while other work held the load average near 400. Even the quiet p99 was 9 s, leaders stepped down for want of a quorum
   again and again, and one claim lasted 11.9 s (14 violations, no wrong answer). The promise allows for the time without
   a majority, but the record knows only of outages that a scenario causes. We did not prove that they account for it all.
-- **The slow reader** cost bystanders a p99 of 167 ms in one run, against an aim of 100 (55 ms in another).
+- **The slow reader** cost bystanders a p99 of 167 ms in one run, against an aim of 100 (55 ms in another). We suspect
+  the moment when it reads again, and half a million answers reach the process that also times the bystanders.
+  `p99_ms_each_second` would show that, but the run was made before we had it.
+- **The figures above are from runs of 6 or 12 s, not the default 30.** The one chain of full length ran on the crowded
+  machine. It made only 10,200 links a second there, but 2 million links came through a split and a move of their
+  shard and a killed leader with no violation.
+- **`--capacity` is taken on trust.** On the crowded machine, `overload --capacity 60000` could not even carry half of
+  that. It broke no promise and lost no leader, but its bystanders waited 20 s.
 
 ## How the scenarios measure
 
