@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::task::JoinSet;
+use futures::{StreamExt, future::join_all, stream};
 use tokio::time::MissedTickBehavior;
 use tollgate_payment::{Payment, Question};
 
@@ -21,20 +20,19 @@ impl Witness {
     pub async fn probe_acks(self: Arc<Self>, period: Duration) {
         let mut ticks = tokio::time::interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut probes = JoinSet::new();
-        for tick in 0.. {
-            ticks.tick().await;
-            while probes.try_join_next().is_some() {}
+        // Not tasks of their own: those could outlive this one, and leave doubts after the closing has begun.
+        let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
+        let acks = ticks.enumerate().flat_map(|(tick, _)| {
             let recent = &self.memory.lock().recent;
             let earlier = recent.get(rand::random_range(0..recent.len().max(1)));
-            for payment in recent.back().into_iter().chain(earlier) {
-                probes.spawn(self.clone().probe(payment.clone(), tick));
-            }
-        }
+            let chosen = [recent.back().cloned(), earlier.cloned()];
+            stream::iter(chosen.into_iter().flatten().map(move |payment| (payment, tick)))
+        });
+        acks.for_each_concurrent(None, |(payment, tick)| self.probe(payment, tick)).await;
     }
 
     /// Asks the endpoints about the payment, an input and an output, and tries to spend that input again.
-    async fn probe(self: Arc<Self>, payment: Payment, tick: usize) {
+    async fn probe(&self, payment: Payment, tick: usize) {
         let input = payment.inputs().last();
         let coins = input.map(|input| input.coin).into_iter().chain([payment.id().coin(0)]);
         let questions: Vec<_> = coins.map(Question::Coin).chain([Question::Status(payment.id())]).collect();
