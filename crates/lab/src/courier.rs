@@ -18,6 +18,7 @@ use crate::link::Link;
 
 const MOST_QUESTIONS_PER_BATCH: usize = 256;
 const FULL_BATCH_BYTES: usize = 256 << 10;
+const SHUN_FOR: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
 /// Sees every [`Exchange`] as it ends. It is called from several threads, and its time counts as latency.
@@ -56,6 +57,8 @@ pub(crate) struct Courier<P> {
     last_link: usize,
     /// Each batch goes to the endpoint that owes the fewest answers, and not to the next in turn.
     pub prefers_idle: bool,
+    /// For each link. An endpoint that turns everything away owes nothing, and must not pass for idle.
+    shunned_until: Vec<Instant>,
     /// An errand's key is its tag on the wire.
     errands: Slab<Errand<P>>,
     due: VecDeque<usize>,
@@ -88,6 +91,7 @@ impl<P: Purpose> Courier<P> {
         Self {
             last_link: rand::random_range(0..links.len()),
             prefers_idle: false,
+            shunned_until: vec![started; links.len()],
             links,
             errands: Slab::new(),
             due: VecDeque::new(),
@@ -158,7 +162,7 @@ impl<P: Purpose> Courier<P> {
 
     fn send_due(&mut self, now: Instant) {
         while !self.due.is_empty()
-            && let Some(link) = self.next_link()
+            && let Some(link) = self.next_link(now)
         {
             let (mut batch, mut bytes) =
                 (Vec::with_capacity(self.due.len().min(MOST_QUESTIONS_PER_BATCH)), 0);
@@ -177,11 +181,13 @@ impl<P: Purpose> Courier<P> {
         }
     }
 
-    fn next_link(&mut self) -> Option<usize> {
+    fn next_link(&mut self, now: Instant) -> Option<usize> {
         let in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
         // The last link comes last even so, since what is asked apart must go elsewhere.
-        let backlog =
-            |&link: &usize| self.prefers_idle.then(|| (link == self.last_link, self.links[link].owed()));
+        let backlog = |&link: &usize| {
+            self.prefers_idle
+                .then(|| (self.shunned_until[link] > now, link == self.last_link, self.links[link].owed()))
+        };
         self.last_link = in_turn.filter(|&link| self.links[link].is_up()).min_by_key(backlog)?;
         Some(self.last_link)
     }
@@ -197,6 +203,9 @@ impl<P: Purpose> Courier<P> {
         | Answer::Status(Status::Unavailable(retry))
         | Answer::Coin(CoinStatus::Unavailable(retry)) = answer
         {
+            if matches!(retry.reason, RetryReason::NotValidating | RetryReason::ShuttingDown) {
+                self.shunned_until[link] = at + SHUN_FOR;
+            }
             *self.retries.entry(retry.reason).or_default() += 1;
             self.payments_put_off += u64::from(matches!(answer, Answer::Submit(_)));
             self.deferred.push(Reverse((at + retry.after(), key)));
