@@ -111,3 +111,6 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
   machine). We relied on the kernel hanging up on a stopped process group whose parent is gone, but it does so only if
   the stop is complete by then. With the two signals sent back to back, 30 of 60 nodes stayed. A supervised node now asks
   Linux to kill it with its parent, and 0 of 60 stay. The test is unchanged.
+- **Repairs queued behind leisurely checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
+  that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
+  for it. It now goes at full speed whenever any checkpoint on the lane is awaited.

@@ -91,3 +91,7 @@ of a coin. We found that only because we planted the bug.
 A seed is about 27 simulated seconds, 300 accepted payments and 25 faults. It took 0.16 s of CPU on a busy machine
 (3,000 seeds, just after b9829c1), and up to 0.29 s on a very busy one. About 30% of a profile was the ledger walking
 65,536 slots that are nearly all empty at this size.
+
+`tollgate-sim --seeds 0..20000 --threads 12` at ed249cf took 9.5 minutes and 0.22 s of CPU a seed, with the machine's
+load above 100. It accepted 5.9 million payments through 493,000 faults. One seed stalled, 59 were excused from
+progress, and in 2,326 the first split or move came only after the faults had ended.

@@ -25,6 +25,8 @@ pub(crate) struct Io<D> {
     pub last_token: u64,
     /// The bytes that all replicas here have applied, fading so that it stands for about the last second.
     pub recent_log_bytes: f64,
+    /// Somebody waits for a checkpoint of some replica here, and so for the one that is being written first.
+    pub checkpoint_awaited: bool,
     /// The operator says that this node's disk is current.
     pub vouched_until: Now,
     /// The node is about to stop, and wants to lead nothing.

@@ -211,6 +211,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 most_urgent = Some((group, urgency));
             }
         }
+        self.io.checkpoint_awaited = most_urgent.is_some_and(|(_, urgency)| urgency == f64::MAX);
         if let Some((group, _)) = most_urgent
             && self.replicas.values().all(|replica| replica.capture.is_none())
         {

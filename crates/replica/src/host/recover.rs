@@ -57,6 +57,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             logged: 0,
             last_token: 0,
             recent_log_bytes: 0.0,
+            checkpoint_awaited: false,
             vouched_until: Now::ZERO,
             stopping: false,
         };

@@ -70,7 +70,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// checkpoint goes only half as fast again as it must to keep up with the logs.
     fn checkpoint_bytes_per_s(&self, io: &Io<D>) -> u64 {
         let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
-        if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
+        if log.checkpoint.is_none() || log.checkpoint_wanted.get() || io.checkpoint_awaited {
             return most;
         }
         ((1.5 * io.recent_log_bytes / io.tuning.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
