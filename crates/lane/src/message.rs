@@ -85,6 +85,6 @@ impl Message {
 
     /// Whether it may go by way of another node. Replicas have few partners, and talk to them directly.
     pub fn may_relay(&self) -> bool {
-        matches!(self, Self::Requests { .. } | Self::Replies { .. })
+        matches!(self, Self::Requests { .. } | Self::Replies { .. } | Self::Probe { .. } | Self::Route { .. })
     }
 }
