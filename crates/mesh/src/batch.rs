@@ -78,6 +78,7 @@ impl<'a> Batch<'a> {
             corners.reverse();
         }
         if let [_, Some((rank, spare))] = corners
+            && self.peer(to)?.paths.is_busy(self.now)
             && self.peer(to)?.paths.spare_wants_probe(self.now, rank, spare)
         {
             self.signal(Kind::Probe, spare, to);
@@ -93,9 +94,9 @@ impl<'a> Batch<'a> {
             if health.works {
                 return Some(relay);
             }
-            // A cluster whose first handshakes are slow would only be slowed further by N² direct dials.
-            if rank == 0 && health.is_new {
-                last_resort = Some(relay);
+            // A cluster that is merely slow would only be slowed further by N² direct dials.
+            if rank == 0 && health.is_new || health.silence < self.hub.echo_patience.limit() {
+                last_resort.get_or_insert(relay);
             }
         }
         last_resort

@@ -16,11 +16,13 @@ use tollgate_topology::{NodeId, Now};
 
 use crate::{
     Config, Grid, Handler, Stats,
+    lifecycle::Dials,
     link::Link,
     pacer::{Class, Pacer},
+    patience::Patience,
     peer::{Flush, Peer},
     receive::Inbox,
-    relay::Chooser,
+    relay::{Chooser, ECHO_PATIENCE},
 };
 
 pub struct Hub {
@@ -29,6 +31,9 @@ pub struct Hub {
     pub handler: Arc<dyn Handler>,
     pub inbox: Inbox,
     pub chooser: Chooser,
+    /// With silent corners, before a direct link is dialled instead.
+    pub echo_patience: Patience,
+    pub dials: Dials,
     pub stats: Mutex<Stats>,
     pub own_ip: IpAddr,
     pub started: Instant,
@@ -61,6 +66,8 @@ impl Hub {
             handler,
             inbox: Inbox::new(),
             chooser: Chooser::new(config.tuning),
+            echo_patience: Patience::new(ECHO_PATIENCE),
+            dials: Dials::new(),
             stats: Mutex::default(),
             own_ip,
             book: Mutex::new(Arc::new(Book { peers: HashMap::new(), grid: Grid::new([]) })),

@@ -20,6 +20,7 @@ mod hub;
 mod lifecycle;
 mod link;
 mod pacer;
+mod patience;
 mod peer;
 mod port;
 mod pulse;

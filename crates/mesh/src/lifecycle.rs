@@ -1,20 +1,59 @@
 //! A link's task, from the dial to the close.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
-use tokio::time::{MissedTickBehavior, interval_at, sleep};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tollgate_topology::NodeId;
 
 use crate::{
     Config,
     frame::{Header, Kind},
-    handshake::{Hello, Session, invalid},
+    handshake::{Hello, STEP_WITHIN, Session, invalid},
     hub::Hub,
     link::Link,
+    patience::Patience,
     peer::Peer,
     pulse::{Finding, TICK},
     receive::receive,
 };
+
+const DIALS_AT_ONCE: usize = 4;
+const SHORTEST_TURN: Duration = Duration::from_millis(10);
+
+/// Dials take turns, so that on a busy machine some end in time, instead of all ending late.
+pub struct Dials {
+    turns: Semaphore,
+    /// A dial that outlasts this has probably met a dead peer. It goes on, but gives up its turn.
+    patience: Patience,
+}
+
+impl Dials {
+    pub fn new() -> Self {
+        Self {
+            turns: Semaphore::new(DIALS_AT_ONCE),
+            patience: Patience::new(SHORTEST_TURN..=STEP_WITHIN / 2),
+        }
+    }
+
+    /// `None` if the peer has dialled us meanwhile.
+    async fn in_turn(
+        &self,
+        peer: &Peer,
+        dial: impl Future<Output = io::Result<Session>>,
+    ) -> Option<io::Result<Session>> {
+        // One that has just failed will most likely fail again, and must not keep others waiting.
+        let turn = if peer.is_unreachable() { None } else { self.turns.acquire().await.ok() };
+        if peer.has_link() {
+            return None;
+        }
+        let (began, mut dial) = (Instant::now(), pin!(dial));
+        let prompt = timeout(self.patience.limit(), &mut dial).await;
+        drop(turn);
+        let dialled = if let Ok(dialled) = prompt { dialled } else { dial.await };
+        Some(dialled.inspect(|_| self.patience.note(began.elapsed())))
+    }
+}
 
 impl Hub {
     pub async fn dial(self: Arc<Self>, peer: Arc<Peer>, address: String) {
@@ -26,16 +65,17 @@ impl Hub {
                 .await?;
             io::Result::Ok(session)
         };
-        match greeted.await {
-            Ok(session) => self.run_link(&peer, session, node).await,
-            Err(error) => {
+        match self.dials.in_turn(&peer, greeted).await {
+            Some(Ok(session)) => return self.run_link(&peer, session, node).await,
+            Some(Err(error)) => {
                 let (dropped, backoff) = peer.dial_failed(error.to_string());
                 self.stats.lock().messages_dropped += dropped;
                 sleep(backoff).await;
-                peer.dial_ended();
-                self.resume(&peer);
             }
+            None => {}
         }
+        peer.dial_ended();
+        self.resume(&peer);
     }
 
     /// Returns when the link has closed.

@@ -101,6 +101,10 @@ impl Peer {
         Flush::Dial(state.address.clone())
     }
 
+    pub fn has_link(&self) -> bool {
+        self.state.lock().chosen.is_some()
+    }
+
     pub fn is_unreachable(&self) -> bool {
         self.state.lock().failure.is_some()
     }

@@ -109,7 +109,11 @@ fn sort(
                 messages.push(Message { from, lane_key, payload: burst.slice(payload) });
             }
             (Kind::Probe, Some(_)) => batch.signal(Kind::Echo, peer, from),
-            (Kind::Echo, Some(writer)) => writer.paths.echoed(hub.now(), peer),
+            (Kind::Echo, Some(writer)) => {
+                if let Some(silence) = writer.paths.echoed(hub.now(), peer) {
+                    hub.echo_patience.note(silence);
+                }
+            }
             // We could not reply to a stranger's requests. With no echo it will dial, and tell its address.
             (Kind::Probe | Kind::Echo, None) | (Kind::Heard, _) => {}
         }

@@ -1,6 +1,7 @@
 //! Whether to use the grid, and which of its corners work.
 
 use std::{
+    ops::RangeInclusive,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -13,6 +14,8 @@ use crate::{Grid, Routing, Tuning, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND}
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
+/// Only a node whose other echoes are prompt is that quick to give up on the grid altogether.
+pub const ECHO_PATIENCE: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
 /// A corner that is not in use is probed only to learn whether it has become the quicker.
 const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
 /// The second corner is taken if the first is half as slow again, and this much more.
@@ -41,6 +44,8 @@ struct Corner {
 
 pub struct Health {
     pub works: bool,
+    /// How long a probe has gone without an echo.
+    pub silence: Duration,
     /// It has never echoed, but its links may still be shaking hands.
     pub is_new: bool,
     /// The caller must send one.
@@ -61,6 +66,7 @@ impl Paths {
         let silence = corner.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since));
         Health {
             works: silence < ECHO_WITHIN,
+            silence,
             is_new: corner.delay.is_none() && silence < STEP_WITHIN,
             wants_probe,
         }
@@ -83,13 +89,20 @@ impl Paths {
         is_due && self.check(now, rank, relay).wants_probe
     }
 
-    pub fn echoed(&self, now: Now, relay: NodeId) {
-        for corner in self.corners.lock().iter_mut().flatten().filter(|corner| corner.relay == relay) {
-            if let Some(sent) = corner.unanswered.take() {
-                let delay = now.saturating_sub(sent).min(ECHO_WITHIN);
-                corner.delay = Some(corner.delay.map_or(delay, |before| (3 * before + delay) / 4));
-            }
-        }
+    /// Whether messages have gone this way lately. For the odd one, a spare's probes cost more than they gain.
+    pub fn is_busy(&self, now: Now) -> bool {
+        let is_recent = |corner: &Corner| corner.delay.is_some() && now < corner.next_probe + PROBE_EVERY;
+        self.corners.lock().iter().flatten().any(is_recent)
+    }
+
+    /// Returns the silence that this ends, if any.
+    pub fn echoed(&self, now: Now, relay: NodeId) -> Option<Duration> {
+        let mut corners = self.corners.lock();
+        let corner = corners.iter_mut().flatten().find(|corner| corner.relay == relay)?;
+        let silence = now.saturating_sub(corner.unanswered.take()?);
+        let delay = silence.min(ECHO_WITHIN);
+        corner.delay = Some(corner.delay.map_or(delay, |before| (3 * before + delay) / 4));
+        Some(silence)
     }
 }
 

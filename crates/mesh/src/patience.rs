@@ -1,0 +1,48 @@
+//! How long to wait for something, learnt from how long it has lately taken.
+//!
+//! A fixed limit takes a slow cluster for a broken one. The remedies for a broken one are handshakes, which
+//! make it slower still, until no handshake ends in time and every node is dialling every other.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use parking_lot::Mutex;
+
+/// It waits this many times as long as is usual.
+const MARGIN: u32 = 4;
+
+pub struct Patience {
+    limits: RangeInclusive<Duration>,
+    /// Smoothed. It begins at the worst.
+    usual: Mutex<Duration>,
+}
+
+impl Patience {
+    pub fn new(limits: RangeInclusive<Duration>) -> Self {
+        Self { usual: Mutex::new(*limits.end() / MARGIN), limits }
+    }
+
+    pub fn note(&self, took: Duration) {
+        let mut usual = self.usual.lock();
+        *usual = (3 * *usual + took.min(*self.limits.end() / MARGIN)) / 4;
+    }
+
+    pub fn limit(&self) -> Duration {
+        (*self.usual.lock() * MARGIN).max(*self.limits.start())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_follows_what_is_usual_within_its_limits() {
+        let ms = Duration::from_millis;
+        let patience = Patience::new(ms(200)..=ms(2000));
+        assert_eq!(patience.limit(), ms(2000));
+        for (took, limit) in [(1, 200), (100, 400), (60_000, 2000)] {
+            (0..100).for_each(|_| patience.note(ms(took)));
+            assert!(patience.limit().abs_diff(ms(limit)) < ms(1));
+        }
+    }
+}
