@@ -88,6 +88,15 @@ impl View {
         self.route(group).is_some_and(|route| route.membership.has_removed(replica))
     }
 
+    /// Whether the two differ at most in who leads, which a node soon finds out again.
+    pub fn is_like(&self, other: &Self) -> bool {
+        fn lasting(route: &Route) -> impl PartialEq {
+            (route.group, route.range, &route.membership)
+        }
+        (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
+            && self.routes().map(lasting).eq(other.routes().map(lasting))
+    }
+
     pub(crate) fn learn(&mut self, fact: Fact) {
         match fact {
             Fact::Node(node) => match self.nodes.binary_search_by_key(&node.id, |known| known.id) {

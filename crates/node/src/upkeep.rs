@@ -21,7 +21,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     check_profile(node, &view)?;
     adopt(node, &view);
     tokio::spawn(follow_view(node.clone()));
-    tokio::spawn(save_view(node.clone()));
+    tokio::spawn(save_view(node.clone(), view));
     tokio::spawn(follow_certificate(node.clone(), credentials));
     tokio::spawn(measure(node.clone()));
     tokio::spawn(sweep(node.clone()));
@@ -65,11 +65,16 @@ fn adopt(node: &Node, view: &View) {
     node.keyring.write().replace(&view.credentials);
 }
 
-async fn save_view(node: Arc<Node>) {
+/// Not for a mere election: in a large cluster there is always one, and the view is long.
+async fn save_view(node: Arc<Node>, mut saved: Arc<View>) {
     let mut views = node.view.subscribe();
     views.mark_changed();
     while views.changed().await.is_ok() {
         let (view, data_dir) = (views.borrow_and_update().clone(), DataDir(node.config.data_dir.clone()));
+        if view.is_like(&saved) {
+            continue;
+        }
+        saved = view.clone();
         let _ =
             spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| process::die_of(it))).await;
         sleep(SAVE_VIEW_EVERY).await;
