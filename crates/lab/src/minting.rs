@@ -2,6 +2,7 @@
 //!
 //! The mints are ordinary payments. The same mint always has the same ID, so sending one twice does no harm.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,10 @@ use crate::{Part, Stock};
 
 const MINTS_PER_CHUNK: usize = 256;
 const MINTS_SIGNED_AT_ONCE: usize = 16_384;
+/// Open at once are this many, and as many as were accepted in the last [`WINDOW`]. So the queue suits what
+/// the cluster can do, which the number of its endpoints does not tell.
+const FEWEST_OPEN_MINTS: usize = 1024;
+const WINDOW: Duration = Duration::from_millis(150);
 const OPEN_MINTS_PER_ENDPOINT: usize = 4096;
 const TICK: Duration = Duration::from_millis(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -86,7 +91,7 @@ async fn submit(
     most_open: usize,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let mut last_accepted = Instant::now();
+    let (mut last_accepted, mut lately) = (Instant::now(), VecDeque::new());
     loop {
         let mut coins = 0;
         for reply in courier.collect() {
@@ -95,7 +100,10 @@ async fn submit(
             }
             coins += u64::from(reply.purpose.coins);
             last_accepted = reply.at;
+            lately.push_back(reply.at);
         }
+        let now = Instant::now();
+        while lately.pop_front_if(|at| now - *at > WINDOW).is_some() {}
         progress.inc(coins);
         if last_accepted.elapsed() > GIVE_UP_AFTER {
             let commonest = courier.retries.iter().max_by_key(|(_, count)| **count);
@@ -103,7 +111,7 @@ async fn submit(
             bail!("no mint was accepted for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
         }
 
-        while courier.open() < most_open {
+        while courier.open() < most_open.min(FEWEST_OPEN_MINTS + lately.len()) {
             match chunks.try_recv() {
                 Ok(chunk) => {
                     chunk.into_iter().for_each(|(mint, bytes)| courier.ask(mint, Question::Submit(bytes)))
