@@ -29,7 +29,7 @@ pub struct Args {
     /// for hot coins and overload]
     #[arg(long)]
     pub(crate) seconds: Option<u64>,
-    /// For the scenario `thousand`. A node takes about 40 MB of memory
+    /// For the scenario `thousand`. A node takes about 60 MB of memory
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(3..))]
     pub(crate) nodes: u16,
     /// Keep the record in this file, for `tollgate check`

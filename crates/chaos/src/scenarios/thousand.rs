@@ -23,11 +23,14 @@ pub const SCENARIO: Scenario = Scenario {
 };
 
 const MEASURE_FOR: Duration = Duration::from_secs(10);
+/// News of the first elections takes a moment to reach every node.
+const CALM_AFTER: Duration = Duration::from_secs(3);
 /// Of every so many nodes, one is struck in a round.
 const NODES_PER_VICTIM: usize = 50;
 
 /// Call it before any client connects.
 pub async fn measure_rest(operator: &Operator, report: &mut Report) -> Result<()> {
+    tokio::time::sleep(CALM_AFTER).await;
     let Usage { node, directory } = Usage::measure(operator).await?;
     report.figure("idle_node_cpu_percent", node.cpu_percent);
     report.figure("idle_node_memory_mb", node.memory_mb);
