@@ -181,6 +181,7 @@ fn claims_and_dead_tickets_go_with_their_range() {
     leader.shard = child;
     leader.shard.lead(Duration::ZERO, true);
     assert_eq!(leader.shard.book().holder(&coin.coin), Some(holder.id()));
+    assert!(matches!(leader.call(commit(&dead, 3)), Some(Reply::Dead { .. })));
     leader.call(release(coin, 2));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(Reply::Dead { .. })));
 }

@@ -113,10 +113,6 @@ impl Chronicle {
 }
 
 impl Group {
-    pub fn is_whole(&self, replication: u8) -> bool {
-        self.forgetful.is_empty() && self.membership.voters().count() >= replication.into()
-    }
-
     fn compare(&mut self, node: NodeId, applied: u64, audit: impl FnOnce() -> Audit) {
         if self.audits.get(&applied).is_some_and(|(_, nodes)| nodes.contains(&node)) {
             return;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_payment::{Answer, CoinStatus, Payment, Question, Status, Verdict};
+use tollgate_payment::{Answer, CoinStatus, Payment, Question, RetryReason, Status, Verdict};
 
 use crate::books::Moment;
 use crate::server::Input;
@@ -80,8 +80,10 @@ impl World {
                 let plan = self.workload.acknowledged(payment);
                 self.engage(plan);
             }
-            (Answer::Submit(Verdict::Retry(_)), Question::Submit(payment))
-                if self.books.is_orphan(payment) =>
+            // An orphan must be told why it waits, unless a full parking turns it away.
+            (Answer::Submit(Verdict::Retry(retry)), Question::Submit(payment))
+                if matches!(retry.reason, RetryReason::ParentUnseen | RetryReason::Overloaded)
+                    && self.books.is_orphan(payment) =>
             {
                 self.clients.dormant.push(question);
             }

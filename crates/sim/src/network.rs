@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_lane::Message;
+use tollgate_ledger::{Op, Write};
 use tollgate_mesh::Grid;
 use tollgate_topology::{GroupId, NodeId};
 
@@ -89,10 +90,12 @@ impl World {
         if sender != receiver && (is_cut || self.dice.chance(weather.lost_share)) {
             return;
         }
+        // A claim has ten seconds from the end of the storm, so it must have come by then. The rest may come later.
+        let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
         let copy = self.dice.chance(weather.copied_share).then(|| (packet.clone(), 5.0));
         for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
             let delay = match self.dice.chance(lateness * weather.late_share) {
-                true => self.dice.millis(50.0..=12_000.0).min(self.rest_of_storm()),
+                true => self.dice.millis(50.0..=12_000.0).min(latest),
                 false => weather.latency + self.dice.up_to(weather.jitter),
             };
             self.agenda.plan(delay, Event::Arrive(packet));
@@ -115,4 +118,9 @@ impl World {
             None => self.feed(server, packet.message.lane_key(), Input::Message(packet.from, packet.message)),
         }
     }
+}
+
+fn holds_claim(message: &Message) -> bool {
+    let Message::Requests { requests, .. } = message else { return false };
+    requests.iter().any(|request| matches!(request.op, Op::Write(Write::Claim { .. })))
 }

@@ -13,8 +13,8 @@ use crate::world::World;
 
 const MOST_SERVERS: usize = 9;
 const MOST_GROUPS: usize = 10;
-/// This long after the storm, the operator removes the dead and ends all drains. By design, the directory takes
-/// many deaths at once for an outage, and puts nothing on a draining node even if a group is short of members.
+/// This long after the storm, the operator ends all drains, and removes the dead if there are several. By design,
+/// the directory takes those for an outage, and puts nothing on a draining node even if a group is short of members.
 const INTERVENE_AFTER: Duration = Duration::from_secs(30);
 /// The tag of a command whose outcome does not matter. That of a join is its token.
 const UNHEEDED: u64 = 0;
@@ -67,7 +67,7 @@ impl World {
             Change::Move => self.order_move(id, member)?,
             Change::Split => _ = self.order_split(id)?,
             Change::Lead => self.order(id, Step::Lead(member)),
-            Change::Drop if group.is_whole(self.mix.replication) => {
+            Change::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
                 self.order(id, Step::Drop(member));
             }
             Change::Grow if self.servers.len() < MOST_SERVERS => {
@@ -109,9 +109,10 @@ impl World {
     /// What needs doing every so often, in a storm or not.
     pub fn do_chores(&mut self) {
         let intervenes = self.agenda.now() > self.mix.storm + INTERVENE_AFTER;
+        let deaths = self.servers.iter().filter(|server| server.destroyed.is_some()).count();
         for server in 0..self.servers.len() {
             match &self.servers[server] {
-                &Server { destroyed: Some(node), .. } if intervenes => {
+                &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => {
                     self.command(UNHEEDED, Command::Remove(node))
                 }
                 &Server { node: Some(node), .. } if intervenes && self.dice.chance(0.1) => {
