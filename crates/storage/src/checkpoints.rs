@@ -1,6 +1,7 @@
 //! Checkpoints: a sealed file for each group, with a frame for each piece of its state.
 //!
-//! History is not in these files. It only grows, so the node's one store serves every checkpoint.
+//! History is not in these files. It only grows, so the node's one store serves every checkpoint. But the
+//! log cannot bring back rows from before a checkpoint, so each notes which edition of the history it needs.
 
 use std::{
     collections::HashMap,
@@ -26,6 +27,7 @@ struct Summary {
     group: GroupId,
     header: Header,
     pieces: Vec<Range<u64>>,
+    history_edition: u64,
 }
 
 pub struct Checkpoint {
@@ -92,14 +94,19 @@ impl Checkpoints {
         self.by_group.lock().get(&group).cloned()
     }
 
+    pub fn needed_history_edition(&self) -> u64 {
+        self.by_group.lock().values().map(|it| it.summary.history_edition).max().unwrap_or(0)
+    }
+
     pub fn begin(&self, group: GroupId, header: Header) -> Result<Draft> {
         let writer = Writer::create(&path_of(&self.dir, group), FORMAT_VERSION)?;
-        Ok(Draft { writer, summary: Summary { group, header, pieces: Vec::new() } })
+        Ok(Draft { writer, summary: Summary { group, header, pieces: Vec::new(), history_edition: 0 } })
     }
 
     /// Returns the checkpoint that it replaced, which takes a while to drop.
-    pub fn finish(&self, Draft { writer, summary }: Draft) -> Result<Option<Arc<Checkpoint>>> {
-        let file = writer.seal(&summary)?;
+    pub fn finish(&self, draft: Draft, history_edition: u64) -> Result<Option<Arc<Checkpoint>>> {
+        let summary = Summary { history_edition, ..draft.summary };
+        let file = draft.writer.seal(&summary)?;
         Ok(self.by_group.lock().insert(summary.group, Arc::new(Checkpoint { file, summary })))
     }
 

@@ -62,8 +62,8 @@ impl Files {
             }
             // The lane queued its history ahead of this job, and that is synced by now.
             Job::FinishCheckpoint { group, token } => {
-                let replaced =
-                    checkpoints.finish(self.drafts.remove(&group).expect("a checkpoint was begun"))?;
+                let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
+                let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
                 on_done(Done::CheckpointFinished { group, token });
                 drop(replaced);
             }

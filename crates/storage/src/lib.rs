@@ -170,7 +170,7 @@ fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, 
     let (log, log_writer) = Log::open(&dir.join(LOG), options.log_file_bytes, is_new)?;
     let checkpoints =
         Checkpoints::open(&dir.join(CHECKPOINTS), log.stored()?.iter().map(|stored| stored.group))?;
-    let history = HistoryStore::open(&dir.join(HISTORY), is_new)?;
+    let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
     if is_new {
         small_file::save(&dir.join(FORMAT), FORMAT_VERSION, &[])?;
     }

@@ -131,3 +131,18 @@ fn a_damaged_checkpoint_is_not_loaded() {
     drop(node);
     assert_eq!(Node::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
 }
+
+/// A backup of a running node can be like this, if its files are copied one after another.
+#[test]
+fn history_that_is_older_than_a_checkpoint_is_damage() {
+    let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    let node = Node::open(dir.path()).unwrap();
+    node.host(shard(0));
+    copy_dir(&dir.path().join("history"), backup.path());
+    node.insert(&rows(0, 10));
+    node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
+    drop(node);
+
+    copy_dir(backup.path(), &dir.path().join("history"));
+    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}

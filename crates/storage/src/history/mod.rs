@@ -20,6 +20,7 @@ use std::{
     ops::ControlFlow,
     path::{Path, PathBuf},
     sync::Arc,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,7 +39,7 @@ use self::{
 };
 use crate::{
     FORMAT_VERSION, dir,
-    failure::{At, Result},
+    failure::{At, Failure, Result},
     sealed::{SealedFile, Writer},
 };
 
@@ -46,6 +47,8 @@ const MANIFEST: &str = "manifest";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
+    /// How often it has been replaced.
+    edition: u64,
     next_number: u64,
     runs: Vec<u64>,
     forgotten: Vec<Forgotten>,
@@ -64,16 +67,21 @@ pub struct HistoryStore {
     runs: RwLock<Runs>,
     /// The next run's number. Whoever changes `runs` holds this throughout.
     next_number: Mutex<u64>,
+    edition: AtomicU64,
 }
 
 impl HistoryStore {
-    pub fn open(dir: &Path, is_new: bool) -> Result<Self> {
+    /// The checkpoints count on the rows of `needed_edition`.
+    pub fn open(dir: &Path, is_new: bool, needed_edition: u64) -> Result<Self> {
         let manifest_path = dir.join(MANIFEST);
         if is_new && !manifest_path.exists() {
             Manifest::default().save(dir)?;
         }
-        let (_, Manifest { next_number, runs, forgotten }) =
+        let (_, Manifest { edition, next_number, runs, forgotten }) =
             SealedFile::open(&manifest_path, FORMAT_VERSION)?;
+        if edition < needed_edition {
+            return Err(Failure::corrupt("the history is older than a checkpoint")).at(dir);
+        }
         // A killed process may have left the manifest in place but not durably so.
         dir::sync(dir)?;
         for path in dir::list(dir)? {
@@ -86,7 +94,13 @@ impl HistoryStore {
             dir: dir.to_owned(),
             runs: Runs { runs, forgotten }.into(),
             next_number: next_number.into(),
+            edition: edition.into(),
         })
+    }
+
+    /// Of the manifest that is on disk.
+    pub fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
     }
 
     pub fn get(&self, key: Key) -> Result<Option<Row>> {
@@ -148,7 +162,9 @@ impl HistoryStore {
         edit(&mut new, *next_number);
         let runs: Vec<_> = new.runs.iter().map(|run| run.number()).collect();
         new.forgotten.retain(|forgotten| runs.iter().any(|&number| number < forgotten.before));
-        Manifest { next_number: *next_number, runs, forgotten: new.forgotten.clone() }.save(&self.dir)?;
+        let (edition, forgotten) = (self.edition() + 1, new.forgotten.clone());
+        Manifest { edition, next_number: *next_number, runs, forgotten }.save(&self.dir)?;
+        self.edition.store(edition, SeqCst);
         *self.runs.write() = new;
         Ok(())
     }
