@@ -88,6 +88,14 @@ impl Op {
         }
     }
 
+    /// Roughly.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Write(write) => write.size_bytes(),
+            Self::Read(_) => size_of::<Read>(),
+        }
+    }
+
     pub fn expects_reply(&self) -> bool {
         !matches!(self, Self::Write(Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_)))
     }

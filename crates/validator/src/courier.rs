@@ -18,6 +18,8 @@ use crate::contact::{Contact, Period};
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a shard lets a request wait.
 const RESEND_PARKED_AFTER: Duration = Duration::from_millis(2500);
+/// Far below what a link will carry. A message beyond that would be lost each time that it was sent.
+const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
 const PLACE_BITS: u32 = 24;
 /// Requests for one shard in one round, under load.
@@ -264,9 +266,10 @@ impl<T> Courier<T> {
         let requests = std::mem::take(outbox).into_iter().filter_map(|(group, requests)| {
             let detour = contacts.get(&group).and_then(Contact::detour);
             let to = detour.or(map.route(group.first()).serving_node())?;
-            Some((to, Dispatch::Requests { group, requests, detour: detour.is_some() }))
+            let dispatch = move |requests| Dispatch::Requests { group, requests, detour: detour.is_some() };
+            Some(in_messages(requests).map(move |requests| (to, dispatch(requests))))
         });
-        requests.chain(probes.drain(..))
+        requests.flatten().chain(probes.drain(..))
     }
 }
 
@@ -277,6 +280,18 @@ pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
     }
 }
 
+fn in_messages(mut requests: Vec<Request>) -> impl Iterator<Item = Vec<Request>> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let last = requests.iter().position(|request| {
+            bytes += request.op.size_bytes();
+            bytes >= FULL_MESSAGE_BYTES
+        });
+        let rest = last.map_or_else(Vec::new, |last| requests.split_off(last + 1));
+        Some(std::mem::replace(&mut requests, rest)).filter(|message| !message.is_empty())
+    })
+}
+
 fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
     Some((route.serving_node()?, route.group))
 }
@@ -284,16 +299,21 @@ fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
 #[cfg(test)]
 mod tests {
     use tollgate_ledger::{Ticket, Write};
+    use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
     use tollgate_topology::Membership;
 
     use super::*;
 
-    /// Whether a shard is given new work after its writes have each taken half a second.
-    fn admits_after_slow_writes(were_parked: bool) -> bool {
+    fn to_one_shard() -> (Courier<()>, GroupId) {
         let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
         let membership = Membership::founding([leader]);
         let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
-        let mut courier = Courier::new(RangeMap::new([route]));
+        (Courier::new(RangeMap::new([route])), group)
+    }
+
+    /// Whether a shard is given new work after its writes have each taken half a second.
+    fn admits_after_slow_writes(were_parked: bool) -> bool {
+        let (mut courier, group) = to_one_shard();
         let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
         (0..100).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, Op::Write(write.clone())));
         let calls: Vec<u64> = courier.outbox[&group].iter().map(|request| request.call).collect();
@@ -337,5 +357,23 @@ mod tests {
     fn parked_writes_do_not_make_a_shard_look_congested() {
         assert!(!admits_after_slow_writes(false));
         assert!(admits_after_slow_writes(true));
+    }
+
+    #[test]
+    fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
+        let (mut courier, _) = to_one_shard();
+        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+        let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
+        let bytes = payment.body().len();
+        let commit = Op::Write(Write::Commit { payment, ticket: Ticket::default(), claimed: Vec::new() });
+        (0..120).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, commit.clone()));
+
+        let mut calls = Vec::new();
+        for (_, dispatch) in courier.dispatch() {
+            let Dispatch::Requests { requests, .. } = dispatch else { continue };
+            assert!(requests.len() * bytes < 2 << 20, "{} payments in one message", requests.len());
+            calls.extend(requests.iter().map(|request| request.call));
+        }
+        assert!(calls.len() == 120 && calls.is_sorted());
     }
 }
