@@ -29,7 +29,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
             Body::HelloBack { nonce } => {
                 if self.io.greetings.hello_back(now, from, sender, nonce) {
-                    self.replicas.values_mut().for_each(|replica| replica.forget(from));
+                    self.replicas.values_mut().for_each(|replica| replica.forget(&self.io, from));
                 }
             }
             Body::Letter(letter) if !known || letter.recipient != self.io.incarnation => {

@@ -129,7 +129,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Forgets what an earlier start of `node` acknowledged, and what we were about to tell it.
-    pub fn forget(&mut self, node: NodeId) {
+    pub fn forget(&mut self, io: &Io<D>, node: NodeId) {
+        self.abandon_fetch_from(io, node);
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
         let next_index = raft.raft_log.last_index() + 1;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tollgate_probe::reached;
-use tollgate_topology::{IdRange, Now, ReplicaId};
+use tollgate_topology::{IdRange, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
 use super::{Replica, State, Unsynced, Vitals, start_raft};
@@ -169,6 +169,14 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
         self.unsynced = [Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() }].into();
+    }
+
+    /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.
+    pub(super) fn abandon_fetch_from(&mut self, io: &Io<D>, restarted: NodeId) {
+        if self.fetch.as_ref().is_some_and(|fetch| fetch.lender.node == restarted) && !self.is_installing() {
+            reached("snapshot: the lender restarted");
+            self.abandon_fetch(io);
+        }
     }
 
     pub(super) fn abandon_fetch(&mut self, io: &Io<D>) {
