@@ -1,9 +1,11 @@
 //! A whole zone dies. Later, while it is still gone, another node restarts and an operator vouches for it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::Scenario;
+use crate::record::Reply;
 use crate::stage::Stage;
+use crate::witness::{at_once, submit};
 
 pub const SCENARIO: Scenario =
     Scenario::new("zone-loss", "Kill a zone, then restart a node and vouch for it", |stage| {
@@ -45,9 +47,14 @@ async fn watch_backlog(stage: &mut Stage) -> f64 {
     caught_up
 }
 
-/// So many mints reach every shard.
-async fn demand_service(stage: &Stage) -> Result<()> {
-    stage.witness.mint(1000, 1).await.map(drop).context("a shard does not serve without the zone")
+/// So many mints reach every shard, and spending them in pairs takes claims between shards.
+async fn demand_service(Stage { witness, .. }: &Stage) -> Result<()> {
+    let coins = witness.mint(1000, 1).await.context("a shard does not serve without the zone")?;
+    let spend = |pair: &[_]| witness.insist(submit(&witness.take(pair.to_vec())));
+    for reply in at_once(coins.chunks(2), spend).await {
+        ensure!(reply == Reply::Accepted, "without the zone, a payment was answered {reply:?}");
+    }
+    Ok(())
 }
 
 /// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until it is told.
