@@ -114,3 +114,45 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
 - **Repairs queued behind leisurely checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
   that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
   for it. It now goes at full speed whenever any checkpoint on the lane is awaited.
+
+## Found by reading the code
+
+A reviewer who wrote none of it looked for ways to lose a payment, spend a coin twice or give a wrong answer.
+
+- **A history older than its checkpoint went unnoticed.** A backup of a running node, copied file by file, can hold one.
+  It passed every checksum and the rejoin, and the log no longer had the missing rows. As leader, that replica would have
+  denied accepted payments, and taken an old mint again. Each checkpoint now names the edition of the history that it
+  needs, and an older one counts as damage (`history_that_is_older_than_a_checkpoint_is_damage`, which failed before).
+- **A pile of wide payments was lost as one message.** A validator put all that it had for a shard into one message, and
+  a link drops any over 8 MiB: about a hundred of the widest mints, with everybody else's requests beside them. They
+  fell due together, so the next try was lost too. Messages now end at 1 MiB
+  (`a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry`, which failed before).
+- **A snapshot could be put together from two checkpoints.** Pieces are asked for by log index. A lender that was rolled
+  back might write another checkpoint at that index with its coins in another order, and only a 5 s timeout stood in
+  the way. We did not reproduce it. A fetch now begins anew when its lender restarts.
+
+## Tests that were themselves wrong
+
+A fault test that was changed after it failed was checked by somebody who had not made the change. They compared the old
+and the new with the promises, and where the new one asked less than it could, put the demand back and ran it.
+
+| test | what was wrong with it | verdict |
+| --- | --- | --- |
+| simulator: repairs | demanded them with no operator, even during what the directory takes for an outage | Eased too far: the operator removed any dead node. A single death must again be repaired unaided. |
+| simulator: late messages | blamed a claim that had only just arrived | Eased too far: no message came after the storm. Now only claims are held to that. |
+| simulator: orphans | demanded `parent_unseen` of those that a full parking had turned away | Eased too far: any `retry` would do, which would have hidden seed 10's bug. Now only those two. |
+| simulator: lost majority | demanded progress without one | Right, by promise 5, and only a run that does stall is excused: 2 of 3,000. Orders to drop a voter had been made rarer too, and are back. |
+| simulator: rollbacks | caused stalls that only vouching for an old disk could end | Weaker, and left so. See below. |
+| checker: starting mints | took a parent that nobody had sent for a mint | Stricter than before. |
+| checker: closing questions, probes | flooded a starved cluster; left a doubt after the list was drawn up | As strict: the same questions, limits and judging. |
+| `full-disk` | looked for other words than the node's | As strict. |
+| `zone-loss` | failed on throughput when the machine could not carry the load | Throughput is now only reported. Mints alone had replaced it, and they claim nothing, so it now also demands payments between shards. |
+| all scenarios as tests | ran ten clusters at once on a machine that was already overloaded | The checks are the same, but the conditions are easier. What it showed stands: nodes starved of CPU kept claims beyond 10 s. No answer was wrong. |
+| storage: kill | panicked on comparing with an older log than the disk's | As strict: it still needs one exact match with a log that has all that was done. |
+| mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
+| ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |
+
+The simulator no longer rolls a node back while a partner is still behind in some other group. We put that back for
+19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited
+8 s for the operator to vouch. The promise counts its 10 s from the majority's return, but the simulator counts from the
+end of the storm, so these faults can come back only once it knows when that was. As it now stands, seeds 0 to 2,999 pass.
