@@ -5,7 +5,7 @@
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
-    /// Never full.
+    /// At most four fifths full.
     cells: Box<[Cell]>,
     len: u32,
 }
@@ -35,9 +35,10 @@ impl Index {
 
     pub fn insert(&mut self, hash: u32, position: u32) {
         self.len += 1;
-        // Between a half and three quarters full.
-        if self.len as usize * 4 > self.cells.len() * 3 {
-            let larger = vec![EMPTY; 2 * self.len as usize].into();
+        if self.len as usize * 5 > self.cells.len() * 4 {
+            // Allocators have four sizes to each doubling, and would round any other size up.
+            let least = self.len as usize * 4 / 3 + 4;
+            let larger = vec![EMPTY; least.next_multiple_of(1 << (least.ilog2() - 2))].into();
             let cells = std::mem::replace(&mut self.cells, larger);
             cells.iter().filter(|&&cell| cell != EMPTY).for_each(|&cell| self.place(cell));
         }
