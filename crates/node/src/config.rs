@@ -233,8 +233,8 @@ impl Config {
         let cores = self.cores.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let lanes = match cores {
             ..=2 => 1,
-            3..=4 => 2,
-            5..=11 => 4,
+            3..=5 => 2,
+            6..=11 => 4,
             _ => 8,
         };
         // Without IFMA a signature costs five times as much.
