@@ -1,0 +1,64 @@
+# Many small machines: packets, hops and the slowest percent
+
+All runs are `retail` on two-core virtual machines (AMD EPYC with IFMA) in three zones, with the load on machines of its own.
+Their network is a tunnel that runs on the machines' own cores, so a packet costs much more than on bare metal. Machines differed
+by a factor of two, and the same one changed from minute to minute. Each row is one run of 8 or 9 s unless it says otherwise, so
+differences under a fifth mean little.
+
+## The problem
+
+Sixteen machines took 260,000 payments a second at the first try, but held a p99 of 100 ms only at 80,000 (b9829c1). We had
+expected to run out of CPU. We ran out of time instead.
+
+At 140,000 a second a node used 0.8 of a core, and the tunnel and the disk's driver most of the rest: 54,000 context switches a
+second. Inside the node, a quarter of the lane's time was cache misses in the coin store (see [coin-memory.md](coin-memory.md)).
+
+## Sixteen machines
+
+| packets/s allowed | route | other changes | 140,000/s: p50, p99 ms | 200,000/s: p50, p99 ms |
+| --- | --- | --- | --- | --- |
+| 6,000 | direct | | 50, 127 | 70, 173 |
+| 1,200 | direct, so 3,000 are sent anyway | | 47, 112 | 65, 169 |
+| 2,000 | grid | | 40, 95 | 50, 125 |
+| 1,200 | grid | | 41, 89 | 54, 129 |
+| 2,000 | grid | lanes gather mail for 2 ms | | 51, 139 |
+| 2,000 | grid | for 3 ms, and syncs 3 ms apart | | 66, 177 |
+| 1,600 | grid | for 4 ms, and syncs 4 ms apart | | 79, 214 |
+| 2,000 | grid | for 2 ms, syncs 5 ms apart, signature threads not niced | | 54, 116 |
+| 2,000 | direct, rounds of 10 ms | syncs 4 ms apart, not niced | | 54, 120 |
+
+- We had thought the grid was for 64 machines and more. It pays at 16: six links get their turn more often than fifteen.
+- Letting a lane gather for longer saves CPU and is still wrong here. A payment passes ten lanes, and waits at each.
+- Three further runs are left out. One machine had half its CPU taken by its host, and p99 was 250 to 350 ms whatever we set.
+
+## Sixty-four machines
+
+| packets/s sent by a node | route and wait | rate | p50, p99 ms |
+| --- | --- | --- | --- |
+| 6,400 | grid, 2 ms | 160,000 | 51, 119 |
+| 6,400 | grid, 2 ms | 400,000 | 80, 222 |
+| 3,600 | grid, 4 ms | 500,000 | 60, 149 |
+| 2,600 | grid, 8 ms | 500,000 | 63, 154 |
+| 3,300 | grid, 4 ms; syncs 5 ms apart | 400,000 | 64, 139 |
+| 3,300 | the same, network and log threads at a high priority | 400,000 | 65, 145 |
+| 2,600 | grid, 6 ms; syncs 7 ms apart; high priority | 400,000 | 65, 131 |
+| 4,700 | direct, 14 ms | 500,000 | 78, 169 |
+
+**Our worst guess was that shorter waits would be quicker.** The first two rows are the slowest. Pings between the machines showed
+why. Idle, a round trip took 2.4 ms and 6 at p99. With 6,400 packets a second it took 25 ms at p99, even at a third of the
+load, and the machines' hosts took 10 to 24% of their time. With 3,300 it took 10 ms. A payment with a claim crosses that
+network fourteen times, and the slowest percent are the wide ones, which wait for the slowest of a dozen claims.
+
+Between 2,600 and 3,600 packets the curve is flat, so there was little more to gain from timers. Thread priorities did nothing.
+
+## What we kept (e3b8d19, b5574d2)
+
+- A budget of 3,000 packets a second, and a wait that grows from 4 to 10 ms with the number of busy links.
+- Syncs further apart where they are slow: three times the last one's duration, from 2 to 5 ms.
+- A node with one lane gathers for 1 ms, not 2.
+- A relay's two corners are both timed, and the second is taken when it is clearly quicker (dd17304). Not measured alone.
+- `bench` sends each batch to the endpoint that owes the least, as a load balancer would (4e2651c). Not measured alone. It
+  backfired once: a node that was still starting refused everything at once, owed nothing, and so was sent everything.
+- Checkpoints are spread out. The first run in which they fell due had a p99 of 132 ms, after 88 ms at a lower rate without
+  them. We changed the ledger's size at the same time, so we cannot say what this gained.
+
