@@ -39,3 +39,9 @@ payment, where it took 5.
 A node beyond 90% of its limit refused payments that add coins, but only in the shards that it led. In the other two thirds it
 had to apply whatever the leader accepted, so one small node among large ones would still have died. We found this by
 reading; the only test had one node. A full node now tells its shards' leaders at every tick, and they refuse too.
+
+## Later
+
+Coins drift between slots, and a slot was only packed again when half of it was holes. By arithmetic, a long run would have
+added about a third to the memory. Now an eighth is enough. The index also grows through the allocator's own sizes, to be
+fuller. Neither was measured alone; see [one-machine.md](one-machine.md) for the whole.
