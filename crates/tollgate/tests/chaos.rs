@@ -1,0 +1,67 @@
+//! Every fault scenario, for one round under a light load.
+
+use std::process::Command;
+use std::sync::LazyLock;
+
+use tokio::sync::Semaphore;
+use tollgate_local::{LocalCluster, Spec};
+
+const TOLLGATE: &str = env!("CARGO_BIN_EXE_tollgate");
+const LIGHT: [&str; 4] = ["--rate", "500", "--coins", "20000"];
+
+/// A cluster under the light load keeps about two cores busy, and claims have 10 s however many share them.
+static ROOM: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(6)));
+
+/// Runs a command that must succeed, and returns its JSON.
+fn report(command: &mut Command) -> serde_json::Value {
+    let output = command.arg("--json").output().unwrap();
+    let (out, timeline) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{timeline}{out}");
+    let report: serde_json::Value = serde_json::from_str(out.lines().last().unwrap()).unwrap();
+    assert_eq!(report["violations"], 0);
+    assert!(report["accepted"].as_u64() > Some(0) && report["acks_probed"].as_u64() > Some(0), "{report}");
+    report
+}
+
+macro_rules! scenarios {
+    ($($name:ident)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            let _room = ROOM.acquire().await;
+            let name = stringify!($name).replace('_', "-");
+            report(Command::new(TOLLGATE).args(["chaos", "--scenario", &name, "--seconds", "0"]).args(LIGHT));
+        }
+    )*};
+}
+
+scenarios! {
+    validator_crash leader_kill pause partition no_majority zone_loss kill_all
+    old_disk empty_disk corrupt_disk full_disk mixed rolling_restart relays
+    scale_out scale_in heal reshard_faults
+}
+
+#[tokio::test]
+async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
+    let _room = ROOM.acquire().await;
+    let mut cluster = LocalCluster::temporary(Spec { binary: TOLLGATE.into(), ..Spec::new(3) }).unwrap();
+    cluster.start().await.unwrap();
+    let records = ["one", "two"].map(|name| cluster.dir().join(name));
+    let machines = records.clone().map(|record| {
+        let mut command = cluster.command();
+        command.args(["chaos", "--seconds", "10"]).args(LIGHT);
+        command.arg("--issuer").arg(cluster.issuer_path()).arg("--record").arg(record);
+        tokio::task::spawn_blocking(move || report(&mut command))
+    });
+
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    cluster.kill_all();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster.start().await.unwrap();
+
+    let mut accepted = 0;
+    for machine in machines {
+        accepted += machine.await.unwrap()["accepted"].as_u64().unwrap();
+    }
+    assert_eq!(report(Command::new(TOLLGATE).arg("check").args(records))["accepted"], accepted);
+}
