@@ -156,3 +156,8 @@ The simulator no longer rolls a node back while a partner is still behind in som
 19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited
 8 s for the operator to vouch. The promise counts its 10 s from the majority's return, but the simulator counts from the
 end of the storm, so these faults can come back only once it knows when that was. As it now stands, seeds 0 to 2,999 pass.
+
+## A node died without a word when a file could not grow
+
+`full-disk` limits the size of a node's files. The kernel's SIGXFSZ then killed the node before any write could fail, so
+its log gave no reason. No ack was lost. The node now catches the signal, and stops with "the disk is full".
