@@ -296,10 +296,14 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     /// A silent shard may have left all the nodes that we knew it on, while the directory is down. So every
-    /// other node is asked too, one a tick.
+    /// other node is asked too, one a tick, or fewer in a large cluster.
     fn search(&mut self, now: Now) {
-        let nodes = &self.agent.view().nodes;
-        let node = nodes[(now.as_nanos() / self.tick.as_nanos()) as usize % nodes.len()].id;
+        let ticks = |time: Duration| (time.as_nanos() / self.tick.as_nanos()) as usize;
+        let (nodes, stride) = (&self.agent.view().nodes, 1 + ticks(self.validator.restraint()));
+        if ticks(now) % stride > 0 {
+            return;
+        }
+        let node = nodes[ticks(now) / stride % nodes.len()].id;
         let probe = |group| (node, Message::Probe { group, term: 0, lane: self.me.lane });
         self.outbox.extend(self.validator.missing(now).map(probe));
     }

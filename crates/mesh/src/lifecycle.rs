@@ -125,7 +125,10 @@ impl Hub {
                 link.pulse.lock().still_writing();
             }
             let spare = !peer.has_chosen(link);
-            let finding = link.pulse.lock().tick(spare);
+            // Where echoes are slow, so are answers, and a new link would be slower still.
+            let patience =
+                if self.chooser.using_grid() { 2 * self.echo_patience.limit() } else { Duration::ZERO };
+            let finding = link.pulse.lock().tick(spare, patience);
             match finding {
                 Finding::Fine => {}
                 Finding::Answer => {

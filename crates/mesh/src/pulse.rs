@@ -56,11 +56,12 @@ impl Pulse {
         self.awaiting = None;
     }
 
-    pub fn tick(&mut self, spare: bool) -> Finding {
+    /// `patience` prolongs the silence that it bears, if it is the longer.
+    pub fn tick(&mut self, spare: bool, patience: Duration) -> Finding {
         for ticks in self.awaiting.iter_mut().chain(&mut self.owing).chain([&mut self.idle]) {
             *ticks += 1;
         }
-        if self.awaiting >= Some(SILENT_TICKS) {
+        if self.awaiting >= Some(SILENT_TICKS.max(patience.div_duration_f32(TICK) as u32)) {
             Finding::Silent
         } else if self.idle >= if spare { SPARE_IDLE_TICKS } else { IDLE_TICKS } {
             Finding::Idle
@@ -77,7 +78,10 @@ mod tests {
     use super::*;
 
     fn next_finding(pulse: &mut Pulse) -> (u32, Finding) {
-        (1..).map(|ticks| (ticks, pulse.tick(false))).find(|(_, finding)| *finding != Finding::Fine).unwrap()
+        (1..)
+            .map(|ticks| (ticks, pulse.tick(false, Duration::ZERO)))
+            .find(|(_, finding)| *finding != Finding::Fine)
+            .unwrap()
     }
 
     #[test]

@@ -24,6 +24,13 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// A congested shard may be owed as many replies as it gives in a period, and these.
 const SPARE_CALLS: usize = 32;
 
+/// How much longer to wait before and between probes, in a cluster of this many shards. A large cluster's
+/// validators each send a shard only the odd request, and eager probes would be a hundred times that traffic
+/// just when the cluster is slow.
+pub(crate) fn restraint(shards: usize) -> Duration {
+    Duration::from_millis(shards.saturating_sub(128).min(1000) as u64)
+}
+
 #[derive(Default)]
 pub(crate) struct Contact {
     /// Since when it has owed a reply and given none.
@@ -67,17 +74,17 @@ impl Contact {
     }
 
     /// Returns whether a probe may go out now, and if so counts it.
-    pub fn take_probe(&mut self, now: Now) -> bool {
+    pub fn take_probe(&mut self, now: Now, restraint: Duration) -> bool {
         let due = now >= self.next_probe;
         if due {
             let is_content = self.detour.is_some() && self.silence(now) < SUSPECT_AFTER && !self.leaderless;
-            self.next_probe = now + if is_content { DETOUR_TRIAL } else { PROBE_INTERVAL };
+            self.next_probe = now + restraint + if is_content { DETOUR_TRIAL } else { PROBE_INTERVAL };
         }
         due
     }
 
-    pub fn wants_probe(&self, now: Now) -> bool {
-        self.silence(now) >= SUSPECT_AFTER || self.leaderless || self.detour.is_some()
+    pub fn wants_probe(&self, now: Now, restraint: Duration) -> bool {
+        self.silence(now) >= SUSPECT_AFTER + restraint || self.leaderless || self.detour.is_some()
     }
 
     pub fn detour(&self) -> Option<NodeId> {

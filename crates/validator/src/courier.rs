@@ -13,7 +13,7 @@ use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
 
-use crate::contact::{Contact, Period};
+use crate::contact::{Contact, Period, restraint};
 
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a shard lets a request wait.
@@ -196,7 +196,7 @@ impl<T> Courier<T> {
 
     fn probe(&mut self, now: Now, prefix: u32) {
         let route = self.map.route(prefix);
-        if self.contacts.entry(route.group).or_default().take_probe(now) {
+        if self.contacts.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
             let probe = || Dispatch::Probe { group: route.group, term: route.term };
             self.probes.extend(route.membership.nodes().map(|node| (node, probe())));
         }
@@ -254,7 +254,8 @@ impl<T> Courier<T> {
             if let Some((calls_left, reason)) = contact.tick(now, owed[position].unwrap_or(0)) {
                 self.limits.push(Limit { range: route.range, calls_left, reason });
             }
-            if contact.wants_probe(now) || route.serving_node().is_none() {
+            if contact.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none()
+            {
                 suspects.push(route.range.first);
             }
         }

@@ -12,6 +12,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
 
 use crate::attempt::retry_later;
+use crate::contact::restraint;
 use crate::courier::{Courier, shrink_after_burst};
 use crate::tickets::Tickets;
 use crate::{Attempt, Call, Dispatch, Effect, World};
@@ -197,6 +198,11 @@ impl Validator {
     /// The shards that have long been silent.
     pub fn missing(&self, now: Now) -> impl Iterator<Item = GroupId> {
         self.courier.down(now)
+    }
+
+    /// How much longer than a small cluster this one should leave between probes.
+    pub fn restraint(&self) -> Duration {
+        restraint(self.map().routes().len())
     }
 
     pub fn map(&self) -> &RangeMap {
