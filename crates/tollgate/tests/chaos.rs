@@ -42,6 +42,14 @@ scenarios! {
 }
 
 #[tokio::test]
+async fn thousand_at_a_small_size() {
+    let _room = ROOM.acquire().await;
+    let scenario = ["chaos", "--scenario", "thousand", "--nodes", "12", "--seconds", "0"];
+    let report = report(Command::new(TOLLGATE).args(scenario).args(LIGHT));
+    assert!(report["idle_node_cpu_percent"].as_f64() > Some(0.0), "{report}");
+}
+
+#[tokio::test]
 async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
     let _room = ROOM.acquire().await;
     let mut cluster = LocalCluster::temporary(Spec { binary: TOLLGATE.into(), ..Spec::new(3) }).unwrap();
