@@ -36,7 +36,8 @@ The verifier does the same work on both, as it must: every `R` and every `s` dif
 **We chose nonces in steps.** They cost 0.7 of a core more in the window, which is 2% of this machine. In return
 a run of any length starts at once, a load machine does a third of the work in all, and the second script, its
 thread pool and its memory budget are gone. The last row is the price: four threads were each 80 to 90% busy and
-could not catch up after being descheduled. `bench` now takes a thread for every 80,000 payments a second.
+could not catch up after being descheduled. `bench` then took a thread for every 80,000 payments a second. One such thread, over TLS on a
+busy Xeon, fell behind for good, so it is now one for every 40,000.
 
 The issuer's key may be real, so mints are signed in the ordinary way.
 

@@ -23,8 +23,8 @@ use crate::{Load, Plan, Run, Stock, Workload, audit_when_quiet, endpoints_of, mi
 
 /// A log gets a line of progress this often.
 const LOG_EVERY_S: u64 = 10;
-/// About half of what a thread can send, so that it soon catches up after a stall.
-const RATE_PER_THREAD: u64 = 80_000;
+/// About half of what a thread can send on a slow processor, so that it soon catches up after a stall.
+const RATE_PER_THREAD: u64 = 40_000;
 const MOST_THREADS: u64 = 8;
 /// A second's outputs, about two for each payment, must fit in half of the coins.
 const FEWEST_COINS_PER_RATE: u64 = 5;
