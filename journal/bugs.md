@@ -61,6 +61,23 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   bytes let in more than the log could take before validators gave up and asked again. The default sizes cannot
   do this, but a tuned one could. The queue is now also bounded by a number of entries.
 
+These are of 4b7aa6a, which added ambushes and runs without a directory.
+
+- **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
+  learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
+  their fence, and waited for a candidate that had it; but a learner cannot stand. A first fix left the
+  case of two voters, which seed 12749 of ab3f19c then hit. Now a leader proposes nothing while a change of members
+  is uncommitted, and a learner's tail never counts. See [rejoining.md](rejoining.md).
+- **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
+  split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
+  for a shard that stays silent.
+- **A live voter helped to commit its own removal, and the group was lost** (seed 17373 of ed249cf, the only failure
+  in 20,000). The order to drop it was a false alarm, and another voter died while the entry was pending. A leader now
+  refuses to drop a voter that it still hears. One that is silent and then returns can still do this.
+- **Repairs queued behind leisurely checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
+  that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
+  for it. It now goes at full speed whenever any checkpoint on the lane is awaited.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims
@@ -72,8 +89,15 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   deadline, released its claims and was sent again, and each request was also copied every second. Now a validator lets
   a shard whose writes are mostly slower than 150 ms owe only as many replies as it gives in 200 ms, and sends it no
   copies. Settle and Release are never refused.
+- **The detour came too late for a shard that already counted as down** (`partition`, seed 1, unchanged: 17 claims).
+  After 2 s of silence a validator sends a shard no work, so nothing showed that the third detour led there; the first two
+  had been the node itself and a follower on its own side of the cut. Each detour now begins with a read, and members
+  take turns.
 - **`input_held` with no rival** (`empty-disk`, seed 1). A Commit that waited too long behind its own copy blamed
   another payment. It now says `overloaded`.
+- **A node died without a word when a file could not grow** (`full-disk`, which limits the size of its files). The kernel's
+  SIGXFSZ killed it before any write could fail, so its log gave no reason. No ack was lost. The node now catches the
+  signal, and stops with "the disk is full".
 
 ## Found by growing a real cluster under load
 
@@ -87,23 +111,6 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   moved). Near its limit it would have gone on refusing growth until a restart. What departed coins took now counts as
   free (a99912d).
 - **A false `no_leader` alarm at handovers and splits** (same run). It now takes 4 s without a leader's report (182081d).
-These are of 4b7aa6a, which added ambushes and runs without a directory.
-
-- **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
-  learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
-  their fence, and waited for a candidate that had it; but a learner cannot stand. A first fix left the
-  case of two voters, which seed 12749 of ab3f19c then hit. Now a leader proposes nothing while a change of members
-  is uncommitted, and a learner's tail never counts. See [rejoining.md](rejoining.md).
-- **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
-  split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
-  for a shard that stays silent.
-- **The detour came too late for a shard that already counted as down** (`partition`, seed 1, unchanged: 17 claims).
-  After 2 s of silence a validator sends a shard no work, so nothing showed that the third detour led there; the first two
-  had been the node itself and a follower on its own side of the cut. Each detour now begins with a read, and members
-  take turns.
-- **A live voter helped to commit its own removal, and the group was lost** (seed 17373 of ed249cf, the only failure
-  in 20,000). The order to drop it was a false alarm, and another voter died while the entry was pending. A leader now
-  refuses to drop a voter that it still hears. One that is silent and then returns can still do this.
 
 ## Found by CI
 
@@ -111,13 +118,10 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
   machine). We relied on the kernel hanging up on a stopped process group whose parent is gone, but it does so only if
   the stop is complete by then. With the two signals sent back to back, 30 of 60 nodes stayed. A supervised node now asks
   Linux to kill it with its parent, and 0 of 60 stay. The test is unchanged.
-- **Repairs queued behind leisurely checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
-  that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
-  for it. It now goes at full speed whenever any checkpoint on the lane is awaited.
 
 ## Found by reading the code
 
-A reviewer who wrote none of it looked for ways to lose a payment, spend a coin twice or give a wrong answer.
+We read it afresh, looking only for ways to lose a payment, spend a coin twice or give a wrong answer.
 
 - **A history older than its checkpoint went unnoticed.** A backup of a running node, copied file by file, can hold one.
   It passed every checksum and the rejoin, and the log no longer had the missing rows. As leader, that replica would have
@@ -156,8 +160,3 @@ The simulator no longer rolls a node back while a partner is still behind in som
 19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited
 8 s for the operator to vouch. The promise counts its 10 s from the majority's return, but the simulator counts from the
 end of the storm, so these faults can come back only once it knows when that was. As it now stands, seeds 0 to 2,999 pass.
-
-## A node died without a word when a file could not grow
-
-`full-disk` limits the size of a node's files. The kernel's SIGXFSZ then killed the node before any write could fail, so
-its log gave no reason. No ack was lost. The node now catches the signal, and stops with "the disk is full".

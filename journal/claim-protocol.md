@@ -25,13 +25,13 @@ as planted bugs (`no-tickets`, `trust-busy`, `timer`), to show that our checks c
 The home's Commit entry is at once the decision, the spending of its own inputs and the creation of the outputs. That
 is what removes the coordinator. With `follow` placement half of retail payments need nothing else.
 
-## What changed between the design and the code
+## What changed between our first plan and the code
 
-- **A final refusal needs no Abort.** The design has a validator abort every ticket whose Commit was refused. In a
+- **A final refusal needs no Abort.** The plan had a validator abort every ticket whose Commit was refused. In a
   storm of 20,000 rivals with inputs of their own, that is 20,000 writes in the hot shard's log. If the home says
   that another payment spent an input, or that an input is invalid, no Commit of this payment can ever succeed, so
   the validator releases at once.
-- **A grace before giving way.** By the design, a payment with the higher ID lets go as soon as it finds a coin held.
+- **A grace before giving way.** By the plan, a payment with the higher ID let go as soon as it found a coin held.
   That too costs an Abort for half of a storm's rivals, although the holder is usually accepted milliseconds later.
   Now it waits 200 ms first. A real ring pays those 200 ms once or twice.
 - **"Wait empty-handed" is just a claim.** The next attempt claims the contested coin first and alone. No message for

@@ -37,7 +37,8 @@ At first the log's thread synced whenever a job waited. `--example log -- --seco
 | **2 ms apart after a write of 8 KiB or more (1f61e98)** | 4,000–4,600 | 2.7–2.9 | 1.8–2.5 |
 
 A tenth of a core on each node is worth more than a millisecond under load. A quiet node's writes are smaller,
-so it does not wait.
+so it does not wait. Since e3b8d19 the gap grows to 5 ms where syncs are slow
+([many-small-machines.md](many-small-machines.md)).
 
 With that example's defaults (64 MB/s of log and as much of checkpoints; two runs, just before b2cd956), p99 was
 14 and 37 ms, and purging copied at most 0.2% of the log. Reopening and reading 192 MB of entries took 0.2 and 0.5 s.
@@ -52,7 +53,7 @@ These come from reading its source (0.4.2), except the last.
 - **When to purge.** It waits for a fixed size, and then goes by counts of entries and of calls. No one size
   suits both a node with gigabytes of live log and a thousand idle nodes on one machine. We count live bytes
   in each file instead, which needs its `internals` feature.
-- **Replacing entries during a purge** can make it panic (see `bugs.md`). Such a write waits for the purge.
+- **Replacing entries during a purge** can make it panic (see [bugs.md](bugs.md)). Such a write waits for the purge.
 
 Damage in the newest log file still looks like a torn tail, and gives an older log. The rejoin protocol has to
 bear that anyway. Damage inside an entry is found when the entry is read.

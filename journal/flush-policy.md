@@ -25,12 +25,13 @@ Commit 6140de3, six nodes. "At once" is the same code with `--packets-per-s 1000
 The example sends in bursts a millisecond apart, which already batches, and so flatters "at once". The
 budget still halves the CPU, for 2 ms a round trip, and costs nothing until it is spent. We kept it.
 
-The default is 6,000 packets a second, half for replication and half for requests (the example uses only
+The default was then 6,000 packets a second, half for replication and half for requests (the example uses only
 the second half). Two accounts were the simplest way to keep a hundred request links from delaying two
-replication links. Neither borrows from the other. The 6,000 is a guess from the price of a packet on small
-machines, not a measured optimum.
+replication links. Neither borrows from the other. The 6,000 was a guess from the price of a packet on small
+machines. [Measuring there](many-small-machines.md) halved it: the default is now 3,000 (e3b8d19).
 
-No wait is longer than about 5 ms, so the budget breaks at about 15 busy request links. Then the grid helps.
+No wait was longer than about 5 ms, so the budget broke at about 15 busy request links. Then the grid helps.
+The longest wait now grows from 4 to 10 ms with the number of busy links.
 
 ## Direct links against the grid
 

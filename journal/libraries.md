@@ -30,12 +30,13 @@ some calls, so the simulator plugs in above it, at our own `Disk` trait.
 | `ed25519-dalek` | 20 | 47 | 22 |
 | `aws-lc-rs` | 7 | 35 | none |
 
-A node picks the first if its processor has IFMA, and `ed25519-consensus` otherwise. Nodes must agree, and so must a batch
+A node picks the first if its processor has IFMA. The fallback was `ed25519-consensus` at first, and is
+[now `ed25519-zebra`](fallback-verifier.md). Nodes must agree, and so must a batch
 and its parts, so validity is ZIP-215 in both. `ed25519-dalek` was ruled out because its strict and batch checks
 disagreed on 1,443 of 6,400 signatures with torsion. The fast library is marked alpha, so it is pinned, and a test
-compares the two on odd cases. The fallback was [later changed](fallback-verifier.md) to `ed25519-zebra`.
+compares the two on odd cases.
 
-## Coins: our own slab, indexed by `hashbrown`
+## Coins: a store of our own
 
 | 20 million coins: get, delete and insert | µs | memory a coin | |
 | --- | --- | --- | --- |
@@ -46,14 +47,14 @@ compares the two on odd cases. The fallback was [later changed](fallback-verifie
 | fjall | 37 | 31 B | |
 
 Any store on disk would cost more than the signatures, three times over, since every replica pays it. The slabs later
-became [pages](coin-memory.md).
+became [pages, with an index of our own](coin-memory.md) in place of `hashbrown`'s.
 
 ## History: `fjall`, at first
 
-It was later replaced by sorted runs of our own: see `history-store.md`.
-
-Rows are only ever added, so they are sorted in memory and ingested whole: 1.5 µs and 37 B a row, 1.8 µs a miss, 10 µs a
+Rows are only ever added, so they were sorted in memory and ingested whole: 1.5 µs and 37 B a row, 1.8 µs a miss, 10 µs a
 hit, at 40 million rows. With its default settings a miss took 480 µs.
+
+It is gone now: [sorted runs of our own](history-store.md) replaced it.
 
 ## The rest
 

@@ -11,20 +11,23 @@ then our own 2 s limit on a handshake, and were about to ration dials. A profile
 in P-384 arithmetic: that is rcgen's default key, and we had assumed P-256. Naming P-256 (d2fc779) gave
 all 63 links, no drops and a p50 of 0.1 ms.
 
-A limit remains. On two cores the same 64 nodes still had not formed after six seconds, because a
-handshake that times out is wasted work. Many nodes on one machine should set `routing = "grid"`.
+On two cores the same 64 nodes still had not formed after six seconds, because a handshake that times out is
+wasted work. So dials were rationed after all, four at a time (5fa48fe). Many nodes on one machine should also set
+`routing = "grid"`.
 
 ## The grid that became a full mesh
 
 In the same test the grid ended with 58 to 74 links a node where it needs 14. Its first handshakes took
 longer than the wait for an echo, so both corners looked dead, and every node dialled every other, which
-made handshakes slower still. Now a first corner that has never echoed gets two seconds before a direct
-link is tried; the second corner is still tried after 200 ms. Three runs each, alternating:
+made handshakes slower still. So a first corner that had never echoed got two seconds before a direct
+link was tried; the second corner was still tried after 200 ms. Three runs each, alternating:
 
 | commit | links a node | round trip p99, ms |
 | --- | --- | --- |
 | d2fc779 | 58–74 | 29–3,310 |
 | e1571f0 | 14 | 1.7–2.5 |
+
+Since 5fa48fe the wait before a direct link also follows how long echoes have lately taken, from 200 ms to 4 s.
 
 ## Noticing death
 

@@ -89,7 +89,7 @@ includes 5 s of deliberate waiting.
 | 12 to 6 | 21 | 36 | 1.00 | 2 |
 
 No answer was wrong and the audit balanced. The latencies of that run say more about the machine than about moves, and
-are left out. An earlier run found three faults, which are in `bugs.md`.
+are left out. An earlier run found three faults, which are in [bugs.md](bugs.md).
 
 At 1,000 nodes and 1,800 shards the model's directory used under 4% of a core, and its longest tick took 50 to 68 ms;
 at 14,400 shards (f1d7bd2), 15% and 86 ms. Both are wall time on the same overloaded machine. With 900 shards, while

@@ -1,6 +1,6 @@
 # A node's threads
 
-Every figure here was taken on a 32-core machine that others were using heavily; its load average is given
+Every figure here was taken on a 32-core machine that other work kept busy; its load average is given
 where we noted it. Treat small differences as noise.
 
 ## The shape
@@ -29,6 +29,8 @@ best of five tries). Microseconds a signature:
 | IFMA, all | **20.2** | 62.6 | 71.2 | 87.7 | 97.5 | 100.7 | 104.8 | 111.0 |
 | fallback, none | 49.5 | 32.0 | 27.3 | 26.7 | 25.2 | 24.8 | 22.4 | 21.1 |
 | fallback, 1 in 1,000 | 54.8 | 42.9 | 39.7 | 28.1 | **28.2** | 30.1 | 38.9 | 38.5 |
+
+The fallback here is `ed25519-consensus`, which was [later replaced](fallback-verifier.md).
 
 We had guessed that larger is better, and began with batches of about 200 payments. That holds only without
 forgeries. `retail` has one in a thousand, which spoils a large batch often enough to cost a third more. Since
@@ -68,6 +70,8 @@ repeated on a quiet machine.
 What counts as busy is bytes of mail a second, which does not depend on the processor's speed. Our first
 threshold was too low: three one-lane nodes at 1,000 payments a second went from a p50 of 2.8 and 6.3 ms to 5.9
 and 5.4. We raised it fivefold, to 2 MB a second.
+
+A node with only one lane now gathers for 1 ms ([many-small-machines.md](many-small-machines.md)).
 
 ## An idle node
 

@@ -1,0 +1,46 @@
+# The journal
+
+Why Tollgate is as it is. Each entry gives a problem, the options with their figures, what we chose, and what we got
+wrong. A figure holds for the commit and the machine that are named beside it. For how things work now, read
+[the architecture](../docs/architecture.md).
+
+## Being right
+
+- [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
+- [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
+- [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
+- [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
+
+## Finding out whether it is
+
+- [simulator.md](simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
+- [checker.md](checker.md): judging what the clients of real processes saw.
+- [bugs.md](bugs.md): every bug that the fault tests found, and the tests that were themselves wrong.
+
+## Being quick
+
+- [baseline.md](baseline.md): the first version that worked, to measure the others against.
+- [load-generator.md](load-generator.md): making 500,000 payments a second without flattering the servers.
+- [one-machine.md](one-machine.md): where a payment's microseconds go, and which settings matter.
+- [many-small-machines.md](many-small-machines.md): packets, hops and the slowest percent on separate machines.
+- [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
+- [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
+- [public-api.md](public-api.md): what a batch and a payment cost at the door.
+- [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
+- [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
+- [admission.md](admission.md): what paces a node, and where it refuses work.
+
+## Memory, disk and network
+
+- [coin-memory.md](coin-memory.md): the bytes and cache misses of a coin.
+- [log-entries.md](log-entries.md): packing the log, against compressing it.
+- [disk-io.md](disk-io.md): keeping the log's syncs quick beside large files.
+- [history-store.md](history-store.md): why sorted runs of our own replaced a library.
+- [flush-policy.md](flush-policy.md): a budget of packets, and when to send through relays.
+- [links.md](links.md): dialling, noticing death, and certificates between nodes.
+
+## Running and building it
+
+- [placement.md](placement.md): teams of nodes, what a shard weighs, and when not to repair.
+- [operations.md](operations.md): the console's figures, and what following our own deployment guide found.
+- [libraries.md](libraries.md): what we took from others, and how we chose it.
