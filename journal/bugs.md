@@ -146,7 +146,7 @@ and the new with the promises, and where the new one asked less than it could, p
 | simulator: late messages | blamed a claim that had only just arrived | Eased too far: no message came after the storm. Now only claims are held to that. |
 | simulator: orphans | demanded `parent_unseen` of those that a full parking had turned away | Eased too far: any `retry` would do, which would have hidden seed 10's bug. Now only those two. |
 | simulator: lost majority | demanded progress without one | Right, by promise 5, and only a run that does stall is excused: 2 of 3,000. Orders to drop a voter had been made rarer too, and are back. |
-| simulator: rollbacks | caused stalls that only vouching for an old disk could end | Weaker, and left so. See below. |
+| simulator: rollbacks | caused stalls that only vouching for an old disk could end | Eased too far: rollbacks overlapped less often. They are back; see below. |
 | checker: starting mints | took a parent that nobody had sent for a mint | Stricter than before. |
 | checker: closing questions, probes | flooded a starved cluster; left a doubt after the list was drawn up | As strict: the same questions, limits and judging. |
 | `full-disk` | looked for other words than the node's | As strict. |
@@ -156,7 +156,13 @@ and the new with the promises, and where the new one asked less than it could, p
 | mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
 | ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |
 
-The simulator no longer rolls a node back while a partner is still behind in some other group. We put that back for
-19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited
-8 s for the operator to vouch. The promise counts its 10 s from the majority's return, but the simulator counts from the
-end of the storm, so these faults can come back only once it knows when that was. As it now stands, seeds 0 to 2,999 pass.
+For a while the simulator did not roll a node back while a partner was still behind in some other group. We put that back
+for 19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited
+8 s for the operator to vouch. The promise counts its 10 s from the majority's return, but the simulator counted from the
+end of the storm.
+
+Now the rollbacks are as they first were, and the 10 s run from the later of those two moments. A shard counts as without
+a majority only while it has no leader and needs a voter that is gone, or one that waits for the dead and cannot be
+vouched for yet. Elections, rejoining and the vouch itself come out of the 10 s, and a majority must be back within 30 s.
+On the build where it had failed, that run passes. Seeds 0 to 1,499 pass too: in nine of them a shard had no majority after
+the storm, and three lost one for good.

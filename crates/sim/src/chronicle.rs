@@ -96,7 +96,7 @@ impl Chronicle {
     /// without a majority that remembers.
     pub fn try_to_forget(&mut self, node: NodeId) -> bool {
         let bears_it = |group: &Group| {
-            let others = group.membership.nodes().filter(|&it| it != node && !self.is_current(it)).count();
+            let others = group.forgetful.keys().filter(|replica| replica.node != node).count();
             group.membership.on(node).is_none() || 2 * (others + 1) < group.membership.voters().count()
         };
         let bearable = self.groups.values().all(bears_it);

@@ -14,6 +14,7 @@ use crate::world::World;
 /// Promise 3.
 const CLAIMS_END_WITHIN: Duration = Duration::from_secs(10);
 /// No promise names a time for these. They only tell slow from stuck.
+const MAJORITIES_RETURN_WITHIN: Duration = Duration::from_secs(30);
 const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -41,7 +42,7 @@ impl World {
 
     /// `None` if it cannot be expected.
     fn expect_progress(&mut self) -> Option<()> {
-        self.wait_for(CLAIMS_END_WITHIN, Self::no_claims)?;
+        self.wait_for_claims_to_end()?;
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         let plan = self.workload.spend_everything(&self.books);
@@ -79,15 +80,65 @@ impl World {
         let deadline = self.agenda.now() + limit;
         while let Err(unmet) = condition(self) {
             if self.agenda.now() >= deadline {
-                if self.has_lost_a_majority() {
-                    return None;
-                }
-                self.trace_replicas();
-                panic!("after {limit:?} without faults, {unmet}");
+                return self.give_up(&format!("after {limit:?} without faults, {unmet}"));
             }
             self.run_until(self.agenda.now() + LOOK_EVERY);
         }
         Some(())
+    }
+
+    /// The time runs from the end of the storm, or from when a shard was last seen without a majority.
+    fn wait_for_claims_to_end(&mut self) -> Option<()> {
+        let calm = self.agenda.now();
+        let mut since = calm;
+        while let Err(unmet) = self.no_claims() {
+            let now = self.agenda.now();
+            if let Some(id) = self.shard_without_a_majority() {
+                if since == calm && now > calm {
+                    self.note("script: a shard had no majority after the storm");
+                }
+                since = now;
+                if now >= calm + MAJORITIES_RETURN_WITHIN {
+                    return self.give_up(&format!("{id} never got its majority back"));
+                }
+            } else if now >= since + CLAIMS_END_WITHIN {
+                return self.give_up(&format!("after {CLAIMS_END_WITHIN:?} with every majority, {unmet}"));
+            }
+            self.run_until(now + LOOK_EVERY);
+        }
+        Some(())
+    }
+
+    /// A voter is away if it is gone, or waits for one that is and cannot be vouched for yet. Any other wait,
+    /// for an election or for a vouch to take effect, is the system's own and comes out of its time.
+    fn shard_without_a_majority(&self) -> Option<GroupId> {
+        let is_gone = |node| self.server_of(node).is_none();
+        let replicas: Vec<_> = self.replicas().collect();
+        let mut shards = self.chronicle.groups.iter().filter(|(id, _)| **id != GroupId::DIRECTORY);
+        let stalled = shards.find(|(id, group)| {
+            let here = || replicas.iter().filter(|(_, it)| it.status.group == **id);
+            let waits_for_the_dead = |node| {
+                here().any(|(on, it)| {
+                    matches!(&it.status.phase, Phase::Rejoining { waiting_for }
+                        if *on == node && waiting_for.iter().copied().any(is_gone))
+                })
+            };
+            let is_away =
+                |node| is_gone(node) || (waits_for_the_dead(node) && !self.chronicle.is_current(node));
+            here().all(|(_, it)| it.status.phase != Phase::Leading)
+                && !is_majority(&group.membership, |node| !is_away(node))
+        });
+        stalled.map(|(id, _)| *id)
+    }
+
+    /// # Panics
+    /// Unless no progress is promised.
+    fn give_up(&self, violation: &str) -> Option<()> {
+        if !self.has_lost_a_majority() {
+            self.trace_replicas();
+            panic!("{violation}");
+        }
+        None
     }
 
     fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {
