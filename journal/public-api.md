@@ -52,6 +52,10 @@ does not read is not read either, with no extra task or queue.
 Slicing has a trap: one parked payment keeps its whole batch in memory, so counting unanswered questions does not bound
 bytes. A batch's bytes therefore count against its stream until the last slice is dropped.
 
+A body that is too large can be refused unread, and over HTTP/1.1 it is. Over HTTP/2 that resets the stream just after the
+answer, and `curl` 7.88 then showed a framing error in place of the 413. So there the node first reads and drops the rest, up
+to 64 MiB.
+
 ## Sweep chains
 
 Links are built in order and signed on up to four threads, with 8,192 in flight on one stream. An ack of one link speaks

@@ -3,15 +3,17 @@
 use std::{fmt::Display, str::FromStr, time::Duration};
 
 use axum::RequestExt;
-use axum::body::HttpBody;
+use axum::body::{Body as RawBody, Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
-use axum::http::{StatusCode, request::Parts};
+use axum::http::{StatusCode, Version, request::Parts};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::Shared;
 use crate::{ApiError, Caller};
+
+const MOST_DISCARDED_BYTES: usize = 16 * MAX_BATCH_BYTES;
 
 /// The `{id}` of a route.
 pub struct Id<T>(pub T);
@@ -36,25 +38,41 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
 
     async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
         let caller: Caller = request.extract_parts().await?;
-        let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
-        let size = request.body().size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
-        if size > MAX_BATCH_BYTES {
-            return Err(too_large());
+        let is_http2 = request.version() == Version::HTTP_2;
+        let mut body = request.into_body();
+        let json = read(&mut body, caller, shared).await;
+        if json.is_err() && is_http2 {
+            discard(body).await;
         }
-        let _share = shared.body_bytes.take(caller.client, size).ok_or_else(|| {
-            ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "rate_limited",
-                "this client is sending too much at once",
-            )
-            .retry_after(Duration::from_millis(100))
-        })?;
-        match Limited::new(request.into_body(), size).collect().await {
-            Ok(body) => parse(&body.to_bytes()).map(Self),
-            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
-            Err(error) => Err(ApiError::bad_request(error)),
-        }
+        parse(&json?).map(Self)
     }
+}
+
+async fn read(body: &mut RawBody, caller: Caller, shared: &Shared) -> Result<Bytes, ApiError> {
+    let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
+    let size = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
+    if size > MAX_BATCH_BYTES {
+        return Err(too_large());
+    }
+    let _share = shared.body_bytes.take(caller.client, size).ok_or_else(|| {
+        ApiError::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "rate_limited",
+            "this client is sending too much at once",
+        )
+        .retry_after(Duration::from_millis(100))
+    })?;
+    match Limited::new(body, size).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
+        Err(error) => Err(ApiError::bad_request(error)),
+    }
+}
+
+/// Answering before the body has ended resets its HTTP/2 stream, and curl then drops the answer.
+async fn discard(body: RawBody) {
+    let mut rest = Limited::new(body, MOST_DISCARDED_BYTES);
+    while let Some(Ok(_)) = rest.frame().await {}
 }
 
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {

@@ -1,6 +1,9 @@
 //! Slow, greedy and oversized clients hold bounded resources, and stall only themselves.
 
+use axum::{body::Body, http::Request};
+use futures::{SinkExt, channel::mpsc::channel};
 use tokio::time::{sleep, timeout};
+use tower::ServiceExt;
 
 use super::*;
 
@@ -138,6 +141,23 @@ async fn oversized_requests_are_refused() {
     let long_header =
         exchange(door.address, &format!("GET /v1/openapi.json HTTP/1.1\r\nLong: {chunk}\r\n\r\n")).await;
     assert!(!long_header.contains("200 OK"));
+}
+
+#[tokio::test]
+async fn an_oversized_body_on_http2_is_refused_without_a_reset() {
+    let door = Door::open().await;
+    let url = format!("http://{}/v1/payments", door.address);
+    let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
+    let (mut chunks, body) = channel::<std::io::Result<Bytes>>(0);
+    let body = tonic::body::Body::new(Body::from_stream(body));
+    let request = Request::post(url).header("Authorization", "Bearer client").body(body).unwrap();
+    let response = tokio::spawn(http2.oneshot(request));
+
+    for _ in 0..16 {
+        chunks.send(Ok(vec![b' '; 1 << 20].into())).await.expect("the stream is still open");
+    }
+    drop(chunks);
+    assert_eq!(response.await.unwrap().unwrap().status(), 413);
 }
 
 #[tokio::test]
