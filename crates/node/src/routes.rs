@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
-use axum::extract::rejection::JsonRejection;
+use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::{delete, get, post, put};
@@ -21,6 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type ThisNode = State<Arc<Node>>;
 type Body<T> = std::result::Result<Json<T>, JsonRejection>;
+type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Node>) -> Router {
@@ -46,10 +47,7 @@ pub fn router(node: Arc<Node>) -> Router {
 
 async fn ready(node: ThisNode) -> Result<&'static str> {
     let why_not = match node.stage() {
-        Stage::Ready => {
-            return Ok("ready
-");
-        }
+        Stage::Ready => return Ok("ready\n"),
         Stage::Loading => "the node is reading its replicas from disk".into(),
         Stage::CatchingUp => match awaited(&node).await {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
@@ -111,16 +109,16 @@ async fn configure(node: ThisNode, settings: Body<Settings>) -> Result {
     order(&node, Command::Configure(read(settings)?)).await
 }
 
-async fn drain(node: ThisNode, name: Path<String>) -> Result {
-    order(&node, Command::Drain(find(&node, &name)?)).await
+async fn drain(node: ThisNode, name: Param<String>) -> Result {
+    order(&node, Command::Drain(find(&node, &param(name)?)?)).await
 }
 
-async fn undrain(node: ThisNode, name: Path<String>) -> Result {
-    order(&node, Command::Undrain(find(&node, &name)?)).await
+async fn undrain(node: ThisNode, name: Param<String>) -> Result {
+    order(&node, Command::Undrain(find(&node, &param(name)?)?)).await
 }
 
-async fn remove(node: ThisNode, name: Path<String>) -> Result {
-    order(&node, Command::Remove(find(&node, &name)?)).await
+async fn remove(node: ThisNode, name: Param<String>) -> Result {
+    order(&node, Command::Remove(find(&node, &param(name)?)?)).await
 }
 
 async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
@@ -128,10 +126,11 @@ async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
     order(&node, Command::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds }).await
 }
 
-async fn vouch_here(node: ThisNode, Path(seconds): Path<u32>) -> StatusCode {
+async fn vouch_here(node: ThisNode, seconds: Param<u32>) -> Result {
+    let seconds = param(seconds)?;
     tracing::warn!(seconds, "an admin vouches for this node's disk");
     node.lanes.vouch(Duration::from_secs(seconds.into()));
-    StatusCode::NO_CONTENT
+    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
@@ -153,8 +152,8 @@ async fn issue(node: ThisNode, wanted: Body<CredentialInfo>) -> Result<Json<Issu
     Ok(Json(Issued { name, token }))
 }
 
-async fn revoke(node: ThisNode, Path(name): Path<String>) -> Result {
-    order(&node, Command::Revoke(name)).await
+async fn revoke(node: ThisNode, name: Param<String>) -> Result {
+    order(&node, Command::Revoke(param(name)?)).await
 }
 
 async fn order(node: &Node, command: Command) -> Result {
@@ -170,6 +169,10 @@ async fn order(node: &Node, command: Command) -> Result {
 
 fn read<T>(body: Body<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
+}
+
+fn param<T>(param: Param<T>) -> Result<T> {
+    param.map(|Path(value)| value).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 
 fn find(node: &Node, name: &str) -> Result<NodeId> {

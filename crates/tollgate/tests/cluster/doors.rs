@@ -95,6 +95,16 @@ async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
 }
 
 #[tokio::test]
+async fn a_name_that_cannot_be_decoded_gets_the_usual_error() {
+    let cluster = Cluster::start().await;
+    let (admin, name) = (cluster.admin(0), "%ff");
+    assert_eq!(code(admin.drain(name).await), "bad_request");
+    assert_eq!(code(admin.undrain(name).await), "bad_request");
+    assert_eq!(code(admin.remove(name).await), "bad_request");
+    assert_eq!(code(admin.revoke(name).await), "bad_request");
+}
+
+#[tokio::test]
 async fn a_client_over_its_rate_limit_is_told_to_wait() {
     let cluster = secure_cluster().await;
     let token = issue(&cluster, "modest", None, Some(10)).await;
