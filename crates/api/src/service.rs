@@ -41,10 +41,6 @@ impl Replier {
             let _ = self.0.send(answers);
         }
     }
-
-    pub fn client_has_left(&self) -> bool {
-        self.0.is_closed()
-    }
 }
 
 impl PartialEq for Replier {

@@ -394,11 +394,6 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.view()
     }
 
-    /// Whether it could stop now without failing a request or causing an election.
-    pub fn is_idle(&self) -> bool {
-        self.validator.tasks() == 0 && !self.host.leads_any()
-    }
-
     pub fn statuses(&self) -> impl Iterator<Item = Status> {
         self.host.statuses()
     }

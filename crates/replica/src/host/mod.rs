@@ -169,10 +169,6 @@ impl<M: Machine, D: Disk> Host<M, D> {
         self.replicas.get(&group).is_some_and(Replica::is_serving)
     }
 
-    pub fn leads_any(&self) -> bool {
-        self.replicas.values().any(Replica::is_serving)
-    }
-
     fn submit_writes(&mut self) {
         if self.io.writes.is_empty() {
             return;
