@@ -1,0 +1,70 @@
+# A thousand nodes on one machine, and growing under load
+
+Unless it says otherwise, each figure is from one run on a quiet machine of 32 cores (AMD EPYC, no IFMA), 125 GB and
+one disk. Raw results are in `results/chaos/`.
+
+## From 3 nodes to 12, on 20 million coins
+
+The scenario sizes each node for two cores. Three such nodes hold **105,000** payments a second (9d2e682, windows of 6 s).
+
+```sh
+tollgate bench --nodes 3 --set cores=2 --coins 20000000 --rate 80000 --capacity --seconds 6 --warm-up 2
+tollgate chaos --scenario scale-out --coins 20000000 --rate 52500
+```
+
+At half of that (bd62a44), no payment of 5.2 million failed, p99 was **65 ms**, and afterwards the busiest node had
+**1.007** times the mean load. Rebalancing took 86 s and 54 copies. One second of the 98 had a p99 over 100 ms: 277 ms,
+just after the nine nodes started. The slowest payment took 3.1 s; we did not find out why. Nothing needed mending.
+An earlier run was cut off by our own limit of 150 s, just after it had settled.
+
+## A thousand nodes at rest
+
+`tollgate chaos --scenario thousand --nodes N --rate 2000 --coins 200000 --seconds 0` forms the cluster, measures it at
+rest, and then kills, pauses and restarts the directory's leader and up to one node in fifty, under recorded load.
+
+We expected forming to be the trouble: files, ports, threads, a thousand copies of the genesis. None of it was.
+
+| nodes | commit | forms in | a node's CPU | its memory | the directory leader's CPU | its messages in | its bytes, both ways |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 300 | 9d2e682 | 0.8 s | 0.9% of a core | 45 MB | 4.9% | 375/s | (410 kB/s) |
+| 1,000 | 9d2e682 | 2.3 s | 1.0% | 47 MB | 18% | 1,059/s | (3.1 MB/s) |
+| 1,000 | bd62a44 | 2.9 s | 1.1% | 46 MB | 17% | 1,049/s | 640 kB/s |
+
+The bracketed figures include the news of the first elections; the scenario now waits for that to pass. Memory is
+resident, of which about 20 MB is the program and shared. A profile of idle nodes is flat: about 42 heartbeats and
+replies a second, each waking several threads. Only rarer heartbeats would cut that much, and they would slow every
+failover, so we left it. Here it takes eleven of the 32 cores before any payment comes.
+
+## Under load, it destroyed itself
+
+At 9d2e682 neither 300 nor 1,000 nodes finished. The grid needs 10,000 and 62,000 sockets; there were 123,000 and
+713,000, and the larger run was killed for want of memory. Its logs held 660,000 failed dials and 30,000 that worked.
+The burst of first mints made the cluster slow, and every remedy for a broken peer then made it slower:
+
+| the remedy | why it fed itself | now |
+| --- | --- | --- |
+| ask a silent shard's members who leads | these probes never took the grid, so each was a new link | they may be relayed (19c5d3e) |
+| go direct after 200 ms without an echo | when all is slow, that is every pair | wait four times as long as echoes usually take (5fa48fe) |
+| dial at once | hundreds of handshakes shared a thread, and all passed their 2 s | four at a time (5fa48fe) |
+| import 4,096 mints an endpoint | a thousand endpoints are not a thousand machines | as many as are accepted in 150 ms (2582dad) |
+
+Every node also wrote its whole view to disk after any election anywhere; now only a lasting change does that (2df6b80).
+
+With these (bd62a44), 1,000 nodes got through the mints on 55,000 sockets, but not through the load. Processors and
+disk were both saturated, with about 900 threads waiting on the disk, and the scenario failed before its first fault:
+the directory's leader did not give its figures within a second. Then it drifted to 178,000 sockets and 114 GB, and we
+stopped it at 160 s. The logs showed 60,000 links closed as silent. And by reading the code: a validator here sends
+about 7 requests a second, but sent 60 probes a second for each shard that was 200 ms late, and 20 more for each that
+was down. Since 6f7d476 probes wait a further millisecond for each shard beyond 128, and links on the grid bear as much
+silence as echoes suggest. The price is that a validator in a cluster of 1,000 finds a new leader up to 0.9 s later.
+We changed several things at a time, so we cannot say what each was worth.
+
+## Where it stands
+
+**The run of 1,000 nodes under load and faults has not passed.** 6f7d476 has not been tried at 300 or 1,000. The largest
+run that passed had 100 nodes, at 200 payments a second on a busy machine (`thousand-100.jsonl`).
+
+That run also suggests that this machine cannot carry 2,000 a second on 1,000 nodes at all. With the same load on each
+node, a node took 4% of a core, which would make 40 cores. (That includes the witness's own questions, which do not grow
+with the cluster.) At two payments a second a node, nothing is ever batched: every message is a packet, and every
+entry a sync. We have not lowered the rate to get a pass.
