@@ -45,3 +45,33 @@ Fewer lanes make larger batches, so since 6956045 a node of five cores has two. 
 - **The allocator's options.** Returning memory in small steps saved 2 bytes a coin, and broke up a fifth of the huge pages.
 - **Profiles of an overloaded machine.** Queues grow until nothing is in the cache, and the wrong things look dear.
   They did show that tables keep the size of their worst burst, so these now shrink (cfbb9f1). That was not measured alone.
+
+## Against the baseline
+
+```sh
+tollgate bench --workload retail --nodes 6 --coins 20000000 --rate 1000,50000,200000,275000 --seconds 5 --warm-up 2
+```
+
+Three runs of each, alternately, on new seeds, with no violation. The median, and the worst in brackets:
+
+| | 0bcd02d | 6956045 |
+| --- | --- | --- |
+| import, s | 32 (34) | 26 (28) |
+| p50 at 1,000 a second, ms | 2.6 (2.7) | 3.0 (3.4) |
+| p99 at 50,000, ms | 17 (23) | 35 (37) |
+| CPU a payment at 50,000, µs | 334 (350) | 125 (140) |
+| p99 at 200,000, ms | 198 (274) | 61 (64) |
+| CPU a payment at 200,000, µs | 114 (119) | 78 (87) |
+| memory a coin at 200,000, bytes | 176 (177) | 116 (116) |
+| disk a payment at 200,000, bytes | 1,713 (1,717) | 1,180 (1,183) |
+| p99 at 275,000, ms | 668 (3,752) | 100 (175) |
+
+Latency at light loads got worse, most likely because [threads now wait](threads.md) for larger batches. The windows are short,
+and the new version's held no checkpoint, so they flatter its capacity.
+
+## What is not shown
+
+- **CPU within the reference check.** Without IFMA it is 1.5 times the check. With IFMA we only had a machine at a load of 50 to 60, where
+  the cluster was overloaded and took 75 µs.
+- **500,000 a second.** This machine's cores run out near 275,000. 200 million coins and `pairs` were not tried.
+- **120 bytes a coin during checkpoints.** The one run of 6956045 that held some, on that crowded machine, ended at 123.
