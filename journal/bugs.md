@@ -166,3 +166,8 @@ a majority only while it has no leader and needs a voter that is gone, or one th
 vouched for yet. Elections, rejoining and the vouch itself come out of the 10 s, and a majority must be back within 30 s.
 On the build where it had failed, that run passes. Seeds 0 to 1,499 pass too: in nine of them a shard had no majority after
 the storm, and three lost one for good.
+
+That change was checked in turn, by reading. Its faults are as harsh as the first version's, and no check of an answer
+changed. Its deadline is later than before in those nine runs, as promise 3 allows, but for one thing: a shard without a
+majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs has the same
+slack, and `docs/guarantees.md` now says so. The other tests that changed since the review only gained cases.
