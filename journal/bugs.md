@@ -171,3 +171,7 @@ That change was checked in turn, by reading. Its faults are as harsh as the firs
 changed. Its deadline is later than before in those nine runs, as promise 3 allows, but for one thing: a shard without a
 majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs has the same
 slack, and `docs/guarantees.md` now says so. The other tests that changed since the review only gained cases.
+## A large cluster that was slow dialled itself to death
+
+In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every
+other, and handshakes all timed out. See `thousand-nodes.md` for the fixes, and for what is left at 1,000 nodes.

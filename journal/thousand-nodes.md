@@ -29,6 +29,8 @@ We expected forming to be the trouble: files, ports, threads, a thousand copies 
 | 300 | 9d2e682 | 0.8 s | 0.9% of a core | 45 MB | 4.9% | 375/s | (410 kB/s) |
 | 1,000 | 9d2e682 | 2.3 s | 1.0% | 47 MB | 18% | 1,059/s | (3.1 MB/s) |
 | 1,000 | bd62a44 | 2.9 s | 1.1% | 46 MB | 17% | 1,049/s | 640 kB/s |
+| 300 | 6f7d476 | 1.8 s | 0.9% | 42 MB | 6.2% | 371/s | 210 kB/s |
+| 1,000 | 6f7d476 | 4.8 s | 1.0% | 46 MB | 17% | 1,050/s | 650 kB/s |
 
 The bracketed figures include the news of the first elections; the scenario now waits for that to pass. Memory is
 resident, of which about 20 MB is the program and shared. A profile of idle nodes is flat: about 42 heartbeats and
@@ -59,12 +61,16 @@ was down. Since 6f7d476 probes wait a further millisecond for each shard beyond 
 silence as echoes suggest. The price is that a validator in a cluster of 1,000 finds a new leader up to 0.9 s later.
 We changed several things at a time, so we cannot say what each was worth.
 
-## Where it stands
+## Where it stands (6f7d476)
 
-**The run of 1,000 nodes under load and faults has not passed.** 6f7d476 has not been tried at 300 or 1,000. The largest
-run that passed had 100 nodes, at 200 payments a second on a busy machine (`thousand-100.jsonl`).
+**300 nodes pass** the same command that they could not finish before: 17 faults, no violation, no claim over 3.1 s,
+p99 about 120 ms between faults, and 14,000 sockets. The directory's leader took 12% of a core under the load.
 
-That run also suggests that this machine cannot carry 2,000 a second on 1,000 nodes at all. With the same load on each
-node, a node took 4% of a core, which would make 40 cores. (That includes the witness's own questions, which do not grow
-with the cluster.) At two payments a second a node, nothing is ever batched: every message is a packet, and every
-entry a sync. We have not lowered the rate to get a pass.
+**1,000 nodes still fail**, in the same way and before the first fault, so the checker has never judged them. We stopped
+the run at 180 s. They no longer destroy themselves: 47 GB, 4,400 links closed as silent, and 1,005 elections where the
+founding ones are 1,000 (before: 1,503). But sockets still crept up to 130,000, and handshakes are still high in the profile.
+
+The machine is simply full. The 300 nodes left it no idle time, with 22 cores in the nodes and 200 threads waiting on
+the disk, and 700 more nodes need seven cores just to rest. At two payments a second a node nothing is batched: every
+message is a packet, and every entry a sync. We chose the rate before we knew that, and have not lowered it to get a
+pass. The run needs several machines.
