@@ -62,3 +62,52 @@ Between 2,600 and 3,600 packets the curve is flat, so there was little more to g
 - Checkpoints are spread out. The first run in which they fell due had a p99 of 132 ms, after 88 ms at a lower rate without
   them. We changed the ledger's size at the same time, so we cannot say what this gained.
 
+## Direct links against the grid, with those settings (e3b8d19)
+
+64 machines, 20 million coins, 9 s each:
+
+| payments/s | grid: p50, p99 ms | packets a payment | direct: p50, p99 ms | packets a payment |
+| --- | --- | --- | --- | --- |
+| 100,000 | 38, 91 | 2.41 | 46, 97 | 3.40 |
+| 200,000 | 42, 84 | 1.17 | 54, 111 | 1.90 |
+| 300,000 | 45, 88 | 0.77 | 61, 129 | 1.28 |
+| 500,000 | 58, 132 | 0.42 | 90, 213 | 0.71 |
+| 700,000 | 69, 156 | 0.29 | 117, 264 | 0.49 |
+
+The grid wins at every load that we tried, for the same CPU. So the rule is: use it as soon as direct links would need more than the
+budget for requests, which under load is from about a dozen nodes on. Both stay in the code, since an idle or small cluster should not
+pay for a second hop. We could not get 256 machines, so the rule is untested there.
+
+## Where that leaves us
+
+Three runs of five minutes at 500,000 a second on 200 million coins had a p99 of 137, 101 and 123 ms. The aim is 100. The first
+began right after its import; the second followed on the same cluster; the third had newer code and 63 machines, and that hour even
+300,000 a second had 111 ms. The weather on the machines' hosts moves p99 more than any setting does.
+
+Throughput grows nearly in step with machines: 16 carry 280,000 a second and 64 carry 800,000, each at its limit. **Capacity does not**,
+because a payment in a large cluster spends about 45 ms at the median on hops and their waits, however light the load, and p99 is twice that.
+
+Designs that we worked through on paper and did not build:
+
+| idea | saves, of about 80 ms for a payment with a claim | why not |
+| --- | --- | --- |
+| The input's shard sends its grant straight to the home | about 8 ms | The validator would no longer know when it may release without an Abort. |
+| One leader for each team, and validators only on followers | about 15 ms | A leader would send and receive 8,000 packets a second or more. |
+| Hubs instead of a grid | nothing | Three hops, and the same packets gathered on fewer machines. |
+| Claim and commit at once, and ack when all are durable | about 35 ms | The outputs would not yet exist at the ack, which promises 1 and 4 demand. |
+| Clients send to the home's leader | about 17 ms | Clients would need the map, and a link to every node. |
+
+What we would try next is to move leaderships off the slowest tenth of the machines, since wide payments meet one of them nearly always.
+
+## Failing at full load
+
+Each line is one run at 500,000 a second on 64 machines (b5574d2). The machine or zone was cut off and lost power at once.
+
+| | worst second's p99 | lowest second's throughput | p99 back under 300 ms after |
+| --- | --- | --- | --- |
+| one machine | 1.1 s | 481,000 | 2 s |
+| a zone, 21 machines | 1.7 s | 249,000 | 3 s, and the other 43 carry the load at 130–210 ms |
+| that zone coming back | 1.7 s | 459,000 | 13 s after its nodes had loaded |
+
+No answer was wrong, and the audit passed. The slowest payment of the run took 5.3 s; the record does not say in which phase. The
+return is the worst part: a node that has loaded takes clients' work while it is still applying what it missed.
