@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::StdRng};
-use tollgate_topology::{Incarnation, NodeId, Now};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -20,7 +20,8 @@ struct Peer {
     /// With the time of the last reply that confirmed it.
     current: Option<(Incarnation, Now)>,
     nonce: Option<u64>,
-    next_hello: Now,
+    /// A hello travels as its group does, so one group whose hellos are lost must not silence the others.
+    next_hello: BTreeMap<GroupId, Now>,
 }
 
 impl Greetings {
@@ -34,10 +35,11 @@ impl Greetings {
     }
 
     /// The nonce for a hello, unless one went out just now.
-    pub fn hello(&mut self, now: Now, node: NodeId, random: &mut StdRng) -> Option<u64> {
+    pub fn hello(&mut self, now: Now, node: NodeId, group: GroupId, random: &mut StdRng) -> Option<u64> {
         let peer = self.0.entry(node).or_default();
-        (now >= peer.next_hello).then(|| {
-            peer.next_hello = now + HELLO_INTERVAL;
+        peer.next_hello.retain(|_, due| now < *due);
+        (!peer.next_hello.contains_key(&group)).then(|| {
+            peer.next_hello.insert(group, now + HELLO_INTERVAL);
             *peer.nonce.get_or_insert_with(|| random.next_u64())
         })
     }

@@ -45,7 +45,7 @@ impl<D> Io<D> {
     }
 
     pub fn greet(&mut self, node: NodeId, group: GroupId) {
-        if let Some(nonce) = self.greetings.hello(self.now, node, &mut self.random) {
+        if let Some(nonce) = self.greetings.hello(self.now, node, group, &mut self.random) {
             self.send(node, group, Body::Hello { nonce });
         }
     }

@@ -24,13 +24,15 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The voter that the move under way replaces. It is in the log so that any leader can finish the move.
     pub leaving: Option<ReplicaId>,
+    /// The term and index of the entry that made it, so that whoever hears of it knows what is committed.
+    pub made_by: (u64, u64),
 }
 
 impl Membership {
     /// The voters with which a cluster is formed.
     pub fn founding(nodes: impl IntoIterator<Item = NodeId>) -> Self {
         let founder = |node| Member { id: ReplicaId { serial: 0, node }, voter: true, added_during: None };
-        Self { version: 0, members: nodes.into_iter().map(founder).collect(), leaving: None }
+        Self { version: 0, members: nodes.into_iter().map(founder).collect(), ..Self::default() }
     }
 
     pub fn on(&self, node: NodeId) -> Option<&Member> {

@@ -106,7 +106,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     fn change_membership(&mut self, io: &mut Io<D>, change: Change) {
         let state = self.state.as_mut().expect("it applies entries");
-        let (change_type, replica) = changed(&mut state.membership, change);
+        let (change_type, replica) = changed(&mut state.membership, change, state.applied);
         if change_type == ConfChangeType::AddLearnerNode {
             reached("move: a learner added");
         }
@@ -122,8 +122,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 }
 
-pub(super) fn changed(membership: &mut Membership, change: Change) -> (ConfChangeType, ReplicaId) {
+pub(super) fn changed(
+    membership: &mut Membership,
+    change: Change,
+    at: Position,
+) -> (ConfChangeType, ReplicaId) {
     membership.version += 1;
+    membership.made_by = (at.term, at.index);
     match change {
         Change::AddLearner { node, during, replaces } => {
             let id = ReplicaId { serial: membership.version, node };

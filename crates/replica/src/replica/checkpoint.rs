@@ -15,6 +15,8 @@ pub(crate) struct Capture {
     header: Header,
     token: u64,
     stage: Stage,
+    /// When the next piece would be due at full speed, should somebody begin to wait meanwhile.
+    soonest: Now,
 }
 
 #[derive(PartialEq)]
@@ -63,7 +65,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         state.machine.begin_capture();
         // A random head start keeps replicas that grow alike from all writing at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
-        self.capture = Some(Capture { header, token: io.token(), stage: Stage::Resting(io.now) });
+        self.capture =
+            Some(Capture { header, token: io.token(), stage: Stage::Resting(io.now), soonest: io.now });
     }
 
     /// A burst of writing slows every payment on a small machine. So unless somebody waits for it, a
@@ -79,13 +82,16 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     pub(super) fn poll_capture(&mut self, io: &mut Io<D>) {
         let bytes_per_s = self.checkpoint_bytes_per_s(io);
         let (Some(capture), Some(state)) = (&mut self.capture, &mut self.state) else { return };
-        if capture.deadline().is_none_or(|due| due > io.now) {
+        let most = io.tuning.checkpoint_bytes_per_s;
+        let Some(due) = capture.deadline() else { return };
+        if io.now < if bytes_per_s == most { capture.soonest } else { due } {
             return;
         }
         let (group, token) = (self.group, capture.token);
         match state.machine.capture_piece(io.tuning.piece_bytes) {
             Some(piece) => {
                 capture.stage = Stage::Writing(io.now + pace(piece.len(), bytes_per_s));
+                capture.soonest = io.now + pace(piece.len(), most);
                 io.disk.submit(Job::WritePiece { group, piece: Piece::State(piece.into()), token });
             }
             None => {

@@ -109,7 +109,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         for entry in unapplied.expect("unapplied entries are kept") {
             match Change::of(&entry) {
                 None | Some(Change::Split { .. }) => {}
-                Some(change) if entry.index <= committed.index => _ = changed(&mut membership, change),
+                Some(change) if entry.index <= committed.index => {
+                    changed(&mut membership, change, Position { term: entry.term, index: entry.index });
+                }
                 Some(Change::Promote(id)) => promoted.push(id),
                 Some(_) => {}
             }
@@ -151,6 +153,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
         self.heed_removal(io, &testimony.membership);
         self.learn_commit(testimony.committed);
+        // A witness that was only told of its removal never saw that entry committed.
+        let (term, index) = testimony.membership.made_by;
+        self.learn_commit(Position { term, index });
         if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
             inquiry.answers.insert(from, Some(testimony));
             self.conclude(io);
