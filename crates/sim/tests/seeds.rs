@@ -58,10 +58,10 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
 }
 
-/// Each once left a group stalled: see `journal/bugs.md`.
+/// Each once found a bug: see `journal/bugs.md`.
 #[test]
-fn seeds_that_found_rare_stalls_pass() {
-    for seed in [50_953, 52_581, 62_028, 74_300] {
+fn seeds_that_found_rare_bugs_pass() {
+    for seed in [39_177, 50_953, 52_581, 62_028, 74_300] {
         assert_eq!(run(seed).failures, []);
     }
 }

@@ -115,8 +115,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             .iter()
             .filter(|&&id| id == self.id || (is_heard(id) && self.is_caught_up(io, id)))
             .count();
-        // While it lives, it waits for all of them, so that each knows the others. A dead one helps nobody.
-        let needed = if self.is_alive(io, leaving) { staying.len() } else { staying.len() / 2 + 1 };
+        // While it lives, it waits for all of them, so that each knows the others. One that seems dead may only
+        // be unheard, and must not be the vote that commits this behind the back of a voter that stays.
+        let majority = membership.voters().count() / 2 + 1;
+        let needed = if self.is_alive(io, leaving) { staying.len() } else { majority };
         if ready >= needed {
             reached("move: a member removed");
             self.propose_change(Change::Remove(leaving));
