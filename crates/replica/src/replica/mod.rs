@@ -172,6 +172,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         match message.msg_type {
             MessageType::MsgTimeoutNow if io.stopping => return,
+            // Our leader has stepped down. Its late messages must not keep us loyal to it, and deaf to every candidate.
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if message.from == self.raft.raft.leader_id && message.term > self.raft.raft.term =>
+            {
+                self.raft.raft.leader_id = raft::INVALID_ID;
+            }
             MessageType::MsgSnapshot => {
                 let header = decode(&message.get_snapshot().data);
                 if self.needs(&header) {
