@@ -78,6 +78,30 @@ These are of 4b7aa6a, which added ambushes and runs without a directory.
   that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
   for it. It now goes at full speed whenever any checkpoint on the lane is awaited.
 
+### In 100,000 seeds
+
+20,000 clean seeds had made us think that we were done. Seeds 0 to 99,999 failed four times at 6e27d18, and twice more after those fixes,
+since any change reshuffles every run. For the same reason a seed that passes after a fix proves little. So for the first three we replayed
+the failed run unchanged, and switched the fix on by itself: each was then cured.
+
+- **Two of three healthy voters could not elect anyone** (50953, 74300). The leader committed a removal and died. Only the directory
+  told the removed member, so its tombstone knew the new members but not that the entry was committed, and the survivors still needed three
+  votes of four. A membership now carries the term and index of its entry (d3a5c3b). Letting tombstones vote was the other idea, and is
+  unsafe: enough of them could elect a stale member.
+- **One group's lost hellos starved another's** (52581). Hellos were paced for each node, and the cut-off directory always took the turn.
+  They are now paced for each group.
+- **Repairs still queued behind a leisurely checkpoint** (62028). The earlier fix left the pause after a piece at its old length, up to
+  10 s for each shard. It is now cut short.
+- **A shard forked** (39177 of d3a5c3b), the only wrong state in these runs. While a voter that was to stay was cut off, a new leader that had
+  not yet heard from the leaving voter took it for dead. That lowered the bar for removing it, and its own vote then committed the removal.
+  The cut-off voter never learned of the move. The other two old members later came back on old disks, and all three agreed on the past. Now the voters
+  that stay must be able to commit a removal alone (4da1f6a), which a truly dead voter made necessary anyway.
+- **Late messages kept a follower loyal to a leader that had stepped down** (60287 of d3a5c3b). Each renewed its refusal to vote, for 10 s. A request
+  for votes from that very leader now ends the loyalty (dc37fb0). We did not replay this one with the fix alone.
+
+The first fix changed what is stored and sent, and we forgot to raise the formats' versions: an older directory was set aside as damaged.
+Review caught it. No test would have.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims

@@ -71,7 +71,7 @@ and the new version's held no checkpoint, so they flatter its capacity.
 
 ## What is not shown
 
-- **CPU within the reference check.** Without IFMA it is 1.5 times the check. With IFMA we only had a machine at a load of 50 to 60, where
-  the cluster was overloaded and took 75 µs.
-- **500,000 a second.** This machine's cores run out near 275,000. 200 million coins and `pairs` were not tried.
+- **CPU within the reference check.** Without IFMA it is 1.5 times the check. With IFMA it is 1.16 times, at 300,000 a second (dc37fb0).
+- **500,000 a second.** This machine's cores run out near 275,000. One with IFMA held 300,000. 200 million coins were not tried.
 - **120 bytes a coin during checkpoints.** The one run of 6956045 that held some, on that crowded machine, ended at 123.
+- **A quiet soak, and the cost of `--secure` at capacity.** [The figures](../docs/performance.md#one-machine) leave both open.

@@ -66,7 +66,7 @@ We changed several things at a time, so we cannot say what each was worth.
 **300 nodes pass** the same command that they could not finish before: 17 faults, no violation, no claim over 3.1 s,
 p99 about 120 ms between faults, and 14,000 sockets. The directory's leader took 12% of a core under the load.
 
-**1,000 nodes still fail**, in the same way and before the first fault, so the checker has never judged them. We stopped
+**On one machine 1,000 nodes still fail**, in the same way and before the first fault. We stopped
 the run at 180 s. They no longer destroy themselves: 47 GB, 4,400 links closed as silent, and 1,005 elections where the
 founding ones are 1,000 (before: 1,503). But sockets still crept up to 130,000, and handshakes are still high in the profile.
 
@@ -74,3 +74,15 @@ The machine is simply full. The 300 nodes left it no idle time, with 22 cores in
 the disk, and 700 more nodes need seven cores just to rest. At two payments a second a node nothing is batched: every
 message is a packet, and every entry a sync. We chose the rate before we knew that, and have not lowered it to get a
 pass. The run needs several machines.
+
+## On 63 machines (6e27d18)
+
+The same rate and coins, with 16 nodes on each two-core machine and the default routing. This is `tollgate chaos --endpoints`, with 63 of the
+nodes as endpoints, and not the scenario above, which stays as it is. All 1,000 were up, with a leader for every shard, at the first look.
+
+In 100 s, the machine of the directory's leader lost power, another with a member of the directory was paused for 8 s, and a node on each of
+21 machines was killed. Two more machines were cut off for the first 64 s. We had meant 10 s, but the cut was left over from a first try, whose
+load machine was lost before it could be judged.
+
+220,765 payments were accepted, with **no violation**, and the audit passed. p99 was 66 ms, and the slowest payment took 2.7 s. An idle node
+took 1.2% of a core and 47 MB. The directory's leader took 11% at rest and 13% under load, for 1,100 messages and 660 kB a second.
