@@ -41,7 +41,8 @@ impl<D> Io<D> {
     }
 
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
-        self.outbox.push((to, Message { group, sender: self.incarnation, body }));
+        let sent_ms = (self.now - Now::ZERO).as_millis() as u64;
+        self.outbox.push((to, Message { group, sender: self.incarnation, sent_ms, body }));
     }
 
     pub fn greet(&mut self, node: NodeId, group: GroupId) {

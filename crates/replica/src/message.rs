@@ -14,6 +14,8 @@ use crate::disk::{Cursor, Piece, Position};
 pub struct Message {
     pub(crate) group: GroupId,
     pub(crate) sender: Incarnation,
+    /// By the sender's clock.
+    pub(crate) sent_ms: u64,
     pub(crate) body: Body,
 }
 

@@ -61,7 +61,7 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
 /// Each once found a bug: see `journal/bugs.md`.
 #[test]
 fn seeds_that_found_rare_bugs_pass() {
-    for seed in [39_177, 50_953, 52_581, 60_287, 62_028, 74_300] {
+    for seed in [39_177, 50_953, 52_581, 60_287, 62_028, 74_300, 158_734] {
         assert_eq!(run(seed).failures, []);
     }
 }

@@ -18,7 +18,7 @@ const MAX_PIECES_BEING_READ: usize = 16;
 impl<M: Machine, D: Disk> Host<M, D> {
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         self.io.now = now;
-        let Message { group, sender, body } = message;
+        let Message { group, sender, sent_ms, body } = message;
         let known = self.io.greetings.current(from) == Some(sender);
         match body {
             Body::Hello { nonce } => {
@@ -44,9 +44,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 if self.early.len() == MAX_EARLY_LETTERS {
                     self.early.pop_front();
                 }
-                self.early.push_back((from, Message { group, sender, body: Body::Letter(letter) }));
+                self.early.push_back((from, Message { group, sender, sent_ms, body: Body::Letter(letter) }));
             }
-            Body::Letter(letter) => self.deliver(group, letter),
+            Body::Letter(letter) => self.deliver(group, letter, sent_ms),
         }
     }
 
@@ -70,7 +70,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         here.is_none_or(|here| here.serial < replica.serial)
     }
 
-    fn deliver(&mut self, group: GroupId, letter: Letter) {
+    fn deliver(&mut self, group: GroupId, letter: Letter, sent_ms: u64) {
         if self.is_stranger(group, letter.to) {
             if self.is_pinned(group) || !matches!(letter.content, Content::Raft(_) | Content::Question { .. })
             {
@@ -97,6 +97,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
         replica.note_sender(letter.from);
         match letter.content {
+            Content::Raft(Raft(message)) if replica.is_overtaken(&message, sent_ms) => {
+                reached("a leader's late message dropped");
+            }
             Content::Raft(Raft(message)) => {
                 let may_fetch = |range| (fetches < MAX_FETCHES).then(|| (self.blank)(group, range));
                 replica.step(io, *message, &may_fetch);

@@ -47,6 +47,8 @@ pub(crate) struct Replica<M, D: Disk> {
     created: u64,
     unsynced: VecDeque<Unsynced>,
     election_ticks: usize,
+    /// The term of the newest message from a leader, and when that leader sent it.
+    last_led: (u64, u64),
     /// Stands at once for this many more ticks.
     eager_ticks: u32,
     serving: Option<Serving>,
@@ -139,6 +141,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             created: io.sequence,
             unsynced: VecDeque::new(),
             election_ticks: draw_election_ticks(io),
+            last_led: (0, 0),
             eager_ticks: 0,
             serving: None,
             order: None,
@@ -155,6 +158,16 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// Whether it takes part in Raft just now.
     fn is_active(&self) -> bool {
         self.standing.has_joined() && self.removed.is_none() && !self.is_installing()
+    }
+
+    /// Every message from the leader puts off an election, so a trickle of old ones would hide its death.
+    pub fn is_overtaken(&mut self, message: &eraftpb::Message, sent_ms: u64) -> bool {
+        const BY_MS: u64 = 200;
+        if !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+            return false;
+        }
+        self.last_led = self.last_led.max((message.term, sent_ms));
+        message.term == self.last_led.0 && sent_ms + BY_MS < self.last_led.1
     }
 
     pub fn step(
