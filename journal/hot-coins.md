@@ -45,8 +45,37 @@ other writes are quick enough to hide the slow ones. The gain we could measure i
 | on the hot shard, beside 1,000 payments a second | 28 ms | 17 ms |
 | of all bystanders, beside 100,000 (other changes lie between) | 110 ms | 93 ms |
 
+## At full length (1e679c6, 30 s each)
+
+One run each, with seed 2 and `--capacity 250000`, so beside 125,000 payments a second (`results/chaos/6-1e679c6.txt`).
+No answer was wrong, but **`sweep-chain` failed, and every other run missed an aim for its bystanders**. That aim is 100 ms,
+or twice the quiet p99 if that is more. Misses are in bold.
+
+| scenario | what it measured | p99 in ms, all / on the hot shard | the same when quiet |
+| --- | --- | --- | --- |
+| `storm` | rivals sent in **20 ms** (aim: 5), all answered in 140 ms; 1 request in the log | 270 / **176** | 141 / 82 |
+| the same with coins of their own | sent in **8.8 ms**, answered in 236 ms, coins spent again by 451 ms; 2 requests | 177 / 103 | |
+| `sweep-rivals` | 49,975 a second, p99 70 ms | **238 / 147** | 51 / 32 |
+| `sweep-chain` | **25,455** links a second, p99 28.7 s; then it failed | not reported | |
+| `sweep-fan-in` | 49,779 a second paid, 49,681 gathered | **1,032 / 232** | 156 / 97 |
+| `sweep-siblings` | 50,070 a second, p99 268 ms | **259 / 212** | 112 / 70 |
+| `early-children` | 149,544 payments out of order, none told to retry | **193 / 121** | 52 / 33 |
+| the same amid orphans | 99 MiB more memory | **250 / 181** | |
+| `overload` (capacity found: 68,750) | 1.42 of that accepted; p99 of a `retry` 14 ms; no leader lost; 54 ms afterwards | **268** | 89 / 61 |
+| beside a greedy client, status flood, slow reader, forgeries, slow shard | | 167, 168, **197**, 94, 78 | |
+
+`conflict-rings` was not run, for lack of time.
+
+These are much worse than the short runs, and we cannot say how much of that is due to length. The load was a quarter higher,
+the code was newer, and the machine's host kept it waiting for about a core's worth of time. The quiet p99 was already 51 to 156 ms,
+against 27, so the capacity that we gave was probably too high for that machine on that day. In `overload` the search erred
+the other way, so the surge was about twice what the cluster took, not three times.
+
 ## What is still open
 
+- **`sweep-chain` failed at full length:** "the hot shard has no leader". The scenario asks for the status 5 s into its second
+  chain, to find the leader to kill, and there was none, though nothing had been harmed. We have no logs, and do not know whether the
+  leader had stepped down or the status was behind, nor why the first chain made half its rate. The scenario is unchanged.
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran
   while other work held the load average near 400. Even the quiet p99 was 9 s, leaders stepped down for want of a quorum
   again and again, and one claim lasted 11.9 s (14 violations, no wrong answer). The promise allows for the time without
@@ -54,7 +83,7 @@ other writes are quick enough to hide the slow ones. The gain we could measure i
 - **The slow reader** cost bystanders a p99 of 167 ms in one run, against an aim of 100 (55 ms in another). We suspect
   the moment when it reads again, and half a million answers reach the process that also times the bystanders.
   `p99_ms_each_second` would show that, but the run was made before we had it.
-- **The figures above are from runs of 6 or 12 s, not the default 30.** The one chain of full length ran on the crowded
+- **The good figures above are from runs of 6 or 12 s, not the default 30.** An earlier chain of full length ran on the crowded
   machine. It made only 10,200 links a second there, but 2 million links came through a split and a move of their
   shard and a killed leader with no violation.
 - **`--capacity` is taken on trust.** On the crowded machine, `overload --capacity 60000` could not even carry half of
