@@ -101,6 +101,9 @@ the failed run unchanged, and switched the fix on by itself: each was then cured
 - **That fix was too narrow** (158734 of dc37fb0, the one failure when we went on to 200,000). A leader that has died asks for no votes, and its late messages
   held off the election for 8 s. Messages now carry their sender's clock, and one that a newer one overtook by 200 ms is dropped (2200640).
 
+**Still open.** At 2200640, seeds 0 to 199,999 give no wrong answer ([the runs](../results/simulator.jsonl)), but in 131886 and 185017 a claim outlives its 10 s.
+In both a voter is gone, and the survivors wait several seconds to be vouched for, in one case three times over. We have not found why.
+
 The first fix changed what is stored and sent, and we forgot to raise the formats' versions: an older directory was set aside as damaged.
 Review caught it. No test would have.
 
@@ -178,7 +181,7 @@ and the new with the promises, and where the new one asked less than it could, p
 | `full-disk` | looked for other words than the node's | As strict. |
 | `zone-loss` | failed on throughput when the machine could not carry the load | Throughput is now only reported. Mints alone had replaced it, and they claim nothing, so it now also demands payments between shards. |
 | all scenarios as tests | ran ten clusters at once on a machine that was already overloaded | The checks are the same, but the conditions are easier. What it showed stands: nodes starved of CPU kept claims beyond 10 s. No answer was wrong. |
-| schemathesis | took 413, for a batch of too many payments, as acceptance | One more refusal is allowed, and every other check is the same. |
+| schemathesis | took 413, for a batch of too many payments, as acceptance | 413 is allowed on that route alone, and a new test holds it to long batches. |
 | storage: kill | panicked on comparing with an older log than the disk's | As strict: it still needs one exact match with a log that has all that was done. |
 | mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
 | ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |

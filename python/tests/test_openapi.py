@@ -25,9 +25,9 @@ def test_schemathesis_finds_no_fault(cluster: Cluster) -> None:
     subprocess.run(command, cwd=cluster.folder, check=True)
 
 
-def post(cluster: Cluster, submission: object) -> httpx.Response:
+def post(cluster: Cluster, submission: object, path: str = "payments") -> httpx.Response:
     return httpx.post(
-        f"{cluster.endpoints[0]}/v1/payments",
+        f"{cluster.endpoints[0]}/v1/{path}",
         json=submission,
         headers={"Authorization": f"Bearer {cluster.token}"},
         verify=ssl.create_default_context(cafile=cluster.admin / "ca.pem"),
@@ -56,3 +56,8 @@ def test_a_node_rejects_each_invalid_vector_with_its_code(cluster: Cluster) -> N
     for vector in json.loads((ROOT / "docs/vectors.json").read_text())["invalid"]:
         response = post(cluster, {"encoded": vector["encoded"]})
         assert (response.status_code, response.json()["code"]) == (422, vector["code"]), vector["name"]
+
+
+def test_only_a_long_batch_is_too_large(cluster: Cluster) -> None:
+    assert post(cluster, {"payments": [{"encoded": "09"}] * 16_385}, "batches").status_code == 413
+    assert post(cluster, {"payments": 7}, "batches").status_code in (400, 422)
