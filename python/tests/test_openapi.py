@@ -59,5 +59,10 @@ def test_a_node_rejects_each_invalid_vector_with_its_code(cluster: Cluster) -> N
 
 
 def test_only_a_long_batch_is_too_large(cluster: Cluster) -> None:
-    assert post(cluster, {"payments": [{"encoded": "09"}] * 16_385}, "batches").status_code == 413
-    assert post(cluster, {"payments": 7}, "batches").status_code in (400, 422)
+    payment = {"encoded": "09"}
+    too_long = post(cluster, {"payments": [payment] * 16_385}, "batches")
+    assert (too_long.status_code, too_long.json()["code"]) == (413, "too_large")
+    assert post(cluster, {"payments": [payment] * 16_384}, "batches").status_code == 200
+    malformed: list[object] = [{"payments": 7}, {"payments": None}, {"payments": [7]}, {}, [], "payments"]
+    for batch in malformed:
+        assert post(cluster, batch, "batches").status_code in (400, 422), batch
