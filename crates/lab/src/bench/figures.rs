@@ -48,12 +48,14 @@ pub struct Figures {
     pub mix: Mix,
 }
 
-/// A run over time. The first four have a value for each second, the others for each span between samples.
+/// A run over time. The first five have a value for each second, the others for each span between samples.
 #[derive(Serialize)]
 pub struct Series {
     pub accepted: Vec<u64>,
     pub p50_ms: Vec<f64>,
     pub p99_ms: Vec<f64>,
+    /// The slowest of the payments that were planned for that second.
+    pub max_ms: Vec<f64>,
     pub backlog: Vec<u64>,
     pub span_ends_s: Vec<u64>,
     pub server_cpu_us_per_payment: Vec<f64>,
@@ -122,6 +124,7 @@ impl Measurement {
             accepted: seconds.iter().map(|second| second.accepted).collect(),
             p50_ms: quantile(0.5),
             p99_ms: quantile(0.99),
+            max_ms: quantile(1.0),
             backlog: seconds.iter().map(|second| second.backlog).collect(),
             span_ends_s: spans.keys().copied().collect(),
             server_cpu_us_per_payment: spans.values().map(|(cpu, _)| (cpu * 10.0).round() / 10.0).collect(),
