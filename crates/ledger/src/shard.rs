@@ -9,7 +9,7 @@ use tollgate_topology::{IdRange, Now};
 use crate::desk::{Desk, Replies};
 use crate::{Book, Op, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write, entry};
 
-const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(250);
+const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
@@ -114,7 +114,7 @@ impl<H: History> Shard<H> {
         };
         for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
             oldest = oldest.max(age);
-            if age >= self.tuning.resolve_after && self.desk.is_some() {
+            if self.desk.as_ref().is_some_and(|desk| age >= desk.resolves_after(coin)) {
                 stale.push(Stale { coin, payment, ticket });
             }
         }

@@ -154,6 +154,21 @@ fn an_old_claim_is_reported_and_stays_until_its_home_has_spoken() {
 }
 
 #[test]
+fn a_claim_is_reported_sooner_when_a_rival_waits_for_its_coin() {
+    let mut leader = Leader::new();
+    let (awaited, other) = (leader.mint(1), leader.mint(2));
+    leader.call(claim(&pay(awaited, 0), 2));
+    leader.call(claim(&pay(other, 0), 3));
+    leader.send(commit(&pay(awaited, 1), 4), true);
+    assert_eq!(leader.wait(1), []);
+    assert_eq!(leader.wait(200), []);
+    assert_eq!(
+        leader.wait(200),
+        [Stale { coin: awaited.coin, payment: pay(awaited, 0).id(), ticket: ticket(2) }]
+    );
+}
+
+#[test]
 fn replay_is_not_fooled_by_history_that_outlived_a_crash() {
     let mut leader = Leader::new();
     let coin = leader.mint(1);

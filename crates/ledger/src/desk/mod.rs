@@ -34,6 +34,8 @@ pub struct Tuning {
     pub grace: Duration,
     /// A ticket that has been on a claim for this long is resolved.
     pub resolve_after: Duration,
+    /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt.
+    pub resolve_awaited_after: Duration,
     /// An abort record is kept for between one and two of these.
     pub floor_interval: Duration,
     pub max_entry_bytes: usize,
@@ -50,6 +52,7 @@ impl Default for Tuning {
             patience: Duration::from_secs(2),
             grace: Duration::from_millis(200),
             resolve_after: Duration::from_secs(3),
+            resolve_awaited_after: Duration::from_millis(300),
             floor_interval: Duration::from_secs(10),
             max_entry_bytes: 512 << 10,
             max_queued_bytes: 4 << 20,
@@ -407,6 +410,14 @@ impl Desk {
         });
         writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, Reply::Elsewhere));
         self.replies
+    }
+
+    /// How long a ticket may stay on the coin's claim before it is resolved.
+    pub fn resolves_after(&self, coin: CoinId) -> Duration {
+        match self.parking.has(Awaited::Coin(coin)) {
+            true => self.tuning.resolve_awaited_after.min(self.tuning.resolve_after),
+            false => self.tuning.resolve_after,
+        }
     }
 
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {

@@ -36,6 +36,10 @@ impl Parking {
         self.bytes
     }
 
+    pub fn has(&self, awaited: Awaited) -> bool {
+        self.waiting.contains_key(&awaited)
+    }
+
     pub fn park(&mut self, awaited: Awaited, parked: Parked) {
         *self.bytes_by_client.entry(parked.pending.client).or_default() += parked.size_bytes();
         self.bytes += parked.size_bytes();
