@@ -16,6 +16,7 @@ use std::{collections::VecDeque, time::Duration};
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
 use rand::RngExt;
+use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, ReplicaId, Route};
 
 pub(crate) use self::apply::Birth;
@@ -191,6 +192,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             {
                 self.raft.raft.leader_id = raft::INVALID_ID;
             }
+            MessageType::MsgRequestPreVote if self.raft.raft.state == StateRole::PreCandidate => {
+                self.settle_candidacy(&message)
+            }
             MessageType::MsgSnapshot => {
                 let header = decode(&message.get_snapshot().data);
                 if self.needs(&header) {
@@ -201,6 +205,22 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
         let _ = self.raft.step(message);
+    }
+
+    /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
+    /// second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again at once.
+    fn settle_candidacy(&mut self, rival: &eraftpb::Message) {
+        let raft = &mut self.raft.raft;
+        if rival.term <= raft.term {
+            return;
+        }
+        let own = (raft.raft_log.last_term(), raft.raft_log.last_index(), raft.id);
+        if own < (rival.log_term, rival.index, rival.from) {
+            reached("election: withdrew for a rival");
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        } else {
+            let _ = self.raft.campaign();
+        }
     }
 
     pub fn tick(&mut self, io: &mut Io<D>) {
