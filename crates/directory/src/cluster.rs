@@ -130,6 +130,16 @@ impl<'a> Cluster<'a> {
     pub fn is_serving(&self, group: &Group, node: NodeId) -> bool {
         matches!(self.state(group, node), Some(ReplicaState::Leading | ReplicaState::Following { .. }))
     }
+
+    /// A new leader answers nothing until it has applied its whole log, so it must not have far to go.
+    pub fn may_lead(&self, group: &Group, node: NodeId) -> bool {
+        const CLOSE_BEHIND: u64 = 64;
+        let is_close = matches!(
+            self.state(group, node),
+            Some(ReplicaState::Leading | ReplicaState::Following { lag: ..CLOSE_BEHIND })
+        );
+        is_close && self.hosts[node].steady
+    }
 }
 
 impl<'a> Hosts<'a> {

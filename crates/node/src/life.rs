@@ -11,7 +11,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_api::{Limits, Server};
 use tollgate_directory::Welcome;
-use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_lane::{Phase, ReplicaStats, Status};
 use tollgate_mesh::Mesh;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_topology::Incarnation;
@@ -26,6 +26,8 @@ const ROOM_PER_CORE: u64 = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A replica that is this few entries behind is as good as caught up.
 const CLOSE_BEHIND: u64 = 64;
+/// A node that has had no backlog for this long takes clients, though it is not ready.
+const WAITING_AFTER: Duration = Duration::from_secs(1);
 /// When the whole cluster stops at once, nobody takes a leadership.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
 /// Lets the last settles leave, and other nodes hear who leads now.
@@ -148,18 +150,26 @@ fn server(node: &Arc<Node>) -> Server {
 }
 
 async fn catch_up(node: &Node) {
+    let is_led = |status: &Status| status.route.as_ref().is_some_and(|route| route.leader.is_some());
+    let has_backlog = |ReplicaStats { status, .. }: &ReplicaStats| {
+        status.phase == Phase::Following && is_led(status) && status.lag >= CLOSE_BEHIND
+    };
     let is_back = |ReplicaStats { status, .. }: &ReplicaStats| match status.phase {
         Phase::Leading => true,
-        Phase::Following => {
-            status.lag < CLOSE_BEHIND && status.route.as_ref().is_some_and(|route| route.leader.is_some())
-        }
+        Phase::Following => is_led(status) && status.lag < CLOSE_BEHIND,
         // A replica that is moving in has yet to count for anything.
         Phase::Receiving { .. } => status.route.is_none(),
         Phase::Rejoining { .. } => false,
     };
     let mut stats = node.lanes.stats().await;
     *node.stage.write() = Stage::CatchingUp;
+    let mut last_busy = Instant::now();
     while !stats.replicas.iter().all(is_back) {
+        if stats.replicas.iter().any(has_backlog) {
+            last_busy = Instant::now();
+        } else if last_busy.elapsed() >= WAITING_AFTER {
+            *node.stage.write() = Stage::Waiting;
+        }
         sleep(LOOK_EVERY).await;
         stats = node.lanes.stats().await;
     }

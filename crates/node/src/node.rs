@@ -44,8 +44,10 @@ pub struct Node {
 pub enum Stage {
     /// Its lanes are reading their replicas from disk.
     Loading,
-    /// It validates payments, but not all of its replicas are back in their groups.
+    /// Its lanes are applying what they missed, and a payment would wait behind that at every step.
     CatchingUp,
+    /// It validates payments, but some of its replicas wait for other nodes.
+    Waiting,
     /// It stays ready whatever happens to other nodes, or one shard's trouble would take every node out of use.
     Ready,
     Stopping,
@@ -64,8 +66,8 @@ impl Node {
     fn why_not_now(&self) -> Option<RetryReason> {
         match self.stage() {
             _ if !self.config.role.validates() => Some(RetryReason::NotValidating),
-            Stage::Loading => Some(RetryReason::NotValidating),
-            Stage::CatchingUp | Stage::Ready => None,
+            Stage::Loading | Stage::CatchingUp => Some(RetryReason::NotValidating),
+            Stage::Waiting | Stage::Ready => None,
             Stage::Stopping => Some(RetryReason::ShuttingDown),
         }
     }

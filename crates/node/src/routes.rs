@@ -49,7 +49,7 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
     let why_not = match node.stage() {
         Stage::Ready => return Ok("ready\n"),
         Stage::Loading => "the node is reading its replicas from disk".into(),
-        Stage::CatchingUp => match awaited(&node).await {
+        Stage::CatchingUp | Stage::Waiting => match awaited(&node).await {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
             None => "some of the node's replicas have yet to catch up".into(),
         },

@@ -133,7 +133,7 @@ impl<'a> Round<'a> {
             return None;
         }
         // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows.
-        let heirs = group.voters().filter(|&node| goal.contains(&node) && hosts[node].steady);
+        let heirs = group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(heir) =
             heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader))
         {
@@ -181,8 +181,7 @@ impl<'a> Round<'a> {
         let margin = cluster.mean_load() * MARGIN_PERCENT / 100;
         for group in at_goal {
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
-            let fit =
-                |&node: &NodeId| hosts[node].wanted && hosts[node].steady && cluster.is_serving(group, node);
+            let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
             let Some(heir) = group.voters().filter(fit).min_by_key(|&node| strain.at(node, group)) else {
                 continue;
             };

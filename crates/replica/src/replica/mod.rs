@@ -50,6 +50,8 @@ pub(crate) struct Replica<M, D: Disk> {
     election_ticks: usize,
     /// The term of the newest message from a leader, and when that leader sent it.
     last_led: (u64, u64),
+    /// The commit index that came with the last entries, which may lie far beyond them.
+    leaders_commit: u64,
     /// Stands at once for this many more ticks.
     eager_ticks: u32,
     serving: Option<Serving>,
@@ -117,7 +119,7 @@ pub struct Status {
     pub route: Option<Route>,
     pub phase: Phase,
     pub applied: u64,
-    /// A leader's entries that its slowest voter lacks; a follower's that it has not applied.
+    /// A leader's entries that its slowest voter lacks; those that a follower knows of and has not applied.
     pub lag: u64,
 }
 
@@ -143,6 +145,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             unsynced: VecDeque::new(),
             election_ticks: draw_election_ticks(io),
             last_led: (0, 0),
+            leaders_commit: 0,
             eager_ticks: 0,
             serving: None,
             order: None,
@@ -185,6 +188,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             serving.heard.insert(from, io.now);
         }
         match message.msg_type {
+            MessageType::MsgAppend => self.leaders_commit = message.commit,
             MessageType::MsgTimeoutNow if io.stopping => return,
             // Our leader has stepped down. Its late messages must not keep us loyal to it, and deaf to every candidate.
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
@@ -400,11 +404,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             _ => Phase::Following,
         };
         let voters = self.membership().into_iter().flat_map(Membership::voters);
-        let reached = match self.serving {
-            Some(_) => voters.map(|voter| self.matched(voter)).min().unwrap_or(0),
-            None => log.applied,
+        let (known, reached) = match self.serving {
+            Some(_) => (log.last_index(), voters.map(|voter| self.matched(voter)).min().unwrap_or(0)),
+            None => (log.last_index().max(self.leaders_commit).max(self.standing.fence_index()), log.applied),
         };
-        let lag = log.last_index().saturating_sub(reached);
+        let lag = known.saturating_sub(reached);
         Status { group: self.group, route: self.route(), phase, applied: log.applied, lag }
     }
 

@@ -74,6 +74,11 @@ impl Standing {
         self.fence.is_some()
     }
 
+    /// Zero if there is no fence.
+    pub fn fence_index(&self) -> u64 {
+        self.fence.map_or(0, |fence| fence.index)
+    }
+
     /// Whether the entry at `index` is one that no earlier start can have applied.
     pub fn is_news(&self, index: u64) -> bool {
         self.horizon.is_some_and(|horizon| index > horizon)
