@@ -25,6 +25,7 @@ pub struct Timeouts {
     /// For a whole call, with all its retries.
     pub deadline: Duration,
     /// For one answer from one endpoint. Keep it above the two seconds that a node parks an early child.
+    /// An endpoint that has died without a word is left sooner, after about a second.
     pub patience: Duration,
 }
 
@@ -80,8 +81,12 @@ impl Client {
         endpoints: impl IntoIterator<Item = Endpoint>,
         timeouts: Timeouts,
     ) -> Result<Self, ConfigError> {
-        let links: Vec<_> =
-            endpoints.into_iter().map(|endpoint| Link::spawn(endpoint, timeouts.patience)).collect();
+        let endpoints = Vec::from_iter(endpoints);
+        let has_others = endpoints.len() > 1;
+        let links: Vec<_> = endpoints
+            .into_iter()
+            .map(|endpoint| Link::spawn(endpoint, timeouts.patience, has_others))
+            .collect();
         if links.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }

@@ -12,7 +12,9 @@ use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
 
 use crate::{ConnectionError, Endpoint};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// One round trip. A machine that has lost power refuses nothing, so only this ends the wait.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const TLS_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_PERIOD: Duration = Duration::from_secs(10);
 const FRAME_BYTES: u32 = 256 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -71,7 +73,7 @@ async fn connect(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     if endpoint.url().starts_with("https:") {
-        let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
+        let tls = ClientTlsConfig::new().timeout(TLS_TIMEOUT);
         settings = settings.tls_config(match endpoint.ca_pem() {
             Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
             None => tls.with_native_roots(),

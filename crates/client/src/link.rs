@@ -5,11 +5,15 @@ use std::{collections::HashMap, convert::Infallible, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_payment::{Answer, Question};
 use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag};
 
 use crate::{Answers, Connection, ConnectionError, Endpoint, Questions};
+
+/// An endpoint that owes answers may be dead, or just waiting for a shard. So it is asked for a sign of life.
+const DOUBT_AFTER: Duration = Duration::from_millis(250);
+const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_millis(750);
 
 type Caller = oneshot::Sender<Result<Answer, ConnectionError>>;
 type Call = (Question<Bytes>, Caller);
@@ -21,10 +25,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// A stream on which calls wait, and nothing is heard for `patience`, is given up.
-    pub fn spawn(endpoint: Endpoint, patience: Duration) -> Self {
+    /// A stream on which calls wait, and nothing is heard for `patience`, is given up. If the client
+    /// `has_others` to turn to, so is one whose endpoint gives no sign of life.
+    pub fn spawn(endpoint: Endpoint, patience: Duration, has_others: bool) -> Self {
         let (calls, receiver) = mpsc::channel(MAX_BATCH_QUESTIONS);
-        tokio::spawn(run(endpoint.clone(), receiver, patience));
+        tokio::spawn(run(endpoint.clone(), receiver, patience, has_others));
         Self { endpoint, calls }
     }
 
@@ -38,19 +43,23 @@ impl Link {
 pub(crate) async fn open_stream(
     endpoint: &Endpoint,
     patience: Duration,
-) -> Result<(Questions, Answers), ConnectionError> {
-    let open = async { Connection::open(endpoint).await?.stream().await };
+) -> Result<(Connection, Questions, Answers), ConnectionError> {
+    let open = async {
+        let connection = Connection::open(endpoint).await?;
+        let (questions, answers) = connection.stream().await?;
+        Ok((connection, questions, answers))
+    };
     timeout(patience, open).await.unwrap_or_else(|_| Err(ConnectionError::silent()))
 }
 
-async fn run(endpoint: Endpoint, mut calls: mpsc::Receiver<Call>, patience: Duration) {
+async fn run(endpoint: Endpoint, mut calls: mpsc::Receiver<Call>, patience: Duration, has_others: bool) {
     let mut unsent = Vec::new();
     while calls.recv_many(&mut unsent, MAX_BATCH_QUESTIONS).await > 0 {
         let waiting = Waiting::default();
         let error = match open_stream(&endpoint, patience).await {
-            Ok((questions, answers)) => tokio::select! {
+            Ok((connection, questions, answers)) => tokio::select! {
                 () = waiting.send(questions, &mut unsent, &mut calls) => return,
-                Err(error) = waiting.receive(answers, patience) => error,
+                Err(error) = waiting.receive(answers, patience, has_others.then_some(&connection)) => error,
             },
             Err(error) => error,
         };
@@ -81,10 +90,31 @@ impl Waiting {
         }
     }
 
-    async fn receive(&self, mut answers: Answers, patience: Duration) -> Result<Infallible, ConnectionError> {
+    async fn until_lifeless(&self, connection: Option<&Connection>) {
+        let Some(connection) = connection else { return std::future::pending().await };
+        loop {
+            sleep(DOUBT_AFTER).await;
+            let expecting = !self.0.lock().is_empty();
+            if expecting && timeout(SIGN_OF_LIFE_WITHIN, connection.ledger()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn receive(
+        &self,
+        mut answers: Answers,
+        patience: Duration,
+        watched: Option<&Connection>,
+    ) -> Result<Infallible, ConnectionError> {
         loop {
             let expecting = !self.0.lock().is_empty();
-            match timeout(patience, answers.next()).await {
+            let next = tokio::select! {
+                biased;
+                next = timeout(patience, answers.next()) => next,
+                () = self.until_lifeless(watched) => return Err(ConnectionError::silent()),
+            };
+            match next {
                 Ok(answers) => {
                     let mut callers = self.0.lock();
                     for (tag, answer) in answers? {

@@ -155,7 +155,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
     /// Drives the chain over one stream, until it ends or that stream is no more use.
     async fn run_stream(&mut self, turn: usize) -> Result<(), Setback> {
         let patience = self.client.timeouts.patience;
-        let (questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
+        let (_, questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
         self.unsent = (self.swept.links..self.end()).collect();
         let opened_at = Instant::now();
         let mut last_retry = None;

@@ -50,6 +50,23 @@ async fn a_retry_waits_as_long_as_it_was_told_to() {
 }
 
 #[tokio::test]
+async fn an_endpoint_that_freezes_is_left_before_patience_runs_out() {
+    let (started, freezing) = tokio::sync::oneshot::channel();
+    std::thread::spawn(|| {
+        let freeze = |_| loop {
+            std::thread::park()
+        };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            started.send(Cluster::default().endpoint(freeze).await).unwrap();
+            std::future::pending::<()>().await
+        })
+    });
+    let timeouts = Timeouts { deadline: Duration::from_secs(60), patience: Duration::from_secs(600) };
+    let endpoints = [freezing.await.unwrap(), Cluster::default().healthy().await];
+    Client::in_order(endpoints, timeouts).unwrap().submit(&payment(1)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_call_finds_the_one_endpoint_that_works() {
     let cluster = Cluster::default();
     let (dead, _) = listen().await;
