@@ -30,21 +30,25 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
     }
 }
 
-/// A JSON body. The content type is not checked, so that a bare `curl -d` works.
-pub struct Body<T>(pub T);
+/// A JSON body, and who sent it. The content type is not checked, so that a bare `curl -d` works.
+pub struct Body<T>(pub Caller, pub T);
 
 impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     type Rejection = ApiError;
 
     async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
-        let caller: Caller = request.extract_parts().await?;
+        let caller = request.extract_parts::<Caller>().await;
         let is_http2 = request.version() == Version::HTTP_2;
         let mut body = request.into_body();
-        let json = read(&mut body, caller, shared).await;
-        if json.is_err() && is_http2 {
+        let sent = match caller {
+            Ok(caller) => read(&mut body, caller, shared).await.map(|json| (caller, json)),
+            Err(denied) => Err(denied),
+        };
+        if sent.is_err() && is_http2 {
             discard(body).await;
         }
-        parse(&json?).map(Self)
+        let (caller, json) = sent?;
+        Ok(Self(caller, parse(&json)?))
     }
 }
 

@@ -98,9 +98,8 @@ async fn get_ledger(_: Caller, State(shared): State<Shared>) -> Json<LedgerReply
     Failures,
 ))]
 async fn submit(
-    caller: Caller,
     State(shared): State<Shared>,
-    Body(submission): Body<Submission>,
+    Body(caller, submission): Body<Submission>,
 ) -> Result<Json<PaymentReply>, ApiError> {
     let payment = submission.into_payment()?;
     let answer = shared.service.ask_one(caller, Question::Submit(payment.bytes().clone())).await;
@@ -117,9 +116,8 @@ async fn submit(
     Failures,
 ))]
 async fn submit_batch(
-    caller: Caller,
     State(shared): State<Shared>,
-    Body(batch): Body<Batch>,
+    Body(caller, batch): Body<Batch>,
 ) -> Result<Json<BatchReply>, ApiError> {
     if batch.payments.len() > MAX_BATCH_QUESTIONS {
         return Err(ApiError::too_large(MAX_BATCH_QUESTIONS, "payments").at_field("payments"));

@@ -145,19 +145,28 @@ async fn oversized_requests_are_refused() {
 
 #[tokio::test]
 async fn an_oversized_body_on_http2_is_refused_without_a_reset() {
+    assert_eq!(post_16_mib_on_http2("Bearer client").await, 413);
+}
+
+#[tokio::test]
+async fn a_strangers_large_body_on_http2_is_refused_without_a_reset() {
+    assert_eq!(post_16_mib_on_http2("Bearer stranger").await, 401);
+}
+
+async fn post_16_mib_on_http2(authorization: &str) -> u16 {
     let door = Door::open().await;
     let url = format!("http://{}/v1/payments", door.address);
     let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
     let (mut chunks, body) = channel::<std::io::Result<Bytes>>(0);
     let body = tonic::body::Body::new(Body::from_stream(body));
-    let request = Request::post(url).header("Authorization", "Bearer client").body(body).unwrap();
+    let request = Request::post(url).header("Authorization", authorization).body(body).unwrap();
     let response = tokio::spawn(http2.oneshot(request));
 
     for _ in 0..16 {
         chunks.send(Ok(vec![b' '; 1 << 20].into())).await.expect("the stream is still open");
     }
     drop(chunks);
-    assert_eq!(response.await.unwrap().unwrap().status(), 413);
+    response.await.unwrap().unwrap().status().as_u16()
 }
 
 #[tokio::test]
