@@ -87,6 +87,10 @@ pub fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
         } else {
             FailureKind::Io
         };
-        Err(Failure::new(kind, text))
+        let cause = text.rsplit("`Err` value: ").next().unwrap_or(text);
+        Err(Failure::new(
+            kind,
+            if mentions(&["\"fdatasync\"", "\"fsync\""]) { "a sync failed" } else { cause },
+        ))
     })
 }

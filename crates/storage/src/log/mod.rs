@@ -89,6 +89,8 @@ impl Log {
             enable_log_recycle: false,
             ..Config::default()
         };
+        #[cfg(target_os = "linux")]
+        drop_cached_tails(dir)?;
         catch_panic(|| {
             let engine = Engine::open(config)?;
             let roster = load(&engine, HEAD, ROSTER)?.unwrap_or_default();
@@ -132,6 +134,20 @@ impl Log {
             entries => entries.at(self.engine.path().as_ref()),
         }
     }
+}
+
+/// After a failed sync, Linux goes on showing the writes that it lost, and takes them for written. Recovery must
+/// not build on those, so it reads the newest file of each of the engine's queues from the disk itself.
+#[cfg(target_os = "linux")]
+fn drop_cached_tails(dir: &Path) -> Result<()> {
+    let files = if dir.is_dir() { crate::dir::list(dir)? } else { Vec::new() };
+    let newest = |queue| files.iter().filter(|path| path.extension().is_some_and(|it| it == queue)).max();
+    for path in ["raftlog", "rewrite"].into_iter().filter_map(newest) {
+        rustix::fs::fadvise(std::fs::File::open(path).at(path)?, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(std::io::Error::from)
+            .at(path)?;
+    }
+    Ok(())
 }
 
 fn load<T: BorshDeserialize>(

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     OnDone, Shared,
-    alarm::Worker,
+    alarm::{Worker, catch_panic},
     failure::{At, Failure, Result},
     sealed::encode,
 };
@@ -127,7 +127,7 @@ impl LogWriter {
 
             if !self.batch.is_empty() || !self.touched.is_empty() {
                 let start = Instant::now();
-                let bytes = self.commit(&shared.log).at(shared.log.engine.path().as_ref())?;
+                let bytes = catch_panic(|| self.commit(&shared.log)).at(shared.log.engine.path().as_ref())?;
                 if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
                     next_write = start + (3 * start.elapsed()).clamp(SHORTEST_BUSY_GAP, LONGEST_BUSY_GAP);
                 }
@@ -253,8 +253,12 @@ impl LogWriter {
         shared.stats.lock().log_rewritten_bytes += purge.copied_bytes;
         let for_purge = shared.clone();
         shared.alarm.spawn("log-purge", move || {
-            purge.run(&for_purge.log.engine);
-            Ok(())
+            let engine = &for_purge.log.engine;
+            catch_panic(|| {
+                purge.run(engine);
+                Ok(())
+            })
+            .at(engine.path().as_ref())
         })
     }
 }

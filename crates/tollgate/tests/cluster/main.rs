@@ -4,6 +4,8 @@ mod bad_input;
 mod commands;
 mod crashes;
 mod doors;
+#[cfg(target_os = "linux")]
+mod failed_sync;
 mod guide;
 mod node_life;
 mod payments;

@@ -10,7 +10,7 @@ use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment};
 
 /// For whatever has no promised time. It is long, since the machine may be small and busy.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Cluster {
     pub local: LocalCluster,
