@@ -8,6 +8,7 @@ mod corrupt_disk;
 mod full_disk;
 mod heal;
 mod hot;
+mod http;
 mod kill_all;
 mod leader_kill;
 mod lost_disk;
@@ -49,6 +50,7 @@ pub const ALL: &[Scenario] = &[
     mixed::SCENARIO,
     rolling_restart::SCENARIO,
     relays::SCENARIO,
+    http::SCENARIO,
     scale_out::SCENARIO,
     scale_in::SCENARIO,
     heal::SCENARIO,

@@ -2,6 +2,7 @@
 
 mod closing;
 mod deserters;
+mod http;
 mod memory;
 mod probes;
 
@@ -19,6 +20,7 @@ use tollgate_payment::{
     Amount, Draft, Input, Output, Payment, PublicKey, Question, SecretKey, SignedPayment,
 };
 
+pub use self::http::Http;
 use self::memory::Memory;
 use crate::check::Promise;
 use crate::record::{Asked, Entry, Exchange, Recorder, Reply};
@@ -31,6 +33,8 @@ pub struct Witness {
     pub record: Recorder,
     /// One for each endpoint, so that we choose who answers.
     clients: Vec<Client>,
+    /// Takes their place while it is set.
+    http: Mutex<Option<Arc<Http>>>,
     turn: AtomicUsize,
     stock: Arc<Stock>,
     /// Each owner's place among the stock's keys.
@@ -50,6 +54,7 @@ impl Witness {
         Ok(Self {
             record,
             clients: clients.collect::<Result<_, _>>()?,
+            http: Mutex::default(),
             turn: AtomicUsize::new(0),
             owners: stock.keys().iter().map(SecretKey::public).zip(0..).collect(),
             stock,
@@ -100,8 +105,20 @@ impl Witness {
     pub async fn ask(&self, endpoint: usize, question: Question<Bytes>) -> Reply {
         let mut open =
             OpenExchange { witness: self, endpoint, question, asked: Instant::now(), answer: None };
-        open.answer = self.clients[endpoint].ask_once(open.question.clone()).await.ok();
+        let http = self.http.lock().clone();
+        open.answer = match http {
+            None => self.clients[endpoint].ask_once(open.question.clone()).await.ok(),
+            Some(http) => http.ask(endpoint, &open.question).await.unwrap_or_else(|misfit| {
+                self.fail(Promise::NeverGuesses, format!("{misfit:#}"));
+                None
+            }),
+        };
         open.answer.into()
+    }
+
+    /// From now on, asks in this way, or else by gRPC.
+    pub fn use_http(&self, http: Option<Http>) {
+        *self.http.lock() = http.map(Arc::new);
     }
 
     /// Tries one endpoint after another for up to a minute, until the reply is not [open](Reply::is_open).
