@@ -9,14 +9,8 @@ use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use thiserror::Error;
 use tollgate_payment::PaymentId;
+pub use tollgate_topology::Position;
 use tollgate_topology::{GroupId, IdRange, Membership};
-
-/// A place in a Raft log. The derived order, term first, is Raft's "more up to date".
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Position {
-    pub term: u64,
-    pub index: u64,
-}
 
 /// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
 pub trait Disk: Clone {

@@ -10,7 +10,7 @@ mod order;
 
 pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
 pub use map::{RangeMap, Route};
-pub use membership::{Member, Membership};
+pub use membership::{Member, Membership, Position};
 pub use order::{Order, Step};
 
 /// A reading of the node's monotonic clock: the time since some moment in this start of the node.

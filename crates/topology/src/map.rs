@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, IdRange, Membership, NodeId};
+use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
 /// What somebody knows of one group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -98,7 +98,8 @@ impl RangeMap {
         let Some((lower, upper)) = self.routes[position].range.split(first) else { return false };
         self.routes[position].range = lower;
         // Version zero makes the members a guess, which any word from the shard itself replaces.
-        let membership = Membership { version: 0, made_by: (0, 0), ..template.membership.clone() };
+        let membership =
+            Membership { version: 0, made_by: Position::default(), ..template.membership.clone() };
         self.firsts.insert(position + 1, first);
         self.routes.insert(position + 1, Route { range: upper, membership, ..template.clone() });
         true

@@ -16,6 +16,26 @@ pub struct Member {
     pub added_during: Option<Incarnation>,
 }
 
+/// A place in a Raft log. The derived order, term first, is Raft's "more up to date".
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
 /// A membership that the group's log has committed. A node appears in it at most once.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
@@ -24,8 +44,8 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The voter that the move under way replaces. It is in the log so that any leader can finish the move.
     pub leaving: Option<ReplicaId>,
-    /// The term and index of the entry that made it, so that whoever hears of it knows what is committed.
-    pub made_by: (u64, u64),
+    /// The entry that made it, so that whoever hears of it knows what is committed.
+    pub made_by: Position,
 }
 
 impl Membership {

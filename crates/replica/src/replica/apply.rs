@@ -110,7 +110,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if change_type == ConfChangeType::AddLearnerNode {
             reached("move: a learner added");
         }
-        state.changed_at = state.applied.index;
         let membership = state.membership.clone();
         self.heed_removal(io, &membership);
         if self.removed.is_none() {
@@ -128,7 +127,7 @@ pub(super) fn changed(
     at: Position,
 ) -> (ConfChangeType, ReplicaId) {
     membership.version += 1;
-    membership.made_by = (at.term, at.index);
+    membership.made_by = at;
     match change {
         Change::AddLearner { node, during, replaces } => {
             let id = ReplicaId { serial: membership.version, node };

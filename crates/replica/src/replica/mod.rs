@@ -69,8 +69,6 @@ pub(crate) struct State<M> {
     pub range: IdRange,
     pub membership: Membership,
     pub applied: Position,
-    /// The index of the last membership change, or a later one.
-    changed_at: u64,
     /// The range with which a restart would begin. It is wider until a split is checkpointed.
     pub restart_range: IdRange,
     /// Applied since the last checkpoint began.
@@ -79,15 +77,7 @@ pub(crate) struct State<M> {
 
 impl<M> State<M> {
     pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
-        Self {
-            machine,
-            range,
-            membership,
-            applied,
-            changed_at: applied.index,
-            restart_range: range,
-            log_bytes: 0,
-        }
+        Self { machine, range, membership, applied, restart_range: range, log_bytes: 0 }
     }
 }
 
@@ -190,7 +180,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         match message.msg_type {
             MessageType::MsgAppend => self.leaders_commit = message.commit,
             MessageType::MsgTimeoutNow if io.stopping => return,
-            // Our leader has stepped down. Its late messages must not keep us loyal to it, and deaf to every candidate.
+            // Our leader has stepped down. Its last messages were not overtaken, and each that comes late would keep
+            // us loyal to it, and deaf to every candidate, for another timeout.
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if message.from == self.raft.raft.leader_id && message.term > self.raft.raft.term =>
             {

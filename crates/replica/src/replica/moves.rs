@@ -139,11 +139,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.serving.as_ref().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
     }
 
-    /// Whether another member is alive, has the last membership change, and is close behind.
+    /// Whether another member is alive, is not blank, has the last membership change, and is close behind.
     fn is_caught_up(&self, io: &Io<D>, member: ReplicaId) -> bool {
         let matched = self.matched(member);
         self.is_alive(io, member)
-            && self.state.as_ref().is_some_and(|state| matched >= state.changed_at)
+            && self.membership().is_some_and(|membership| matched >= membership.made_by.index.max(1))
             && matched + CAUGHT_UP_ENTRIES >= self.raft.raft.raft_log.committed
     }
 }

@@ -159,8 +159,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.heed_removal(io, &testimony.membership);
         self.learn_commit(testimony.committed);
         // A witness that was only told of its removal never saw that entry committed.
-        let (term, index) = testimony.membership.made_by;
-        self.learn_commit(Position { term, index });
+        self.learn_commit(testimony.membership.made_by);
         if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
             inquiry.answers.insert(from, Some(testimony));
             self.conclude(io);
