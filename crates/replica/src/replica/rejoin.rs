@@ -222,9 +222,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
         for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
             // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
-            // removed, or perhaps one that cannot rejoin. A learner helps to commit only what tells it that it votes.
-            let tail_counts =
-                newest.voters().any(|voter| voter == *id) && !(on_trust && self.standing.has_joined());
+            // removed, or one that waits for the same silent voter as we did. A learner helps to commit only what
+            // tells it that it votes, and a disk that is vouched for has forgotten nothing.
+            let tail_counts = !on_trust && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { testimony.last } else { testimony.committed };
             (term, fence, horizon) =
                 (term.max(testimony.term), fence.max(position), horizon.max(position.index));
