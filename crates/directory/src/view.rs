@@ -5,9 +5,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{GroupId, NodeId, RangeMap, ReplicaId, Route};
+use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
 use crate::{Credential, Node, Settings, Standing};
+
+/// More than the other members of any group, and few enough to dial at every start.
+const BYSTANDERS: usize = 6;
 
 /// A node saves its view, so that it can start while the directory is down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -83,9 +86,14 @@ impl View {
         self.shards.routes().iter().chain([&self.directory])
     }
 
-    /// Whether this proves that the replica was removed, so that its data can be deleted.
-    pub fn has_removed(&self, group: GroupId, replica: ReplicaId) -> bool {
-        self.route(group).is_some_and(|route| route.membership.has_removed(replica))
+    /// A few other nodes that are likely to be up, spread over the cluster, and different ones for each `asker`.
+    pub fn bystanders(&self, asker: NodeId) -> Vec<NodeId> {
+        let (before, after) = self.nodes.split_at(self.nodes.partition_point(|node| node.id <= asker));
+        let is_up = |node: &&Node| matches!(node.standing, Standing::Active | Standing::Draining);
+        let others = after.iter().chain(before).filter(is_up).map(|node| node.id).filter(|&id| id != asker);
+        let others: Vec<NodeId> = others.collect();
+        let count = others.len().min(BYSTANDERS);
+        (0..count).map(|nth| others[nth * others.len() / count]).collect()
     }
 
     /// Whether the two differ at most in who leads, which a node soon finds out again.

@@ -102,7 +102,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             routes.map(|it| Founding { route: it.clone(), machine: blank(it.group, it.range) }).collect();
         let (start, tick) = ((origin.node, origin.incarnation), tuning.replica.tick);
         let mut host = Host::start(now, start, tuning.replica, random.next_u64(), disk, founding, blank)?;
-        known.routes().for_each(|route| host.heed(route));
+        known.routes().for_each(|route| host.heed(route.group, &route.membership));
+        host.set_bystanders(known.bystanders(origin.node));
 
         let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64(), via: None };
         Ok(Self {
@@ -195,14 +196,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
             Message::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
-            Message::Replica(message) => {
-                // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
-                let is_removed = |replica| self.agent.view().has_removed(message.group(), replica);
-                if self.host.stranger(&message).is_some_and(is_removed) {
-                    return tollgate_probe::reached("rejoin: a forgotten tombstone made up for");
-                }
-                self.host.receive(now, from, message);
-            }
+            Message::Replica(message) => self.host.receive(now, from, message),
             Message::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
                 Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
                     directory.receive(now, from, message);
@@ -325,12 +319,15 @@ impl<D: Disk + History + 'static> Lane<D> {
                 Event::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
                 Event::Vouch(duration) => self.host.vouch(now, duration),
                 Event::Route(route) => {
-                    self.host.heed(&route);
+                    self.host.heed(route.group, &route.membership);
                     if route.group != GroupId::DIRECTORY {
                         self.validator.learn(&route);
                     }
                 }
-                Event::ViewChanged => output.view_changed = true,
+                Event::ViewChanged => {
+                    self.host.set_bystanders(self.agent.view().bystanders(self.me.node));
+                    output.view_changed = true;
+                }
             }
         }
     }

@@ -16,6 +16,8 @@ pub(crate) struct Io<D> {
     pub random: StdRng,
     pub disk: D,
     pub greetings: Greetings,
+    /// A few other nodes, to ask whether a group has moved on.
+    pub bystanders: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     /// These will be log job number `sequence`.
     pub writes: Vec<LogWrite>,

@@ -35,9 +35,20 @@ impl Message {
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
-    Hello { nonce: u64 },
-    HelloBack { nonce: u64 },
+    Hello {
+        nonce: u64,
+    },
+    HelloBack {
+        nonce: u64,
+    },
     Letter(Letter),
+    /// A starting replica asks a node outside its group which members it knows of.
+    Canvass,
+    /// For the start that asked. The membership is empty if the node knows none.
+    Hearsay {
+        asker: Incarnation,
+        membership: Membership,
+    },
 }
 
 /// From one replica to another, between one start of each of their nodes.
@@ -84,7 +95,7 @@ pub(crate) struct Testimony {
     pub term: u64,
     pub last: Position,
     pub committed: Position,
-    /// Empty if the replica is blank.
+    /// The newest that it has heard of, or else empty.
     pub membership: Membership,
     /// Learners that entries not yet applied would make voters.
     pub promoted: Vec<ReplicaId>,

@@ -79,6 +79,11 @@ impl Membership {
         self.leaving.is_some() || self.learner().is_some()
     }
 
+    /// An empty membership is older than any other.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        !self.members.is_empty() && (other.members.is_empty() || self.version > other.version)
+    }
+
     /// Whether this proves that `replica` was removed, which is for good. Version zero proves nothing: it may
     /// be a range map's guess.
     pub fn has_removed(&self, replica: ReplicaId) -> bool {

@@ -1,7 +1,7 @@
 //! How lanes come to know the cluster.
 
 use tollgate_directory::{Command, Message, View};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::NodeId;
 
 use crate::model::{Model, genesis};
 
@@ -63,7 +63,7 @@ fn a_node_finds_a_directory_that_moved_while_it_was_away() {
     model.run(5);
     let view = model.agents[&NodeId(9)][0].view();
     assert_knows_the_truth(&model, view);
-    assert!(view.has_removed(GroupId::DIRECTORY, founding));
+    assert!(view.directory.membership.has_removed(founding));
 }
 
 #[test]

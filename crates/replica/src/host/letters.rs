@@ -32,13 +32,25 @@ impl<M: Machine, D: Disk> Host<M, D> {
                     self.replicas.values_mut().for_each(|replica| replica.forget(&self.io, from));
                 }
             }
+            Body::Canvass => {
+                let membership = self.testimony(group).membership;
+                self.io.send(from, group, Body::Hearsay { asker: sender, membership });
+            }
+            Body::Hearsay { asker, membership } => {
+                self.heed(group, &membership);
+                if let Some(replica) = self.replicas.get_mut(&group).filter(|_| asker == self.io.incarnation)
+                {
+                    replica.note_bystander(&mut self.io, from);
+                }
+            }
             Body::Letter(letter) if !known || letter.recipient != self.io.incarnation => {
                 reached("greeting: a letter of another start dropped");
                 self.io.greet(from, group);
             }
             Body::Letter(letter) if self.is_unborn(group) => {
                 if let Content::Question { round, .. } = letter.content {
-                    self.io.reply(group, &letter, Content::Answer { round, testimony: Testimony::default() });
+                    let testimony = self.testimony(group);
+                    self.io.reply(group, &letter, Content::Answer { round, testimony });
                     return;
                 }
                 if self.early.len() == MAX_EARLY_LETTERS {
@@ -58,12 +70,6 @@ impl<M: Machine, D: Disk> Host<M, D> {
             && self.shard_covering(group.first()).is_some()
     }
 
-    /// The replica that the message is for, if this host has no trace of it and would create it blank.
-    pub fn stranger(&self, message: &Message) -> Option<ReplicaId> {
-        let Body::Letter(letter) = &message.body else { return None };
-        self.is_stranger(message.group, letter.to).then_some(letter.to)
-    }
-
     fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
         let here =
             self.replicas.get(&group).map(|it| it.id).or_else(|| Some(self.tombstones.get(&group)?.id));
@@ -72,6 +78,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     fn deliver(&mut self, group: GroupId, letter: Letter, sent_ms: u64) {
         if self.is_stranger(group, letter.to) {
+            // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
+            if self.hearsay.get(&group).is_some_and(|membership| membership.has_removed(letter.to)) {
+                reached("rejoin: a forgotten tombstone made up for");
+                return self.answer_for_the_removed(group, &letter);
+            }
             if self.is_pinned(group) || !matches!(letter.content, Content::Raft(_) | Content::Question { .. })
             {
                 return;
@@ -109,7 +120,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 io.reply(group, &letter, Content::Answer { round, testimony: replica.testimony() });
             }
             Content::Answer { round, testimony } => replica.take_answer(io, letter.from, round, testimony),
-            Content::Farewell(membership) => replica.heed_removal(io, &membership),
+            Content::Farewell(membership) => replica.heed(io, &membership),
             Content::Fetch { index, cursor } if self.lending.len() < MAX_PIECES_BEING_READ => {
                 replica.lend(io);
                 let token = io.token();
@@ -131,11 +142,20 @@ impl<M: Machine, D: Disk> Host<M, D> {
             Content::Raft(_) => 0,
             _ => return,
         };
-        let tombstone = || Some(self.tombstones.get(&group)?.testimony.clone());
-        let testimony = self.replicas.get(&group).map(Replica::testimony).or_else(tombstone);
-        if let Some(testimony) = testimony.filter(|it| it.membership.has_removed(letter.to)) {
+        let testimony = self.testimony(group);
+        if testimony.membership.has_removed(letter.to) {
             reached("rejoin: a removed replica answered");
             self.io.reply(group, letter, Content::Answer { round, testimony });
+        }
+    }
+
+    /// All that this host knows of the group, with or without a replica.
+    fn testimony(&self, group: GroupId) -> Testimony {
+        let tombstone = || Some(self.tombstones.get(&group)?.testimony.clone());
+        let own = self.replicas.get(&group).map(Replica::testimony).or_else(tombstone).unwrap_or_default();
+        match self.hearsay.get(&group).filter(|heard| heard.is_newer_than(&own.membership)) {
+            Some(heard) => Testimony { membership: heard.clone(), ..own },
+            None => own,
         }
     }
 
@@ -153,6 +173,6 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
         self.io.writes.push(LogWrite::Clear(group));
         replica.save(&mut self.io);
-        self.replicas.insert(group, replica);
+        self.take_in(replica);
     }
 }

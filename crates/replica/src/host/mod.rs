@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, NodeId, Now, Order, Route};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, Route};
 
 pub use self::recover::Founding;
 use crate::disk::{Cursor, Disk, Done, Job, LogWrite};
@@ -29,6 +29,8 @@ pub struct Host<M, D: Disk> {
     blank: Box<dyn Fn(GroupId, IdRange) -> M>,
     replicas: BTreeMap<GroupId, Replica<M, D>>,
     tombstones: BTreeMap<GroupId, Tombstone>,
+    /// The newest members of each group, as others tell it. Unlike a tombstone, it does not rest on this disk.
+    hearsay: BTreeMap<GroupId, Membership>,
     next_tick: Now,
     /// Letters for children that a replica here is about to give birth to.
     early: VecDeque<(NodeId, Message)>,
@@ -75,11 +77,21 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
-    /// Deletes this host's replica if the route proves that it was removed.
-    pub fn heed(&mut self, route: &Route) {
-        if let Some(replica) = self.replicas.get_mut(&route.group) {
-            replica.heed_removal(&mut self.io, &route.membership);
+    /// A replica that these members have removed is deleted, and one that is rejoining must hear from them.
+    pub fn heed(&mut self, group: GroupId, membership: &Membership) {
+        // Version zero may be a range map's guess.
+        if membership.version <= self.hearsay.get(&group).map_or(0, |known| known.version) {
+            return;
         }
+        self.hearsay.insert(group, membership.clone());
+        if let Some(replica) = self.replicas.get_mut(&group) {
+            replica.heed(&mut self.io, membership);
+        }
+    }
+
+    /// Names the nodes that a starting replica asks whether its group has moved on.
+    pub fn set_bystanders(&mut self, nodes: Vec<NodeId>) {
+        self.io.bystanders = nodes;
     }
 
     /// Somebody's map has a leader of this term. A leader of an earlier one steps down into it, so that maps,
@@ -235,7 +247,14 @@ impl<M: Machine, D: Disk> Host<M, D> {
         } else if birth.parent.is_some() {
             reached("split: the child must rejoin");
         }
-        self.replicas.insert(group, replica);
+        self.take_in(replica);
+    }
+
+    fn take_in(&mut self, mut replica: Replica<M, D>) {
+        if let Some(membership) = self.hearsay.get(&replica.group) {
+            replica.heed(&mut self.io, membership);
+        }
+        self.replicas.insert(replica.group, replica);
     }
 
     fn bury_removed(&mut self) {

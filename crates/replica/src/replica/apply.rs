@@ -111,7 +111,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             reached("move: a learner added");
         }
         let membership = state.membership.clone();
-        self.heed_removal(io, &membership);
+        self.heed(io, &membership);
         if self.removed.is_none() {
             let change = ConfChange { change_type, node_id: replica.to_raft(), ..ConfChange::default() };
             self.raft.apply_conf_change(&change).expect("the leader checked the change");

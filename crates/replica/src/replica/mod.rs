@@ -38,6 +38,8 @@ pub(crate) struct Replica<M, D: Disk> {
     /// `None` while the replica is blank: it can vote, but needs a snapshot before it can follow.
     pub state: Option<State<M>>,
     standing: Standing,
+    /// The newest members that it has heard of, which its log may not have reached. At first empty.
+    heard: Membership,
     /// Proof that this replica was removed. It does nothing more, and the host will bury it.
     pub removed: Option<Membership>,
     /// The shard whose log must be replayed to bring this one back, until it has a checkpoint of its own.
@@ -128,6 +130,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             raft: start_raft(&io.tuning, vitals, log, state.as_ref()),
             state,
             standing: Standing::starting(io),
+            heard: Membership::default(),
             removed: None,
             parent: None,
             births: Vec::new(),
@@ -356,8 +359,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         io.writes.push(LogWrite::State(self.group, encode(&Saved::Alive(self.vitals()))));
     }
 
-    /// Stops for good, if `membership` proves that this replica was removed.
-    pub fn heed_removal(&mut self, io: &mut Io<D>, membership: &Membership) {
+    /// Takes note of members that the group has committed, and stops for good if they have removed it.
+    pub fn heed(&mut self, io: &mut Io<D>, membership: &Membership) {
+        if membership.is_newer_than(&self.heard) {
+            self.heard = membership.clone();
+        }
+        self.learn_commit(membership.made_by);
         if self.removed.is_none() && membership.has_removed(self.id) {
             self.retire(io);
             self.removed = Some(membership.clone());

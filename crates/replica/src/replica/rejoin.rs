@@ -8,6 +8,10 @@
 //! 2. neither stands nor votes for a log behind the highest position reported, its *fence*.
 //!
 //! The fence may be an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
+//!
+//! The voters that an old disk names may all have left since, and be on old disks too. So once they have answered,
+//! a few *bystanders* are asked whether the group has moved on. Those are not waited for beyond [`PATIENCE`],
+//! or no group could start without the rest of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,17 +19,17 @@ use std::time::Duration;
 use raft::GetEntriesContext;
 use raft::eraftpb::{self, MessageType};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
 use super::apply::{Change, changed};
 use crate::Machine;
 use crate::disk::{Disk, Position};
 use crate::io::Io;
-use crate::message::{Content, Testimony};
+use crate::message::{Body, Content, Testimony};
 
-/// Even a replica whose disk is vouched for listens this long to those who can answer.
-const VOUCHED_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a replica listens for those that it can do without: bystanders, and voters if it is vouched for.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Standing {
     /// Set on joining: no earlier start of this node saw an entry beyond this index committed.
@@ -39,20 +43,24 @@ struct Inquiry {
     began: Now,
     /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
     answers: BTreeMap<ReplicaId, Option<Testimony>>,
+    canvass: Option<Canvass>,
+}
+
+/// The bystanders that have yet to answer, and when they were first asked.
+struct Canvass {
+    began: Now,
+    silent: Vec<NodeId>,
 }
 
 impl Inquiry {
     fn new<D>(io: &mut Io<D>) -> Self {
-        Self { round: io.token(), began: io.now, answers: BTreeMap::new() }
+        Self { round: io.token(), began: io.now, answers: BTreeMap::new(), canvass: None }
     }
+}
 
-    fn testimonies<'a>(&'a self, own: &'a Testimony) -> impl Iterator<Item = &'a Testimony> {
-        self.answers.values().flatten().chain([own])
-    }
-
-    fn newest_membership<'a>(&'a self, own: &'a Testimony) -> Option<&'a Membership> {
-        let shown = self.testimonies(own).map(|testimony| &testimony.membership);
-        shown.filter(|it| !it.members.is_empty()).max_by_key(|membership| membership.version)
+impl Canvass {
+    fn ask<D>(&self, io: &mut Io<D>, group: GroupId) {
+        self.silent.iter().for_each(|&node| io.send(node, group, Body::Canvass));
     }
 }
 
@@ -121,7 +129,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                 Some(_) => {}
             }
         }
-        let membership = self.removed.clone().unwrap_or(membership);
+        if self.heard.is_newer_than(&membership) {
+            membership = self.heard.clone();
+        }
         Testimony { term: raft.term, last: self.last_position(), committed, membership, promoted }
     }
 
@@ -156,10 +166,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
-        self.heed_removal(io, &testimony.membership);
+        self.heed(io, &testimony.membership);
         self.learn_commit(testimony.committed);
-        // A witness that was only told of its removal never saw that entry committed.
-        self.learn_commit(testimony.membership.made_by);
         if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
             inquiry.answers.insert(from, Some(testimony));
             self.conclude(io);
@@ -186,33 +194,58 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.conclude(io);
         let Some(inquiry) = &self.standing.inquiry else { return };
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
-        let witnesses = self.witnesses(inquiry).into_iter().flatten();
+        let witnesses = self.witnesses(inquiry).into_iter();
         for id in witnesses.chain(inquiry.answers.keys().copied()).collect::<BTreeSet<_>>() {
             self.send(io, id, Content::Question { round: inquiry.round, committed: self.committed() });
         }
+        inquiry.canvass.iter().for_each(|canvass| canvass.ask(io, self.group));
     }
 
-    /// The other voters, by the newest membership that anyone has shown; `None` if nobody has shown one.
-    fn witnesses(&self, inquiry: &Inquiry) -> Option<Vec<ReplicaId>> {
-        let own = self.testimony();
-        let newest = inquiry.newest_membership(&own)?;
-        let promoted = inquiry.testimonies(&own).flat_map(|testimony| testimony.promoted.iter().copied());
-        Some(newest.voters().chain(promoted).filter(|&id| id != self.id && !newest.has_removed(id)).collect())
+    /// The other voters, by the newest membership that anyone has shown.
+    fn witnesses(&self, inquiry: &Inquiry) -> Vec<ReplicaId> {
+        let Testimony { membership: newest, promoted, .. } = self.testimony();
+        let promoted_elsewhere =
+            inquiry.answers.values().flatten().flat_map(|it| it.promoted.iter().copied());
+        let voters = newest.voters().chain(promoted).chain(promoted_elsewhere);
+        voters.filter(|&id| id != self.id && !newest.has_removed(id)).collect()
     }
 
     pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
         let inquiry = self.standing.inquiry.as_ref()?;
         let silent = |id: &ReplicaId| inquiry.answers.get(id).is_none_or(Option::is_none);
-        Some(self.witnesses(inquiry).into_iter().flatten().filter(silent).map(|id| id.node).collect())
+        Some(self.witnesses(inquiry).into_iter().filter(silent).map(|id| id.node).collect())
+    }
+
+    pub fn note_bystander(&mut self, io: &mut Io<D>, node: NodeId) {
+        if let Some(Inquiry { canvass: Some(canvass), .. }) = &mut self.standing.inquiry {
+            canvass.silent.retain(|&silent| silent != node);
+            self.conclude(io);
+        }
+    }
+
+    /// Begins to ask the bystanders, and returns whether they have answered or had their time.
+    fn canvass(&mut self, io: &mut Io<D>, members: &Membership) -> bool {
+        let Standing { horizon: None, inquiry: Some(inquiry), .. } = &mut self.standing else { return true };
+        let canvass = inquiry.canvass.get_or_insert_with(|| {
+            let outsiders = io.bystanders.iter().copied().filter(|&node| members.on(node).is_none());
+            let canvass = Canvass { began: io.now, silent: outsiders.collect() };
+            canvass.ask(io, self.group);
+            canvass
+        });
+        canvass.silent.is_empty() || io.now >= canvass.began + PATIENCE
     }
 
     fn conclude(&mut self, io: &mut Io<D>) {
-        let Some(inquiry) = self.standing.inquiry.as_ref().filter(|_| self.removed.is_none()) else { return };
-        let own = self.testimony();
-        let Some(newest) = inquiry.newest_membership(&own) else { return };
-        let on_trust = self.waiting_for().is_some_and(|silent| !silent.is_empty());
+        let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
+        let (own, on_trust) = (self.testimony(), !silent.is_empty());
+        let newest = &own.membership;
+        if newest.members.is_empty() || (on_trust && io.now >= io.vouched_until) || !self.canvass(io, newest)
+        {
+            return;
+        }
+        let inquiry = self.standing.inquiry.as_ref().expect("it was waiting");
         if on_trust {
-            if io.now >= io.vouched_until || io.now < inquiry.began + VOUCHED_PATIENCE {
+            if io.now < inquiry.began + PATIENCE {
                 return;
             }
             reached("rejoin: vouched for");
