@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tollgate_directory::{
     Agent, Command, Directory, Event, Genesis, Memory, Origin, Outcome, Traffic, View, Vitals,
 };
-use tollgate_ledger::{Reply, Request, Requester, Shard};
+use tollgate_ledger::{Book, Reply, Request, Requester, Shard};
 use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
 use tollgate_replica::disk::{Corrupt, Disk, Done, History};
 use tollgate_replica::{Founding, Host, Status};
@@ -382,9 +382,13 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     /// The books of this lane's replica of the shard.
     pub fn inspection(&self, group: GroupId) -> Option<Inspection> {
-        let Group::Shard(shard) = self.host.machine(group)? else { return None };
         let applied = self.host.statuses().find(|status| status.group == group)?.applied;
-        Some(Inspection { applied, audit: shard.book().audit() })
+        Some(Inspection { applied, audit: self.book(group)?.audit() })
+    }
+
+    pub fn book(&self, group: GroupId) -> Option<&Book<D>> {
+        let Group::Shard(shard) = self.host.machine(group)? else { return None };
+        Some(shard.book())
     }
 
     pub fn view(&self) -> &View {

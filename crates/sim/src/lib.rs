@@ -6,7 +6,7 @@
 //! - `mix` draws the kind of run, and `script` plays it;
 //! - `server`, `network`, `disk` and `clock` stand in for the machines;
 //! - `workload` and `clients` ask, `faults` and `ambush` break things, and `operator` reshapes the cluster;
-//! - `books` judges every answer, and `chronicle` every replica.
+//! - `books` judges every answer, `chronicle` every replica, and `claims` how long claims last.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
@@ -14,6 +14,7 @@ mod agenda;
 mod ambush;
 mod books;
 mod chronicle;
+mod claims;
 mod clients;
 mod clock;
 mod dice;

@@ -11,16 +11,13 @@ use crate::chronicle::is_majority;
 use crate::server::Server;
 use crate::world::World;
 
-/// Promise 3.
-const CLAIMS_END_WITHIN: Duration = Duration::from_secs(10);
 /// No promise names a time for these. They only tell slow from stuck.
-const MAJORITIES_RETURN_WITHIN: Duration = Duration::from_secs(30);
 const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What has not come right yet.
-type Unmet = Result<(), String>;
+pub type Unmet = Result<(), String>;
 
 impl World {
     /// # Panics
@@ -29,6 +26,11 @@ impl World {
         tracing::info!(mix = ?self.mix);
         self.begin();
         self.run_until(self.mix.storm);
+        self.finish();
+    }
+
+    /// Ends the storm, and demands that all comes right.
+    pub fn finish(&mut self) {
         self.calm_down();
         if self.missing_change().is_some() {
             self.note("script: the first split or move came after the storm");
@@ -57,23 +59,22 @@ impl World {
         Some(())
     }
 
-    fn note(&mut self, what: &'static str) {
+    pub fn note(&mut self, what: &'static str) {
         *self.steps_taken.entry(what).or_default() += 1;
     }
 
     /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
     /// nothing promises progress. A new member helps only once some survivor knows of it.
-    fn has_lost_a_majority(&self) -> bool {
+    pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
         let is_lost = |members: &Membership| {
             !members.nodes().all(exists)
                 && !is_majority(members, |node| exists(node) && self.chronicle.is_current(node))
         };
-        self.chronicle.groups.iter().any(|(id, group)| {
-            let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
-            let is_known = routes.any(|route| route.group == *id && route.membership == group.membership);
-            is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
-        })
+        let group = &self.chronicle.groups[&id];
+        let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
+        let is_known = routes.any(|route| route.group == id && route.membership == group.membership);
+        is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
     }
 
     fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) -> Option<()> {
@@ -87,61 +88,21 @@ impl World {
         Some(())
     }
 
-    /// The time runs from the end of the storm, or from when a shard was last seen without a majority.
-    fn wait_for_claims_to_end(&mut self) -> Option<()> {
-        let calm = self.agenda.now();
-        let mut since = calm;
-        while let Err(unmet) = self.no_claims() {
-            let now = self.agenda.now();
-            if let Some(id) = self.shard_without_a_majority() {
-                if since == calm && now > calm {
-                    self.note("script: a shard had no majority after the storm");
-                }
-                since = now;
-                if now >= calm + MAJORITIES_RETURN_WITHIN {
-                    return self.give_up(&format!("{id} never got its majority back"));
-                }
-            } else if now >= since + CLAIMS_END_WITHIN {
-                return self.give_up(&format!("after {CLAIMS_END_WITHIN:?} with every majority, {unmet}"));
-            }
-            self.run_until(now + LOOK_EVERY);
-        }
-        Some(())
-    }
-
-    /// A voter is away if it is gone, or waits for one that is and cannot be vouched for yet. Any other wait,
-    /// for an election or for a vouch to take effect, is the system's own and comes out of its time.
-    fn shard_without_a_majority(&self) -> Option<GroupId> {
-        let is_gone = |node| self.server_of(node).is_none();
-        let replicas: Vec<_> = self.replicas().collect();
-        let mut shards = self.chronicle.groups.iter().filter(|(id, _)| **id != GroupId::DIRECTORY);
-        let stalled = shards.find(|(id, group)| {
-            let here = || replicas.iter().filter(|(_, it)| it.status.group == **id);
-            let waits_for_the_dead = |node| {
-                here().any(|(on, it)| {
-                    matches!(&it.status.phase, Phase::Rejoining { waiting_for }
-                        if *on == node && waiting_for.iter().copied().any(is_gone))
-                })
-            };
-            let is_away =
-                |node| is_gone(node) || (waits_for_the_dead(node) && !self.chronicle.is_current(node));
-            here().all(|(_, it)| it.status.phase != Phase::Leading)
-                && !is_majority(&group.membership, |node| !is_away(node))
-        });
-        stalled.map(|(id, _)| *id)
-    }
-
     /// # Panics
     /// Unless no progress is promised.
-    fn give_up(&self, violation: &str) -> Option<()> {
-        if !self.has_lost_a_majority() {
-            self.trace_replicas();
-            panic!("{violation}");
+    pub fn give_up(&self, violation: &str) -> Option<()> {
+        if !self.chronicle.groups.keys().any(|&id| self.has_lost_its_majority(id)) {
+            self.fail(violation);
         }
         None
     }
 
-    fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {
+    pub fn fail(&self, violation: &str) -> ! {
+        self.trace_replicas();
+        panic!("{violation}");
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {
         self.servers.iter().flat_map(|server| {
             server.lanes().flat_map(|lane| lane.stats().replicas).filter_map(|it| Some((server.node?, it)))
         })
@@ -159,22 +120,6 @@ impl World {
             let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
             tracing::info!(%group, %node, ?phase, applied, claims, ?route);
         }
-    }
-
-    fn no_claims(&mut self) -> Unmet {
-        let leaders: Vec<_> = self.replicas().filter(|(_, it)| it.status.phase == Phase::Leading).collect();
-        for (id, group) in self.chronicle.groups.iter().filter(|(id, _)| **id != GroupId::DIRECTORY) {
-            let is_current =
-                |it: &&ReplicaStats| it.status.group == *id && it.status.applied == group.applied;
-            match leaders.iter().map(|(_, it)| it).find(is_current) {
-                None => return Err(format!("{id} has no leader")),
-                Some(leader) if leader.claims > 0 => {
-                    return Err(format!("{id} has {} claims", leader.claims));
-                }
-                Some(_) => {}
-            }
-        }
-        self.clients.calls.values().next().map_or(Ok(()), |call| Err(format!("{call:?} has no answer")))
     }
 
     fn every_client_answered(&mut self) -> Unmet {

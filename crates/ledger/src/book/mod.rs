@@ -156,6 +156,11 @@ impl<H: History> Book<H> {
         self.claims.get(coin).map(|claim| claim.holder)
     }
 
+    /// Each claimed coin with its holder, in no order.
+    pub fn claims(&self) -> impl Iterator<Item = (CoinId, PaymentId)> {
+        self.claims.iter().map(|(coin, claim)| (*coin, claim.holder))
+    }
+
     fn judge_commit(
         &self,
         payment: &Payment,
