@@ -1,5 +1,7 @@
 //! What the replicas of one host share: the time, the outbox and the next write to the log.
 
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now, ReplicaId};
 
@@ -18,6 +20,8 @@ pub(crate) struct Io<D> {
     pub greetings: Greetings,
     /// A few other nodes, to ask whether a group has moved on.
     pub bystanders: Vec<NodeId>,
+    /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
+    pub unreachable: BTreeSet<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     /// These will be log job number `sequence`.
     pub writes: Vec<LogWrite>,

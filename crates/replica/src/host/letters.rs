@@ -19,6 +19,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         self.io.now = now;
         let Message { group, sender, sent_ms, body } = message;
+        self.io.unreachable.remove(&from);
         let known = self.io.greetings.current(from) == Some(sender);
         match body {
             Body::Hello { nonce } => {

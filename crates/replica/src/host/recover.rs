@@ -52,6 +52,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             disk,
             greetings: Default::default(),
             bystanders: Vec::new(),
+            unreachable: Default::default(),
             outbox: Vec::new(),
             writes: Vec::new(),
             sequence: 1,

@@ -40,9 +40,9 @@ pub(super) struct Standing {
 
 struct Inquiry {
     round: u64,
-    began: Now,
     /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
     answers: BTreeMap<ReplicaId, Option<Testimony>>,
+    /// Begins once the voters have answered, or the disk is vouched for.
     canvass: Option<Canvass>,
 }
 
@@ -54,7 +54,7 @@ struct Canvass {
 
 impl Inquiry {
     fn new<D>(io: &mut Io<D>) -> Self {
-        Self { round: io.token(), began: io.now, answers: BTreeMap::new(), canvass: None }
+        Self { round: io.token(), answers: BTreeMap::new(), canvass: None }
     }
 }
 
@@ -223,35 +223,38 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Begins to ask the bystanders, and returns whether they have answered or had their time.
-    fn canvass(&mut self, io: &mut Io<D>, members: &Membership) -> bool {
-        let Standing { horizon: None, inquiry: Some(inquiry), .. } = &mut self.standing else { return true };
+    /// Asks the bystanders, and returns whether they and the `silent` voters have answered or had their time.
+    fn has_listened(&mut self, io: &mut Io<D>, members: &Membership, silent: &[NodeId]) -> bool {
+        let has_joined = self.standing.has_joined();
+        let inquiry = self.standing.inquiry.as_mut().expect("it is waiting");
         let canvass = inquiry.canvass.get_or_insert_with(|| {
-            let outsiders = io.bystanders.iter().copied().filter(|&node| members.on(node).is_none());
-            let canvass = Canvass { began: io.now, silent: outsiders.collect() };
+            let outsiders = io.bystanders.iter().filter(|&&node| !has_joined && members.on(node).is_none());
+            let canvass = Canvass { began: io.now, silent: outsiders.copied().collect() };
             canvass.ask(io, self.group);
             canvass
         });
-        canvass.silent.is_empty() || io.now >= canvass.began + PATIENCE
+        let mut awaited = silent.iter().chain(&canvass.silent);
+        if io.now >= canvass.began + PATIENCE {
+            // A shard's children may each start only after their parent, and must not each wait anew.
+            io.unreachable.extend(awaited.clone());
+        }
+        awaited.all(|node| io.unreachable.contains(node))
     }
 
     fn conclude(&mut self, io: &mut Io<D>) {
         let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
         let (own, on_trust) = (self.testimony(), !silent.is_empty());
         let newest = &own.membership;
-        if newest.members.is_empty() || (on_trust && io.now >= io.vouched_until) || !self.canvass(io, newest)
-        {
+        let may_join = !newest.members.is_empty() && (!on_trust || io.now < io.vouched_until);
+        if !may_join || !self.has_listened(io, newest, &silent) {
             return;
         }
-        let inquiry = self.standing.inquiry.as_ref().expect("it was waiting");
         if on_trust {
-            if io.now < inquiry.began + PATIENCE {
-                return;
-            }
             reached("rejoin: vouched for");
             tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
         }
 
+        let inquiry = self.standing.inquiry.take().expect("it was waiting");
         let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
         for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
             // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
@@ -271,7 +274,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             self.standing.horizon = Some(horizon);
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
-        (self.standing.inquiry, self.standing.fence) = (None, (fence > own.last).then_some(fence));
+        self.standing.fence = (fence > own.last).then_some(fence);
     }
 
     pub(super) fn lift_fence(&mut self) {
