@@ -176,7 +176,12 @@ impl<H: History> Machine for Shard<H> {
         child
     }
 
-    fn lead(&mut self, _: Now, leading: bool) {
+    fn lead(&mut self, now: Now, leading: bool) {
+        if leading && !self.restored {
+            // Claims that only this election committed may have lain in the log for long.
+            let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
+            self.book.ticket_ages(now, since).for_each(drop);
+        }
         let closed = std::mem::replace(&mut self.desk, leading.then(|| Desk::new(self.tuning.clone())));
         for (requester, replies) in closed.into_iter().flat_map(Desk::close) {
             self.redirects.entry(requester).or_default().extend(replies);
