@@ -42,10 +42,18 @@ pub enum Bug {
     HistoryAhead,
     /// A starting replica trusts its disk.
     SkipRejoin,
+    /// A replica that has rejoined votes in the highest term that it was told of.
+    VoteTwice,
+    /// A starting replica does not ask a learner whose promotion is pending.
+    SkipPromoted,
+    /// A leader confirms every batch of reads under the same context.
+    ReuseRead,
+    /// A starting replica asks nobody outside its group.
+    NoBystanders,
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 9] = [
+    pub const ALL: [(&str, Bug); 13] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -55,6 +63,10 @@ impl Bug {
         ("read-without-quorum", Bug::ReadWithoutQuorum),
         ("history-ahead", Bug::HistoryAhead),
         ("skip-rejoin", Bug::SkipRejoin),
+        ("vote-twice", Bug::VoteTwice),
+        ("skip-promoted", Bug::SkipPromoted),
+        ("reuse-read", Bug::ReuseRead),
+        ("no-bystanders", Bug::NoBystanders),
     ];
 }
 

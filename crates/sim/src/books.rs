@@ -111,7 +111,7 @@ impl Books {
         }
     }
 
-    fn was_accepted(&self, id: PaymentId, by: Moment) -> bool {
+    pub fn was_accepted(&self, id: PaymentId, by: Moment) -> bool {
         self.accepted.get(&id).is_some_and(|(moment, _)| *moment <= by)
     }
 

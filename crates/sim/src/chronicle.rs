@@ -1,7 +1,8 @@
 //! What has truly become of each Raft group, pieced together by watching every disk and every replica.
 //!
-//! It checks that nothing is applied before a majority has synced it, and that replicas agree. It also
-//! knows which disks have forgotten something, so that the faults can stay within what is promised.
+//! It checks that nothing is applied before a majority has synced it, that a term has one leader, and that
+//! replicas agree. It also knows which disks have forgotten something, so that the faults can stay within
+//! what is promised.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,8 @@ pub struct Group {
     pub earlier_membership: Membership,
     /// Members whose disks are old or gone. Once one has rejoined, this holds the index that it must reach.
     forgetful: BTreeMap<ReplicaId, Option<u64>>,
+    /// Of each term.
+    leaders: BTreeMap<u64, NodeId>,
     audits: BTreeMap<u64, (Audit, BTreeSet<NodeId>)>,
 }
 
@@ -57,6 +60,10 @@ impl Chronicle {
                     "{id} on {node}"
                 );
             }
+            if route.leader == Some(node) {
+                let first = *group.leaders.entry(route.term).or_insert(node);
+                assert!(first == node, "{first} and {node} both led {id} in term {}", route.term);
+            }
             if applied.is_multiple_of(AUDIT_EVERY) && id != GroupId::DIRECTORY {
                 group.compare(node, applied, || lane.inspection(id).expect("it has a state").audit);
             }
@@ -73,9 +80,11 @@ impl Chronicle {
             let parent =
                 self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, parent)| parent);
             let forgetful = parent.map(|parent| parent.forgetful.clone()).unwrap_or_default();
-            let (earlier_membership, audits) = (membership.clone(), BTreeMap::new());
-            self.groups
-                .insert(id, Group { applied, range, membership, earlier_membership, forgetful, audits });
+            let (earlier_membership, (leaders, audits)) = (membership.clone(), Default::default());
+            self.groups.insert(
+                id,
+                Group { applied, range, membership, earlier_membership, forgetful, leaders, audits },
+            );
             return;
         };
         for index in group.applied + 1..=applied {

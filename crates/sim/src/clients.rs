@@ -53,7 +53,13 @@ impl World {
         if self.clients.hushed {
             return self.clients.dormant.push(question);
         }
-        let Some(server) = self.any_running() else { return self.ask_again(question, Duration::ZERO) };
+        match self.any_running() {
+            Some(server) => self.call(server, question),
+            None => self.ask_again(question, Duration::ZERO),
+        }
+    }
+
+    pub fn call(&mut self, server: usize, question: Question<Payment>) {
         if let Question::Submit(payment) = &question {
             self.books.note_submission(payment);
         }

@@ -195,11 +195,12 @@ impl World {
         self.later(outage, Sequel::Start(server));
     }
 
-    pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) {
+    /// Returns false if it was only a crash, because the victim's groups could not bear more.
+    pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) -> bool {
         self.crash_for(victim, outage);
         let server = &mut self.servers[victim];
         if !server.node.is_some_and(|node| self.chronicle.try_to_forget(node)) {
-            return;
+            return false;
         }
         reached("fault: a disk rolled back");
         tracing::info!(node = ?server.node, backup, "rolled back");
@@ -214,9 +215,10 @@ impl World {
         }
         server.drive.borrow_mut().restore(image);
         server.view = view;
+        true
     }
 
-    fn lose_disk(&mut self, victim: usize, for_good: bool) {
+    pub fn lose_disk(&mut self, victim: usize, for_good: bool) {
         let server = &mut self.servers[victim];
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");

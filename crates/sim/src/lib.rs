@@ -3,7 +3,7 @@
 //! It runs the lanes that ship: validator, ledger, replicas, directory and Raft. Everything else follows
 //! from a seed, so whatever goes wrong goes wrong again, the same way, with a trace.
 //!
-//! - `mix` draws the kind of run, and `script` plays it;
+//! - `mix` draws the kind of run, and `script` plays it; `attacks` are scripts for what chance does not find;
 //! - `server`, `network`, `disk` and `clock` stand in for the machines;
 //! - `workload` and `clients` ask, `faults` and `ambush` break things, and `operator` reshapes the cluster;
 //! - `books` judges every answer, `chronicle` every replica, and `claims` how long claims last.
@@ -12,6 +12,7 @@
 
 mod agenda;
 mod ambush;
+mod attacks;
 mod books;
 mod chronicle;
 mod claims;
@@ -29,4 +30,5 @@ mod server;
 mod workload;
 mod world;
 
-pub use report::{Report, Violation, run, run_all};
+pub use attacks::Attack;
+pub use report::{Report, Violation, run, run_all, run_attack};

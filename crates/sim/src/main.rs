@@ -5,7 +5,7 @@ use std::{ops::Range, process::ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
-use tollgate_sim::Report;
+use tollgate_sim::{Attack, Report, run, run_all, run_attack};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,9 @@ struct Args {
     /// One seed, or FROM..TO, which leaves out TO.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    /// Play this script instead of random faults.
+    #[arg(long)]
+    attack: Option<Attack>,
     /// Tell what happens in one seed: faults and leaders (info), questions too (debug), or all (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -61,9 +64,11 @@ fn main() -> anyhow::Result<ExitCode> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
 
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
-    let report = tollgate_sim::run_all(args.seeds, args.stop_after, |report| {
+    let report = run_all(args.seeds, args.stop_after, |seed| {
+        let report = args.attack.map_or_else(|| run(seed), |attack| run_attack(attack, seed));
         report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
         progress.inc(1);
+        report
     });
     progress.finish_and_clear();
 

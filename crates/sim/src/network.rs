@@ -39,6 +39,12 @@ impl Weather {
         }
     }
 
+    pub fn fair(dice: &mut Dice) -> Self {
+        let mut weather = Self { jitter: dice.millis(0.01..=1.0), relayed: false, ..Self::draw(dice) };
+        weather.clear_up();
+        weather
+    }
+
     pub fn clear_up(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }
@@ -51,6 +57,21 @@ pub struct Cut {
     pub to: Vec<NodeId>,
     /// Only those among the replicas of this group.
     pub only: Option<GroupId>,
+}
+
+impl Cut {
+    fn lies_in_the_way(&self, sender: NodeId, receiver: NodeId, message: &Message) -> bool {
+        let group = if let Message::Replica(message) = message { Some(message.group()) } else { None };
+        self.from.contains(&sender)
+            && self.to.contains(&receiver)
+            && (self.only.is_none() || self.only == group)
+    }
+}
+
+/// Keeps a copy of all that is sent one way, whether or not it gets through.
+pub struct Tap {
+    pub way: Cut,
+    pub copies: Vec<Packet>,
 }
 
 #[derive(Debug, Clone)]
@@ -82,11 +103,11 @@ impl World {
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {
         let (weather, receiver) = (self.mix.weather, packet.via.unwrap_or(packet.to));
-        let group =
-            if let Message::Replica(message) = &packet.message { Some(message.group()) } else { None };
-        let is_cut = self.cuts.iter().any(|Cut { from, to, only }| {
-            from.contains(&sender) && to.contains(&receiver) && (only.is_none() || *only == group)
-        });
+        let is_in_the_way = |cut: &Cut| cut.lies_in_the_way(sender, receiver, &packet.message);
+        if let Some(tap) = self.tap.as_mut().filter(|tap| is_in_the_way(&tap.way)) {
+            tap.copies.push(packet.clone());
+        }
+        let is_cut = self.cuts.iter().any(is_in_the_way);
         if sender != receiver && (is_cut || self.dice.chance(weather.lost_share)) {
             return;
         }

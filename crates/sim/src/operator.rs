@@ -175,7 +175,7 @@ impl World {
         }
     }
 
-    fn order(&mut self, group: GroupId, step: Step) {
+    pub fn order(&mut self, group: GroupId, step: Step) {
         let known = &self.chronicle.groups[&group];
         let order = Order { group, range: known.range, version: known.membership.version, step };
         (0..self.servers.len()).for_each(|server| self.feed(server, group.lane_key(), Input::Order(order)));

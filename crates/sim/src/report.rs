@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::world::World;
+use crate::{Attack, mix::Mix, world::World};
 
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -39,9 +39,17 @@ impl fmt::Display for Violation {
 }
 
 pub fn run(seed: u64) -> Report {
+    judge(seed, World::new(seed, Mix::draw), World::play)
+}
+
+/// The seed draws only timings and sizes.
+pub fn run_attack(attack: Attack, seed: u64) -> Report {
+    judge(seed, World::new(seed, |dice| attack.mix(dice)), |world| attack.play(world))
+}
+
+fn judge(seed: u64, mut world: World, play: impl FnOnce(&mut World)) -> Report {
     tollgate_probe::take_reached();
-    let mut world = World::new(seed);
-    let violation = catch_unwind(AssertUnwindSafe(|| world.play())).err().map(|panic| {
+    let violation = catch_unwind(AssertUnwindSafe(|| play(&mut world))).err().map(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Violation { seed, at_ms: world.agenda.now().as_millis(), what: text.unwrap_or("a panic").to_owned() }
     });
@@ -59,12 +67,11 @@ pub fn run(seed: u64) -> Report {
 }
 
 /// Runs seeds on all cores, lowest first, and starts no more once `most_violations` have failed.
-pub fn run_all(seeds: Range<u64>, most_violations: usize, each: impl Fn(&Report) + Sync) -> Report {
+pub fn run_all(seeds: Range<u64>, most_violations: usize, run: impl Fn(u64) -> Report + Sync) -> Report {
     let violations = AtomicUsize::new(0);
     let seeds = seeds.take_while(|_| violations.load(Ordering::Relaxed) < most_violations);
-    let reports = seeds.par_bridge().map(run).inspect(|report| {
+    let reports = seeds.par_bridge().map(&run).inspect(|report| {
         violations.fetch_add(report.violations, Ordering::Relaxed);
-        each(report);
     });
     let mut total = reports.reduce(Report::default, Report::merge);
     total.failures.sort_by_key(|failure| failure.seed);

@@ -24,6 +24,7 @@ impl World {
     /// At the first violation.
     pub fn play(&mut self) {
         tracing::info!(mix = ?self.mix);
+        self.start_founders();
         self.begin();
         self.run_until(self.mix.storm);
         self.finish();

@@ -71,10 +71,14 @@ impl Workload {
         plan
     }
 
-    fn mint(&mut self) -> Option<Vec<Planned>> {
+    pub fn new_mint(&mut self) -> Payment {
         let count = self.dice.number(1..=12);
         let outputs = self.share_out(1 << 32, count);
-        Some(vec![submit(self.seal(Draft::mint(0, outputs)))])
+        self.seal(Draft::mint(0, outputs))
+    }
+
+    fn mint(&mut self) -> Option<Vec<Planned>> {
+        Some(vec![submit(self.new_mint())])
     }
 
     fn pay(&mut self) -> Option<Vec<Planned>> {

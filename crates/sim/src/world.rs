@@ -16,7 +16,7 @@ use crate::dice::Dice;
 use crate::disk::Queue;
 use crate::faults::{Fault, Sequel};
 use crate::mix::Mix;
-use crate::network::{Cut, Packet};
+use crate::network::{Cut, Packet, Tap};
 use crate::operator::profile;
 use crate::server::{Place, Server};
 use crate::workload::Workload;
@@ -46,6 +46,7 @@ pub struct World {
     /// The token of each server that has asked to join.
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
+    pub tap: Option<Tap>,
     pub workload: Workload,
     pub clients: Clients,
     pub books: Books,
@@ -63,9 +64,9 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, draw: impl FnOnce(&mut Dice) -> Mix) -> Self {
         let mut dice = Dice::new(seed);
-        let mix = Mix::draw(&mut dice);
+        let mix = draw(&mut dice);
         let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
         let profiles = (0..mix.founders).map(|number| profile(number, (number % mix.zones).to_string()));
         let genesis = Genesis::lay_out(ledger, profiles.collect(), mix.replication, Vec::new(), mix.settings)
@@ -81,6 +82,7 @@ impl World {
             genesis,
             joining: BTreeMap::new(),
             cuts: Vec::new(),
+            tap: None,
             clients: Clients::default(),
             books: Books::default(),
             chronicle: Chronicle::default(),
@@ -94,12 +96,15 @@ impl World {
         }
     }
 
-    /// Starts the founders, and all that recurs.
-    pub fn begin(&mut self) {
+    pub fn start_founders(&mut self) {
         for server in 0..self.servers.len() {
             self.back_up(server);
             self.start(server);
         }
+    }
+
+    /// Sets going all that recurs.
+    pub fn begin(&mut self) {
         self.recur(self.mix.episode_gap, Event::Episode);
         self.recur(self.mix.fault_gap, Event::Fault);
         self.recur(self.mix.change_gap, Event::Change);
@@ -107,13 +112,18 @@ impl World {
     }
 
     pub fn run_until(&mut self, end: Time) {
-        while let Some(event) = self.agenda.next_before(end) {
-            let _span = tracing::info_span!("", ms = self.agenda.now().as_micros() as f64 / 1e3).entered();
-            self.events += 1;
-            assert!(self.events < MOST_EVENTS, "something spins");
-            self.fingerprint.update(&self.agenda.now().subsec_nanos().to_le_bytes());
-            self.happen(event);
-        }
+        while self.step(end) {}
+    }
+
+    /// Lets the next event happen, and returns whether there was one before `end`.
+    pub fn step(&mut self, end: Time) -> bool {
+        let Some(event) = self.agenda.next_before(end) else { return false };
+        let _span = tracing::info_span!("", ms = self.agenda.now().as_micros() as f64 / 1e3).entered();
+        self.events += 1;
+        assert!(self.events < MOST_EVENTS, "something spins");
+        self.fingerprint.update(&self.agenda.now().subsec_nanos().to_le_bytes());
+        self.happen(event);
+        true
     }
 
     fn happen(&mut self, event: Event) {

@@ -5,10 +5,22 @@ use std::process::Command;
 use serde_json::Value;
 use tollgate_probe::Bug;
 
-fn simulate(bug: Option<&str>, seeds: &str) -> Value {
+/// Chance does not find these in any time that we would wait.
+fn attack_for(bug: Bug) -> Option<&'static str> {
+    match bug {
+        Bug::VoteTwice => Some("second-vote"),
+        Bug::SkipPromoted => Some("hidden-promotion"),
+        Bug::ReuseRead => Some("replayed-read"),
+        Bug::NoBystanders => Some("revival"),
+        _ => None,
+    }
+}
+
+fn simulate(bug: Option<&str>, attack: Option<&str>, seeds: &str) -> Value {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-sim"));
     command
         .args(["--seeds", seeds, "--stop-after", "1", "--json"])
+        .args(attack.map(|attack| format!("--attack={attack}")))
         .envs(bug.map(|bug| ("TOLLGATE_PLANT", bug)));
     let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
     serde_json::from_str(output.lines().last().unwrap()).unwrap()
@@ -16,11 +28,16 @@ fn simulate(bug: Option<&str>, seeds: &str) -> Value {
 
 #[test]
 fn every_planted_bug_is_caught() {
-    for (bug, _) in Bug::ALL {
-        let report = simulate(Some(bug), "0..10000");
+    for (bug, kind) in Bug::ALL {
+        let attack = attack_for(kind);
+        let report = simulate(Some(bug), attack, "0..10000");
         assert_ne!(report["violations"], 0, "{bug} was not caught");
         let (seed, what) = (&report["failures"][0]["seed"], report["failures"][0]["what"].as_str().unwrap());
         println!("{bug:<20} seed {seed}: {}", what.lines().next().unwrap());
-        assert_eq!(simulate(None, &seed.to_string())["violations"], 0, "that seed fails without the bug too");
+        assert_eq!(
+            simulate(None, attack, &seed.to_string())["violations"],
+            0,
+            "that seed fails without the bug too"
+        );
     }
 }

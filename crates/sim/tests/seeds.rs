@@ -1,6 +1,7 @@
 //! A few hundred seeds. `tollgate-sim` runs more.
 
-use tollgate_sim::{run, run_all};
+use clap::ValueEnum;
+use tollgate_sim::{Attack, run, run_all, run_attack};
 
 /// A run that never gets to these says nothing about them.
 const MUST_BE_REACHED: &[&str] = &[
@@ -50,7 +51,7 @@ const MUST_BE_REACHED: &[&str] = &[
 
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
-    let report = run_all(0..300, 1, |_| {});
+    let report = run_all(0..300, 1, run);
     assert_eq!(report.failures, []);
     let missed: Vec<_> = MUST_BE_REACHED.iter().filter(|it| !report.reached.contains_key(*it)).collect();
     assert!(missed.is_empty(), "never reached: {missed:?}");
@@ -58,10 +59,17 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
 }
 
+#[test]
+fn every_attack_is_withstood() {
+    for &attack in Attack::value_variants() {
+        assert_eq!(run_all(0..8, 1, |seed| run_attack(attack, seed)).failures, [], "{attack:?}");
+    }
+}
+
 /// Each once found a bug: see `journal/bugs.md`.
 #[test]
 fn seeds_that_found_rare_bugs_pass() {
-    for seed in [39_177, 50_953, 52_581, 60_287, 62_028, 74_300, 158_734] {
+    for seed in [39_177, 50_953, 52_581, 60_287, 62_028, 74_300, 131_886, 158_734, 185_017] {
         assert_eq!(run(seed).failures, []);
     }
 }

@@ -74,8 +74,8 @@ impl ReplicaId {
 impl GroupId {
     pub const DIRECTORY: Self = Self(1 << 48);
 
-    pub fn shard(first: u32, lane_key: u8) -> Self {
-        Self(1 << 40 | u64::from(first) << 8 | u64::from(lane_key))
+    pub const fn shard(first: u32, lane_key: u8) -> Self {
+        Self(1 << 40 | (first as u64) << 8 | lane_key as u64)
     }
 
     /// The first prefix of the shard's range.

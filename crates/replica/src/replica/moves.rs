@@ -97,6 +97,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         } else if self.is_caught_up(io, learner.id) {
             // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
             self.lent_until = io.now;
+            reached("move: a promotion proposed");
             self.propose_change(Change::Promote(learner.id));
         }
     }

@@ -203,10 +203,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     /// The other voters, by the newest membership that anyone has shown.
     fn witnesses(&self, inquiry: &Inquiry) -> Vec<ReplicaId> {
-        let Testimony { membership: newest, promoted, .. } = self.testimony();
-        let promoted_elsewhere =
-            inquiry.answers.values().flatten().flat_map(|it| it.promoted.iter().copied());
-        let voters = newest.voters().chain(promoted).chain(promoted_elsewhere);
+        let own = self.testimony();
+        let (newest, testimonies) = (&own.membership, inquiry.answers.values().flatten().chain([&own]));
+        let promoted = testimonies.flat_map(|testimony| testimony.promoted.iter().copied());
+        let voters = newest.voters().chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
         voters.filter(|&id| id != self.id && !newest.has_removed(id)).collect()
     }
 
@@ -225,10 +225,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     /// Asks the bystanders, and returns whether they and the `silent` voters have answered or had their time.
     fn has_listened(&mut self, io: &mut Io<D>, members: &Membership, silent: &[NodeId]) -> bool {
-        let has_joined = self.standing.has_joined();
+        let is_starting = !self.standing.has_joined() && !planted(Bug::NoBystanders);
         let inquiry = self.standing.inquiry.as_mut().expect("it is waiting");
         let canvass = inquiry.canvass.get_or_insert_with(|| {
-            let outsiders = io.bystanders.iter().filter(|&&node| !has_joined && members.on(node).is_none());
+            let outsiders = io.bystanders.iter().filter(|&&node| is_starting && members.on(node).is_none());
             let canvass = Canvass { began: io.now, silent: outsiders.copied().collect() };
             canvass.ask(io, self.group);
             canvass
@@ -268,7 +268,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if !self.standing.has_joined() {
             let raft = &mut self.raft.raft;
             raft.become_follower(term.max(raft.term), raft::INVALID_ID);
-            if raft.vote == raft::INVALID_ID {
+            if raft.vote == raft::INVALID_ID && !planted(Bug::VoteTwice) {
                 raft.vote = raft.id;
             }
             self.standing.horizon = Some(horizon);

@@ -68,7 +68,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }
-            let context = encode(&(io.token(), io.incarnation));
+            let number = if planted(Bug::ReuseRead) { 0 } else { io.token() };
+            let context = encode(&(number, io.incarnation));
             self.raft.read_index(context.clone());
             serving.read = Some(Read::Asked { context });
         }

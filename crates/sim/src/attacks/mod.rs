@@ -1,0 +1,183 @@
+//! Scripts that each aim at one rule, where chance would need too many coincidences.
+//!
+//! Every attack stays within what is assumed, and the usual judges watch it. It ends as any run does, so all must
+//! come right afterwards. Planted bugs show that the attacks can succeed.
+
+mod stage;
+
+use std::time::Duration;
+
+use tollgate_directory::Settings;
+use tollgate_payment::Question;
+use tollgate_topology::{NodeId, Step};
+
+use self::stage::{MOMENT, SHARD, Stage};
+use crate::{dice::Dice, mix::Mix, network::Weather, world::World};
+
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+pub enum Attack {
+    /// A voter forgets its vote, and is asked again in the same term
+    SecondVote,
+    /// A voter forgets a promotion, and the only other old voter never saw it committed
+    HiddenPromotion,
+    /// A deposed leader gets copies of the replies that confirmed an earlier read
+    ReplayedRead,
+    /// A shard and the directory move away, and all their former members come back on old disks
+    Revival,
+    /// Much the same, but they are cut off, and only the saved view of one tells of the move
+    RevivalInTheDark,
+    /// The longest log is on a disk that cannot be vouched for, and a voter is dead
+    StrandedTail,
+}
+
+impl Attack {
+    pub(crate) fn mix(self, dice: &mut Dice) -> Mix {
+        let (replication, founders) = match self {
+            Self::SecondVote | Self::StrandedTail => (5, 5),
+            Self::ReplayedRead => (3, 3),
+            Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark => (3, 6),
+        };
+        let drawn = Mix::draw(dice);
+        Mix {
+            replication,
+            founders,
+            zones: 1,
+            settings: Settings {
+                balancing: false,
+                grace_s: 30,
+                replicas_per_node: Some(1),
+                ..drawn.settings
+            },
+            weather: Weather::fair(dice),
+            log_delay: dice.millis(0.1..=5.0),
+            storm: Duration::MAX,
+            headless: false,
+            quitter_share: 0.0,
+            ..drawn
+        }
+    }
+
+    pub(crate) fn play(self, world: &mut World) {
+        let mut stage = Stage::set(world);
+        match self {
+            Self::SecondVote => second_vote(&mut stage),
+            Self::HiddenPromotion => hidden_promotion(&mut stage),
+            Self::ReplayedRead => replayed_read(&mut stage),
+            Self::Revival => revival(&mut stage),
+            Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
+            Self::StrandedTail => stranded_tail(&mut stage),
+        }
+        stage.clear();
+    }
+}
+
+/// With three voters the first candidate has won or lost before it answers the forgetful one. It takes five.
+fn second_vote(stage: &mut Stage) {
+    let [forgetful, fickle, loyal, first, second] = stage.members();
+    stage.link_only(&[]);
+    stage.wait(Duration::from_secs(3));
+    let (term, backup) = (stage.term_on(first) + 1, stage.back_up(forgetful));
+
+    // The first candidate gets two votes of three. Its request for the third is held up.
+    stage.link_only(&[(first, forgetful), (first, fickle)]);
+    stage.wait_for("a first candidate", |stage| stage.term_on(first) == term);
+    stage.link_only(&[(first, forgetful)]);
+    stage.tap(&[first], fickle);
+    stage.slow_down(first);
+    stage.wait(MOMENT);
+    let request = stage.untap();
+
+    stage.roll_back(forgetful, backup);
+    stage.link_only(&[fickle, loyal, first, second].map(|other| (forgetful, other)));
+    stage.wait_for("the rejoin", |stage| stage.has_joined(forgetful));
+
+    // The second stands in the same term, and would have its third vote from the forgetful one.
+    stage.link_only(&[(second, loyal), (second, fickle)]);
+    stage.wait_for("a second candidate", |stage| stage.term_on(second) == term);
+    stage.link_only(&[(second, loyal), (second, forgetful), (first, fickle)]);
+    stage.deliver(request);
+    stage.wait(MOMENT);
+}
+
+/// With two voters, the leader and its new voter are a majority that leaves out the other.
+fn hidden_promotion(stage: &mut Stage) {
+    let ([leader, ignorant, dropped], [promoted, ..]) = (stage.members(), stage.outsiders::<3>());
+    stage.silence_directory();
+    stage.link_only(&[(leader, ignorant), (leader, promoted)]);
+    stage.order(SHARD, Step::Drop(dropped), |members| members.on(dropped).is_none());
+    stage.wait(MOMENT);
+    let backup = stage.back_up(leader);
+
+    stage.order(SHARD, Step::Move { from: None, to: promoted }, |members| members.on(promoted).is_some());
+    stage.wait_for("the promotion", |stage| stage.has_reached("move: a promotion proposed"));
+    stage.cut_one_way(leader, ignorant);
+    stage.wait_for("its commit", |stage| !stage.membership(SHARD).is_moving());
+    stage.link_only(&[(leader, promoted)]);
+    let payment = stage.pay(leader);
+
+    stage.roll_back(leader, backup);
+    stage.link_only(&[(leader, ignorant)]);
+    stage.pester(&[leader, ignorant], payment);
+}
+
+fn replayed_read(stage: &mut Stage) {
+    let [deposed, heir, other] = stage.members();
+    let unsent = stage.new_mint().id();
+    stage.tap(&[heir, other], deposed);
+    stage.ask(deposed, Question::Status(unsent));
+    stage.wait(MOMENT);
+    let replies = stage.untap();
+
+    stage.link_only(&[(heir, other)]);
+    stage.slow_down(deposed);
+    let payment = stage.pay(heir);
+    stage.ask(deposed, Question::Status(payment));
+    stage.wait(MOMENT);
+    stage.deliver(replies);
+    stage.wait(MOMENT);
+}
+
+/// They revive the directory too, so no news comes from there.
+fn revival(stage: &mut Stage) {
+    let (former, present): ([NodeId; 3], [NodeId; 3]) = (stage.members(), stage.outsiders());
+    let backups = former.map(|node| stage.back_up(node));
+    former.into_iter().zip(present).for_each(|(from, to)| stage.hand_on(from, to));
+    let payment = stage.pay(present[0]);
+
+    former.into_iter().zip(backups).for_each(|(node, backup)| stage.roll_back(node, backup));
+    stage.pester(&former, payment);
+}
+
+/// The two that left are a majority of the old members, so the one that stayed must tell them.
+fn revival_in_the_dark(stage: &mut Stage) {
+    let (former @ [one, two, stayed], present): ([NodeId; 3], [NodeId; 3]) =
+        (stage.members(), stage.outsiders());
+    let backups = former.map(|node| stage.back_up(node));
+    [one, two].into_iter().zip(present).for_each(|(from, to)| stage.hand_on(from, to));
+    let payment = stage.pay(present[0]);
+    stage.wait(Duration::from_secs(3));
+
+    stage.link_only(&[]);
+    stage.put_view_in_backup(stayed, backups[2]);
+    former.into_iter().zip(backups).for_each(|(node, backup)| stage.roll_back(node, backup));
+    stage.silence_directory();
+    stage.link_only(&[(one, two), (one, stayed), (two, stayed)]);
+    stage.pester(&former, payment);
+}
+
+/// Waiting for a candidate with that tail would use up a good part of a claim's 10 s.
+fn stranded_tail(stage: &mut Stage) {
+    let [leader, dead, survivors @ ..] = stage.members::<5>();
+    stage.link_only(&[]);
+    let mint = stage.new_mint();
+    stage.ask(leader, Question::Submit(mint));
+    stage.wait(MOMENT);
+
+    let backup = stage.back_up(leader);
+    stage.roll_back(leader, backup);
+    stage.destroy(dead);
+    survivors.into_iter().for_each(|node| stage.restart_vouched_for(node));
+    stage.world.cuts.clear();
+    stage.wait_for("a leader", |stage| survivors.iter().any(|&node| stage.leads(node)));
+    assert!(!stage.has_reached("rejoin: asked afresh"), "the tail held up the election");
+}
