@@ -138,7 +138,7 @@ pub enum Reply {
     /// To a read of a coin.
     Spent,
     /// The write waits for a coin or a parent, however fast the shard is. Another reply follows.
-    Parked,
+    Parked { for_parent: bool },
     /// Not now. An earlier copy of the request may still take effect.
     Busy(RetryReason),
     /// This node does not lead a shard with that ID. The request may still take effect.

@@ -45,6 +45,8 @@ pub(crate) struct Contact {
     period: Period,
     /// The replies of the last period, if that showed congestion.
     congested: Option<usize>,
+    /// When the latest write that it has answered was sent.
+    reached: Now,
 }
 
 #[derive(Default)]
@@ -53,6 +55,7 @@ pub(crate) struct Period {
     replies: usize,
     writes: usize,
     slow_writes: usize,
+    reached: Now,
 }
 
 impl Period {
@@ -62,12 +65,18 @@ impl Period {
         self.writes += usize::from(write.is_some());
         self.slow_writes += usize::from(write > Some(STANDING_DELAY));
     }
+
+    /// A write that was sent at this time has been through the log.
+    pub fn reach(&mut self, sent: Now) {
+        self.reached = self.reached.max(sent);
+    }
 }
 
 impl Contact {
     /// The leader has spoken, perhaps by way of the detour.
     pub fn heard(&mut self, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
+        self.reached = self.reached.max(replies.reached);
         self.period.replies += replies.replies;
         self.period.writes += replies.writes;
         self.period.slow_writes += replies.slow_writes;
@@ -125,7 +134,13 @@ impl Contact {
         self.congested.map(|replies| ((replies + SPARE_CALLS).saturating_sub(owed), RetryReason::Overloaded))
     }
 
-    pub fn is_congested(&self) -> bool {
+    /// Whether a request that was sent at this time most likely stands in its queue: it is congested, and has
+    /// answered no later write.
+    pub fn has_queued(&self, sent: Now) -> bool {
+        self.is_congested() && self.reached <= sent
+    }
+
+    fn is_congested(&self) -> bool {
         self.congested.is_some()
     }
 

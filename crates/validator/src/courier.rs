@@ -16,8 +16,8 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 use crate::contact::{Contact, Period, restraint};
 
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// Longer than a shard lets a request wait.
-const RESEND_PARKED_AFTER: Duration = Duration::from_millis(2500);
+/// Longer than a shard waits for a parent. A wait for a coin is short, so there silence means a lost reply.
+const RESEND_ORPHAN_AFTER: Duration = Duration::from_millis(2500);
 /// Far below what a link will carry. A message beyond that would be lost each time that it was sent.
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
@@ -55,7 +55,10 @@ struct Outstanding<T> {
     request: Request,
     /// The shard and the leader that it was meant for. `None` if it has to go again.
     sent_to: Option<(NodeId, GroupId)>,
+    resend_at: Now,
     sent: Now,
+    /// It has gone more than once, so a reply may be to an earlier copy.
+    copied: bool,
     /// The leader has it, and its delay says nothing about the shard.
     parked: bool,
 }
@@ -109,7 +112,8 @@ impl<T> Courier<T> {
         if sent_to.is_none() {
             self.probe(now, request.op.prefix());
         }
-        self.calls.insert(Outstanding { purpose, request, sent_to, sent: now, parked: false });
+        let (resend_at, copied, parked) = (now + RESEND_AFTER, false, false);
+        self.calls.insert(Outstanding { purpose, request, sent_to, resend_at, sent: now, copied, parked });
     }
 
     pub fn tell(&mut self, op: Op) {
@@ -126,14 +130,20 @@ impl<T> Courier<T> {
     pub fn take_reply(&mut self, now: Now, call: u64, reply: &Reply) -> Option<(T, Op)> {
         let place = (call & ((1 << PLACE_BITS) - 1)) as usize;
         let outstanding = self.calls.get_mut(place).filter(|it| it.request.call == call)?;
-        if *reply == Reply::Parked {
+        if let Reply::Parked { for_parent } = *reply {
+            if for_parent {
+                outstanding.resend_at = outstanding.sent + RESEND_ORPHAN_AFTER;
+            }
             outstanding.parked = true;
             return None;
         }
         if *reply != Reply::Elsewhere {
-            let Outstanding { purpose, request, sent, parked, .. } = self.calls.remove(place);
+            let Outstanding { purpose, request, sent, copied, parked, .. } = self.calls.remove(place);
             let logged = matches!((&request.op, reply), (Op::Write(_), Reply::Granted | Reply::Accepted));
             self.replies.count((logged && !parked).then(|| now - sent));
+            if logged && !copied {
+                self.replies.reach(sent);
+            }
             return Some((purpose, request.op));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
@@ -213,11 +223,11 @@ impl<T> Courier<T> {
             let position = self.map.position(call.request.op.prefix());
             let route = &self.map.routes()[position];
             *owed[position].get_or_insert(0) += usize::from(!call.parked);
-            let is = |state: fn(&Contact) -> bool| self.contacts.get(&route.group).is_some_and(state);
-            // What a congested shard owes is most likely in its queue, where a copy would only add to it.
-            let overdue = now >= call.sent + if call.parked { RESEND_PARKED_AFTER } else { RESEND_AFTER };
-            let lost = overdue && (!is(Contact::is_congested) || !wanted(&call.purpose));
-            if lost || (call.sent_to != destination(route) && !is(|contact| contact.leaderless)) {
+            let is = |state: &dyn Fn(&Contact) -> bool| self.contacts.get(&route.group).is_some_and(state);
+            // A copy would only add to the queue.
+            let lost =
+                now >= call.resend_at && (!is(&|it| it.has_queued(call.sent)) || !wanted(&call.purpose));
+            if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {
                 due.push((call.request.call, place));
             }
         }
@@ -227,7 +237,8 @@ impl<T> Courier<T> {
             if wanted(&self.calls[place].purpose) {
                 let sent_to = self.send(self.calls[place].request.clone());
                 let call = &mut self.calls[place];
-                (call.sent_to, call.sent, call.parked) = (sent_to, now, false);
+                (call.sent_to, call.sent, call.resend_at) = (sent_to, now, now + RESEND_AFTER);
+                (call.copied, call.parked) = (true, false);
             } else {
                 self.calls.remove(place);
             }
@@ -319,7 +330,7 @@ mod tests {
         (0..100).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, Op::Write(write.clone())));
         let calls: Vec<u64> = courier.outbox[&group].iter().map(|request| request.call).collect();
         for &call in calls.iter().filter(|_| were_parked) {
-            assert_eq!(courier.take_reply(Now::ZERO, call, &Reply::Parked), None);
+            assert_eq!(courier.take_reply(Now::ZERO, call, &Reply::Parked { for_parent: true }), None);
         }
 
         let later = Duration::from_millis(500);
@@ -358,6 +369,38 @@ mod tests {
     fn parked_writes_do_not_make_a_shard_look_congested() {
         assert!(!admits_after_slow_writes(false));
         assert!(admits_after_slow_writes(true));
+    }
+
+    fn ask_to_abort(courier: &mut Courier<()>, at_ms: u64) -> u64 {
+        let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+        courier.ask(Duration::from_millis(at_ms), (), ClientId(1), true, Op::Write(write));
+        calls_sent(courier)[0]
+    }
+
+    fn calls_sent(courier: &mut Courier<()>) -> Vec<u64> {
+        std::mem::take(&mut courier.outbox).into_values().flatten().map(|request| request.call).collect()
+    }
+
+    #[test]
+    fn a_rival_is_sent_again_sooner_than_an_orphan() {
+        let (mut courier, _) = to_one_shard();
+        let [rival, orphan] = [0, 0].map(|at_ms| ask_to_abort(&mut courier, at_ms));
+        courier.take_reply(Now::ZERO, rival, &Reply::Parked { for_parent: false });
+        courier.take_reply(Now::ZERO, orphan, &Reply::Parked { for_parent: true });
+        courier.review(RESEND_AFTER, true, |()| true);
+        assert_eq!(calls_sent(&mut courier), [rival]);
+    }
+
+    #[test]
+    fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
+        let (mut courier, group) = to_one_shard();
+        let [lost, answered, _queued] = [0, 10, 20].map(|at_ms| ask_to_abort(&mut courier, at_ms));
+        let later = Duration::from_millis(1100);
+        courier.take_reply(later, answered, &Reply::Accepted);
+        courier.heard(later, group);
+        courier.watch_shards(later, &[Some(2)]);
+        courier.review(later, true, |()| true);
+        assert_eq!(calls_sent(&mut courier), [lost]);
     }
 
     #[test]

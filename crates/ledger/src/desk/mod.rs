@@ -222,7 +222,8 @@ impl Desk {
             Err(reply) => return pending.caller.reply(&mut self.replies, reply),
         };
         if is_new {
-            pending.caller.reply(&mut self.replies, Reply::Parked);
+            let for_parent = matches!(awaited, Awaited::Parent(_));
+            pending.caller.reply(&mut self.replies, Reply::Parked { for_parent });
         }
         self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
         if self.parking.bytes() > self.tuning.max_parked_bytes {

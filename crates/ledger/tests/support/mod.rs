@@ -61,7 +61,7 @@ impl Leader {
 
     pub fn reply(&mut self, call: usize) -> Option<Reply> {
         let replies = self.shard.take_replies().flat_map(|(_, replies)| replies);
-        for (call, reply) in replies.filter(|(_, reply)| *reply != Reply::Parked) {
+        for (call, reply) in replies.filter(|(_, reply)| !matches!(reply, Reply::Parked { .. })) {
             assert_eq!(self.replies[call as usize].replace(reply), None, "a request is answered once");
         }
         self.replies[call]
