@@ -114,7 +114,7 @@ impl<H: History> Shard<H> {
         };
         for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
             oldest = oldest.max(age);
-            if self.desk.as_ref().is_some_and(|desk| age >= desk.resolves_after(coin)) {
+            if self.desk.as_ref().is_some_and(|desk| desk.is_stale(now, coin, age)) {
                 stale.push(Stale { coin, payment, ticket });
             }
         }

@@ -34,7 +34,8 @@ pub struct Tuning {
     pub grace: Duration,
     /// A ticket that has been on a claim for this long is resolved.
     pub resolve_after: Duration,
-    /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt.
+    /// Or once a request has waited this long for it to go. That costs a holder that was only slow a new attempt,
+    /// so it is longer than `grace`: in a ring, the one that stays must not be undone by the one that gives way.
     pub resolve_awaited_after: Duration,
     /// An abort record is kept for between one and two of these.
     pub floor_interval: Duration,
@@ -413,12 +414,10 @@ impl Desk {
         self.replies
     }
 
-    /// How long a ticket may stay on the coin's claim before it is resolved.
-    pub fn resolves_after(&self, coin: CoinId) -> Duration {
-        match self.parking.has(Awaited::Coin(coin)) {
-            true => self.tuning.resolve_awaited_after.min(self.tuning.resolve_after),
-            false => self.tuning.resolve_after,
-        }
+    /// Whether a ticket that has been on the coin's claim for `age` is to be resolved.
+    pub fn is_stale(&self, now: Now, coin: CoinId, age: Duration) -> bool {
+        let waited = self.parking.first_arrival(Awaited::Coin(coin)).map_or(Duration::ZERO, |it| now - it);
+        age >= self.tuning.resolve_after || age.min(waited) >= self.tuning.resolve_awaited_after
     }
 
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {

@@ -36,8 +36,9 @@ impl Parking {
         self.bytes
     }
 
-    pub fn has(&self, awaited: Awaited) -> bool {
-        self.waiting.contains_key(&awaited)
+    /// Of those who wait for this.
+    pub fn first_arrival(&self, awaited: Awaited) -> Option<Now> {
+        self.waiting.get(&awaited)?.iter().map(|parked| parked.pending.arrived).min()
     }
 
     pub fn park(&mut self, awaited: Awaited, parked: Parked) {
