@@ -7,7 +7,7 @@ mod client;
 mod reports;
 
 pub use client::{Admin, Error};
-pub use reports::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
+pub use reports::{Audit, CredentialInfo, Issued, NodeStats, OldClaim, Vouch};
 pub use tollgate_directory::{
     Access, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
 };

@@ -26,6 +26,8 @@ pub struct NodeStats {
     pub oldest_claim_s: f64,
     /// The greatest age that such a claim has reached.
     pub longest_claim_s: f64,
+    /// The oldest few of those that it is trying to resolve. They show which shard it is waiting for.
+    pub old_claims: Vec<OldClaim>,
     /// Answers to submissions: `accepted`, or the code of a reason.
     pub verdicts: BTreeMap<String, u64>,
     /// For each shard, the requests that this node has put into its log while leading it.
@@ -39,6 +41,14 @@ pub struct NodeStats {
     pub disk_bytes: u64,
     pub disk_written_bytes: u64,
     pub log_disk_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct OldClaim {
+    /// The first four bytes of the coin's ID, and of its holder's.
+    pub coin_prefix: u32,
+    pub home_prefix: u32,
+    pub age_s: f64,
 }
 
 /// The books of a quiet ledger.

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_admin::{Admin, Audit, ClusterStatus, Error, NodeStats, Settings};
 use tollgate_client::Endpoint;
-use tollgate_topology::NodeId;
+use tollgate_topology::{IdRange, NodeId};
 
 const GLANCE: Duration = Duration::from_secs(1);
 const ONE_TRY: Duration = Duration::from_secs(10);
@@ -80,4 +80,10 @@ pub fn numbers(status: &ClusterStatus, ids: impl IntoIterator<Item = NodeId>) ->
         Some(name.strip_prefix("node-")?.parse::<usize>().ok()? - 1)
     };
     ids.into_iter().filter_map(number).collect()
+}
+
+/// The shards with at least `voters` of their voters on these nodes.
+pub fn ranges_on(status: &ClusterStatus, nodes: &[usize], voters: usize) -> Vec<IdRange> {
+    let there = |ids: &[NodeId]| numbers(status, ids.to_vec()).iter().filter(|it| nodes.contains(it)).count();
+    status.shards.iter().filter(|shard| there(&shard.voters) >= voters).map(|shard| shard.range).collect()
 }

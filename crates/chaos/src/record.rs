@@ -20,7 +20,7 @@ use tollgate_topology::IdRange;
 
 use crate::check::Promise;
 
-const MAGIC: &[u8] = b"tollgate record 1\n";
+const MAGIC: &[u8] = b"tollgate record 2\n";
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Microseconds since the record began.
@@ -48,6 +48,8 @@ pub enum Entry {
     Claim {
         from: Micros,
         until: Micros,
+        /// The prefixes of its coin and of its payment, if they are known.
+        needs: Option<[u32; 2]>,
     },
     /// A failure that shows in no exchange, such as a bad audit.
     Failure(Promise, String),
@@ -89,14 +91,21 @@ pub enum Reply {
     Lost,
 }
 
-/// A time in which some shard may have had no majority. A restarted replica that must wait for an absent
-/// one is no part of a majority.
+/// A time in which these ranges, and no others, may have had no majority. A restarted replica that must wait for
+/// an absent one is no part of a majority.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Outage {
     pub from: Micros,
     pub until: Micros,
-    /// The ranges that certainly had none throughout.
     pub ranges: Vec<IdRange>,
+    /// They certainly had none throughout.
+    pub is_certain: bool,
+}
+
+impl Outage {
+    pub fn covers(&self, prefix: u32) -> bool {
+        self.ranges.iter().any(|range| range.contains_prefix(prefix))
+    }
 }
 
 impl Tag {

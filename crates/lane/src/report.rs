@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tollgate_directory::{ReplicaReport, ReplicaState};
+use tollgate_ledger::OldClaim;
 use tollgate_replica::disk::{Disk, History};
 use tollgate_replica::{Host, Phase, Status};
 use tollgate_topology::{GroupId, IdRange, Membership, Now, Route};
@@ -27,6 +28,7 @@ pub struct ReplicaStats {
     pub status: Status,
     pub coins: u64,
     pub claims: u64,
+    pub old_claims: Vec<OldClaim>,
     /// All zero for the directory, and for a blank replica.
     pub shard: tollgate_ledger::Stats,
 }
@@ -35,9 +37,9 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &Host<Group<D>, D>) -> Vec<
     let stats = |status: Status| match host.machine(status.group) {
         Some(Group::Shard(shard)) => {
             let (coins, claims) = (shard.book().coin_count(), shard.book().claim_count());
-            ReplicaStats { status, coins, claims, shard: shard.stats() }
+            ReplicaStats { status, coins, claims, old_claims: shard.old_claims(), shard: shard.stats() }
         }
-        _ => ReplicaStats { status, coins: 0, claims: 0, shard: Default::default() },
+        _ => ReplicaStats { status, coins: 0, claims: 0, old_claims: Vec::new(), shard: Default::default() },
     };
     host.statuses().map(stats).collect()
 }

@@ -13,4 +13,4 @@ mod shard;
 pub use book::{Audit, Book};
 pub use desk::{Stale, Stats, Tuning};
 pub use protocol::{Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write};
-pub use shard::Shard;
+pub use shard::{OldClaim, Shard};

@@ -1,6 +1,6 @@
 //! A shard as its Raft group sees it, and the chores that it does by the clock.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_replica::{Machine, disk::History};
@@ -16,6 +16,14 @@ const SAMPLES: usize = 256;
 /// As many as leave their coins in the nearest caches until they are applied.
 const WARM_WRITES: usize = 128;
 
+/// A claim that is being resolved, with a prefix in each of the two shards that it needs.
+#[derive(Debug, Clone, Copy)]
+pub struct OldClaim {
+    pub coin: u32,
+    pub home: u32,
+    pub age: Duration,
+}
+
 pub struct Shard<H> {
     book: Book<H>,
     tuning: Tuning,
@@ -24,6 +32,8 @@ pub struct Shard<H> {
     /// Replies that did not come from the present desk.
     redirects: Replies,
     stats: Stats,
+    /// The oldest for each first byte of a home, so that those whose home is down do not hide the rest.
+    old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
     next_look_at_claims: Now,
     /// Whether the book has come from a checkpoint since the last look.
@@ -44,6 +54,7 @@ impl<H: History> Shard<H> {
             desk: None,
             redirects: Replies::new(),
             stats: Stats::default(),
+            old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
             restored: false,
@@ -112,10 +123,15 @@ impl<H: History> Shard<H> {
         } else {
             now
         };
+        self.old_claims.clear();
         for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
             oldest = oldest.max(age);
             if self.desk.as_ref().is_some_and(|desk| desk.is_stale(now, coin, age)) {
                 stale.push(Stale { coin, payment, ticket });
+                if self.old_claims.get(&payment.0[0]).is_none_or(|other| other.age < age) {
+                    let claim = OldClaim { coin: coin.payment.prefix(), home: payment.prefix(), age };
+                    self.old_claims.insert(payment.0[0], claim);
+                }
             }
         }
         // A follower may be looking at a claim that its group got rid of long ago.
@@ -128,6 +144,10 @@ impl<H: History> Shard<H> {
             });
         }
         stale
+    }
+
+    pub fn old_claims(&self) -> Vec<OldClaim> {
+        self.old_claims.values().copied().collect()
     }
 
     pub fn stats(&self) -> Stats {

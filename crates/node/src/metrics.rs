@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::{collector::Collector, registry::Registry};
-use tollgate_admin::NodeStats;
+use tollgate_admin::{NodeStats, OldClaim};
 use tollgate_lane::{Phase, ReplicaStats};
 
 use crate::meters::Subject;
@@ -36,6 +36,12 @@ impl Snapshot {
             let (answer, reason) = outcome.labels();
             (reason.unwrap_or(answer).to_owned(), count)
         });
+        let old_claims = self.lanes.replicas.iter().flat_map(|it| &it.old_claims);
+        let old_claims = old_claims.map(|it| OldClaim {
+            coin_prefix: it.coin,
+            home_prefix: it.home,
+            age_s: it.age.as_secs_f64(),
+        });
         NodeStats {
             name: node.identity.certificate().name,
             id: node.id.0,
@@ -51,6 +57,7 @@ impl Snapshot {
             claims: self.sum(|it| it.claims),
             oldest_claim_s: self.longest_s(|it| it.shard.oldest_claim),
             longest_claim_s: self.longest_s(|it| it.shard.longest_claim),
+            old_claims: old_claims.collect(),
             verdicts: verdicts.collect(),
             shard_writes: self
                 .lanes

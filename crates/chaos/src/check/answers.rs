@@ -117,9 +117,10 @@ impl Case<'_> {
     /// The shard of `id` must have had a majority at some moment between `since` and the answer.
     fn had_majority(&self, id: &Tag, since: Micros) -> Ruling {
         let guessed = self.facts.parts[self.part].outages.iter().any(|outage| {
-            outage.from < since
+            outage.is_certain
+                && outage.from < since
                 && self.exchange.answered < outage.until
-                && outage.ranges.iter().any(|range| range.contains_prefix(id.prefix()))
+                && outage.covers(id.prefix())
         });
         forbid(guessed, Promise::NeverGuesses, "a shard that this needs had no majority")
     }

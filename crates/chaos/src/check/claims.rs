@@ -2,14 +2,16 @@
 //!
 //! A client sees a claim only by being refused for it. The holder is one of the other payments that name
 //! the coin, and the claim has outlived the last time that any of those was in a client's hands.
+//!
+//! An outage excuses a claim only if it may have hit the coin's shard or the holder's home.
 
-use std::fmt::Display;
+use std::{fmt::Display, ops::Range};
 
 use hashbrown::HashMap;
 use tollgate_payment::RetryReason;
 
 use super::{Judgement, Promise, facts::Part};
-use crate::record::{Asked, Coin, Exchange, Micros, Reply, Tag};
+use crate::record::{Asked, Coin, Exchange, Micros, Outage, Reply, Tag};
 
 const LONGEST_CLAIM_S: f64 = 10.0;
 
@@ -48,17 +50,32 @@ impl<'a> Claims<'a> {
         for (refused, inputs) in &self.refusals {
             let from = inputs.iter().map(|coin| self.last_rival(coin, refused)).max().unwrap_or_default();
             let claim = format_args!("the claim that held up {:?}", refused.payment);
-            self.judge(from, refused.asked, claim, judgement);
+            // A refusal names neither the coin nor its holder, so it may be any input and any rival for that.
+            let is_excuse = |outage: &Outage| {
+                let rivals = inputs.iter().flat_map(|coin| self.rivals(coin, refused)).map(|it| it.payment);
+                inputs.iter().map(|coin| coin.parent).chain(rivals).any(|id| outage.covers(id.prefix()))
+            };
+            self.judge(from..refused.asked, is_excuse, claim, judgement);
         }
+    }
+
+    pub fn judge_watched(&self, life: Range<Micros>, needs: Option<[u32; 2]>, judgement: &mut Judgement) {
+        let is_excuse = |outage: &Outage| needs.is_none_or(|needs| needs.iter().any(|&it| outage.covers(it)));
+        self.judge(life, is_excuse, format_args!("a watched claim that needs {needs:08x?}"), judgement);
+    }
+
+    /// The submissions of other payments for the coin that left before `refused` was answered, latest first.
+    fn rivals(&self, coin: &Coin, refused: &Attempt) -> impl Iterator<Item = &Attempt> {
+        let attempts = &self.attempts[coin];
+        let before = &attempts[..attempts.partition_point(|attempt| attempt.asked <= refused.answered)];
+        before.iter().rev().filter(|attempt| attempt.payment != refused.payment)
     }
 
     /// When a client was last waiting on a rival of `refused` for the coin; with none, when the coin was
     /// first named.
     fn last_rival(&self, coin: &Coin, refused: &Attempt) -> Micros {
-        let attempts = &self.attempts[coin];
-        let before = &attempts[..attempts.partition_point(|attempt| attempt.asked <= refused.answered)];
-        let mut last = before[0].asked;
-        for rival in before.iter().rev().filter(|attempt| attempt.payment != refused.payment) {
+        let mut last = self.attempts[coin][0].asked;
+        for rival in self.rivals(coin, refused) {
             last = last.max(rival.answered);
             if last >= refused.asked {
                 break;
@@ -67,9 +84,16 @@ impl<'a> Claims<'a> {
         last
     }
 
-    /// The time allowed starts afresh whenever a majority returns.
-    pub fn judge(&self, from: Micros, until: Micros, claim: impl Display, judgement: &mut Judgement) {
-        let seconds = self.longest_stretch_with_majority(from, until) as f64 / 1e6;
+    /// The time allowed starts afresh whenever a majority that it needs returns.
+    fn judge(
+        &self,
+        life: Range<Micros>,
+        is_excuse: impl Fn(&Outage) -> bool,
+        claim: impl Display,
+        judgement: &mut Judgement,
+    ) {
+        let Range { start: from, end: until } = life;
+        let seconds = self.longest_stretch_with_majority(from, until, is_excuse) as f64 / 1e6;
         judgement.longest_claim_s = judgement.longest_claim_s.max(seconds);
         if seconds > LONGEST_CLAIM_S {
             let description = format_args!("{claim} lasted {seconds:.1} s between {from} and {until} µs");
@@ -77,8 +101,14 @@ impl<'a> Claims<'a> {
         }
     }
 
-    fn longest_stretch_with_majority(&self, mut from: Micros, until: Micros) -> Micros {
-        let mut gaps: Vec<_> = self.part.outages.iter().map(|outage| (outage.from, outage.until)).collect();
+    fn longest_stretch_with_majority(
+        &self,
+        mut from: Micros,
+        until: Micros,
+        is_excuse: impl Fn(&Outage) -> bool,
+    ) -> Micros {
+        let meanwhile = self.part.outages.iter().filter(|outage| outage.from < until && from < outage.until);
+        let mut gaps: Vec<_> = meanwhile.filter(|it| is_excuse(it)).map(|it| (it.from, it.until)).collect();
         if !self.part.faults_known && from < until {
             gaps.extend(self.part.no_majority.range(from..until).map(|&at| (at, at)));
         }

@@ -126,7 +126,9 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
                 answers::judge(&facts, part, exchange, &mut judgement);
                 claims.watch(exchange);
             }
-            Entry::Claim { from, until } => claims.judge(*from, *until, "a watched claim", &mut judgement),
+            Entry::Claim { from, until, needs } => {
+                claims.judge_watched(*from..*until, *needs, &mut judgement)
+            }
             Entry::Failure(promise, description) => judgement.violation(*promise, description),
             _ => {}
         })?;

@@ -44,8 +44,11 @@ fn look(at: u64, coin: Coin, reply: Reply) -> Entry {
     exchange(at, Asked::Coin(coin), reply)
 }
 
-fn outage(from: u64, until: u64, ranges: &[IdRange]) -> Entry {
-    Entry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges: ranges.to_vec() })
+/// Of the shard that has these payments.
+fn outage(from: u64, until: u64, names: &[u8], is_certain: bool) -> Entry {
+    let range = |&name| IdRange { first: tag(name).prefix(), last: tag(name).prefix() };
+    let ranges = names.iter().map(range).collect();
+    Entry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges, is_certain })
 }
 
 /// The closing questions begin at second 100.
@@ -158,9 +161,10 @@ fn a_payment_that_nobody_signed() {
 
 #[test]
 fn an_answer_without_a_majority() {
-    let down = || outage(1, 5, &[IdRange { first: 0, last: 1 }]);
+    let down = || outage(1, 5, &[MINT], true);
     assert_breaks(&[down(), pay(2, 1, &[A], Accepted)], &[NeverGuesses]);
     assert_breaks(&[down(), look(2, A, Unspent)], &[NeverGuesses]);
+    assert_breaks(&[outage(1, 5, &[MINT], false), look(2, A, Unspent)], &[]);
     assert_breaks(&[down(), pay(0, 1, &[A], Lost), pay(2, 1, &[A], Accepted), status(2, 9, NotFound)], &[]);
 }
 
@@ -172,9 +176,16 @@ fn a_claim_that_outlives_its_time() {
     };
     assert_breaks(&refused_at(11), &[]);
     assert_breaks(&refused_at(12), &[ClaimsEnd]);
-    assert_breaks(&[refused_at(29), vec![outage(2, 20, &[])]].concat(), &[]);
-    assert_breaks(&[refused_at(31), vec![outage(2, 20, &[])]].concat(), &[ClaimsEnd]);
-    assert_breaks(&[Entry::Claim { from: 0, until: 11 * SECOND }], &[ClaimsEnd]);
+    let watched = |needs| Entry::Claim { from: 0, until: 29 * SECOND, needs };
+    assert_breaks(&[watched(None)], &[ClaimsEnd]);
+
+    // The coin's shard and the holder's home can excuse it. The refused payment's home cannot.
+    for (down, broken) in [(MINT, &[][..]), (1, &[]), (2, &[ClaimsEnd])] {
+        let outage = || outage(2, 20, &[down], false);
+        assert_breaks(&[refused_at(29), vec![outage()]].concat(), broken);
+        assert_breaks(&[refused_at(31), vec![outage()]].concat(), &[ClaimsEnd]);
+        assert_breaks(&[watched(Some([tag(MINT).prefix(), tag(1).prefix()])), outage()], broken);
+    }
 
     let excuse = status(5, 1, NotNow(RetryReason::NoMajority));
     assert_breaks(&[refused_at(12), vec![excuse.clone()]].concat(), &[ClaimsEnd]);

@@ -25,7 +25,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
             stage.bring_back(&all)?;
         }
         let seconds = stage.wait_until_ready(&all).await?;
-        stage.outage_since(killed, &[]);
+        stage.possible_outage(killed..stage.now(), &[IdRange::ALL]);
         stage.report.worst("recovery_s", seconds);
         stage.wait(4.0).await;
         if round >= 1 && !stage.goes_on() {

@@ -85,7 +85,7 @@ async fn hard_case(stage: &mut Stage, disk: Disk) -> Result<()> {
     stage.outage_since(lost, &[IdRange::ALL]);
     stage.end_faults()?;
     stage.wait_until_ready(&[holder, ignorant]).await?;
-    stage.outage_since(lost, &[]);
+    stage.possible_outage(lost..stage.now(), &[IdRange::ALL]);
     stage.recover().await?;
     stage.wait(2.0).await;
     Ok(())

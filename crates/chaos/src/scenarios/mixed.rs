@@ -5,6 +5,7 @@ use rand::RngExt;
 
 use super::Scenario;
 use crate::faults::disk;
+use crate::operator::ranges_on;
 use crate::stage::Stage;
 
 pub const SCENARIO: Scenario =
@@ -44,6 +45,7 @@ impl Fault {
 
 async fn play(stage: &mut Stage) -> Result<()> {
     for round in 0.. {
+        let before = stage.operator.status().await?;
         let (began, mut victims) = (stage.now(), Vec::new());
         // At most one disk forgets in a round, and it is mended before the next.
         if stage.random.random_bool(0.4) {
@@ -60,11 +62,12 @@ async fn play(stage: &mut Stage) -> Result<()> {
         }
         stage.end_faults()?;
         stage.wait_until_ready(&victims).await?;
-        let zone = stage.zone_of(victims[0]);
-        if victims.iter().any(|node| !zone.contains(node)) {
-            stage.outage_since(began, &[]);
-        }
+        let troubled = began..stage.now();
         stage.recover().await?;
+        // Replicas may have moved meanwhile.
+        for status in [before, stage.operator.status().await?] {
+            stage.possible_outage(troubled.clone(), &ranges_on(&status, &victims, 2));
+        }
         stage.wait(1.0).await;
         if round >= 3 && !stage.goes_on() {
             break;

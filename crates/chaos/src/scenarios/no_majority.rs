@@ -55,7 +55,7 @@ async fn take_a_majority(stage: &mut Stage) -> Result<()> {
 
     stage.bring_back(&victims)?;
     stage.wait_until_ready(&victims).await?;
-    stage.outage_since(killed, &[]);
+    stage.possible_outage(killed..stage.now(), &dead);
     ensure!(replies.iter().all(|reply| *reply == Reply::Accepted), "the other shards did not keep serving");
     stage.wait(3.0).await;
     Ok(())

@@ -76,7 +76,7 @@ async fn crash(stage: &mut Stage, moment: Moment) -> Result<()> {
         witness.insist(submit(&witness.take(payment.payment().inputs()))).await;
     };
     at_once(wanted, take).await;
-    witness.record.write(&Entry::Claim { from: killed, until: stage.now() });
+    witness.record.write(&Entry::Claim { from: killed, until: stage.now(), needs: None });
     stage.report.worst("coins_free_after_s", stage.seconds_since(killed));
     stage.wait(CLAIMS_END_WITHIN_S + 0.1 - stage.seconds_since(killed)).await;
     at_once(ignored, take).await;

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 
 use super::Scenario;
+use crate::operator::ranges_on;
 use crate::record::Reply;
 use crate::stage::Stage;
 use crate::witness::{at_once, submit};
@@ -59,6 +60,7 @@ async fn demand_service(Stage { witness, .. }: &Stage) -> Result<()> {
 
 /// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until it is told.
 async fn restart_and_vouch(stage: &mut Stage) -> Result<()> {
+    let status = stage.operator.status().await?;
     let (node, stalled) = (stage.any_node(), stage.now());
     stage.kill(&[node]);
     stage.bring_back(&[node])?;
@@ -69,6 +71,6 @@ async fn restart_and_vouch(stage: &mut Stage) -> Result<()> {
     stage.note(format_args!("vouch for {}", stage.names(&[node])));
     let seconds = stage.wait_until_ready(&[node]).await?;
     stage.report.worst("ready_after_vouch_s", seconds);
-    stage.outage_since(stalled, &[]);
+    stage.possible_outage(stalled..stage.now(), &ranges_on(&status, &[node], 1));
     demand_service(stage).await
 }

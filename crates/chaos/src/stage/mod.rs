@@ -8,6 +8,7 @@ mod watch;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -166,13 +167,16 @@ impl Stage {
         self.witness.fail(promise, what.to_string());
     }
 
-    /// Says that since `from` some shards may have had no majority, and `ranges` certainly had none.
+    /// Says that since `from` these ranges have certainly had no majority.
     pub fn outage_since(&self, from: Micros, ranges: &[IdRange]) {
-        self.witness.record.write(&Entry::Outage(Outage {
-            from,
-            until: self.now(),
-            ranges: ranges.to_vec(),
-        }));
+        let outage = Outage { from, until: self.now(), ranges: ranges.to_vec(), is_certain: true };
+        self.witness.record.write(&Entry::Outage(outage));
+    }
+
+    /// Says that for some or all of this time these ranges may have had no majority.
+    pub fn possible_outage(&self, time: Range<Micros>, ranges: &[IdRange]) {
+        let outage = Outage { from: time.start, until: time.end, ranges: ranges.to_vec(), is_certain: false };
+        self.witness.record.write(&Entry::Outage(outage));
     }
 
     /// Ends the load, and reports its figures. A scenario that has no use for them need not call it.

@@ -144,7 +144,7 @@ impl Stage {
     }
 }
 
-/// Records the age of each node's oldest claim, as the node reports it.
+/// Records the ages of each node's oldest claims, as the node reports them.
 pub struct ClaimWatch {
     /// When each node last began to run.
     awake_since: Vec<Arc<AtomicU64>>,
@@ -161,8 +161,13 @@ impl ClaimWatch {
                     sleep(LOOK_EVERY).await;
                     let Some(stats) = operator.stats(node).await else { continue };
                     let until = witness.record.now();
-                    let from = until.saturating_sub((stats.oldest_claim_s * 1e6) as Micros);
-                    witness.record.write(&Entry::Claim { from: from.max(awake_since.load(Relaxed)), until });
+                    let old =
+                        stats.old_claims.iter().map(|it| (it.age_s, Some([it.coin_prefix, it.home_prefix])));
+                    for (age_s, needs) in old.chain([(stats.oldest_claim_s, None)]) {
+                        let from =
+                            until.saturating_sub((age_s * 1e6) as Micros).max(awake_since.load(Relaxed));
+                        witness.record.write(&Entry::Claim { from, until, needs });
+                    }
                 }
             }
         };
