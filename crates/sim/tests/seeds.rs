@@ -41,6 +41,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "restart: a snapshot was in place, and the old log not yet cleared",
     "snapshot: abandoned",
     "snapshot: replaced a state",
+    "snapshot: turned to another lender",
     "split: claims went with the child",
     "split: parked requests followed their range",
     "split: the child must rejoin",

@@ -20,6 +20,8 @@ use crate::message::Content;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// The receiver gives up, and the lender feels free to replace its checkpoint, after this much silence.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// It gives up sooner if another replica offers a checkpoint.
+const TURN_AWAY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Fetch<M> {
     lender: ReplicaId,
@@ -54,6 +56,11 @@ impl<M> Fetch<M> {
             _ => None,
         }
     }
+
+    /// Whether the lender has owed a piece for longer than `limit`.
+    fn is_stalled(&self, now: Now, limit: Duration) -> bool {
+        self.deadline().is_some() && now > self.last_piece + limit
+    }
 }
 
 impl<M: Machine, D: Disk> Replica<M, D> {
@@ -74,6 +81,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         header: Header,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
+        // The old lender may have died, and the new leader may need this replica for its majority.
+        if self.fetch.as_ref().is_some_and(|it| it.lender != lender && it.is_stalled(io.now, TURN_AWAY_AFTER))
+        {
+            reached("snapshot: turned to another lender");
+            self.abandon_fetch(io);
+        }
         if self.fetch.is_some() || self.capture.is_some() || self.created > io.logged {
             return;
         }
@@ -98,8 +111,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn tick_fetch(&mut self, io: &Io<D>) {
-        if self.fetch.as_ref().is_some_and(|it| it.deadline().is_some() && io.now > it.last_piece + PATIENCE)
-        {
+        if self.fetch.as_ref().is_some_and(|it| it.is_stalled(io.now, PATIENCE)) {
             self.abandon_fetch(io);
         }
     }
