@@ -240,6 +240,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         raft.set_randomized_election_timeout(self.election_ticks);
         if self.raft.tick() {
             self.election_ticks = draw_election_ticks(io);
+        } else if self.raft.raft.state == StateRole::PreCandidate
+            && self.raft.raft.election_elapsed.is_multiple_of(2 * io.tuning.heartbeat_ticks)
+        {
+            // Asking disturbs nobody, and a voter that has only just rejoined need not cost another timeout.
+            let _ = self.raft.campaign();
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
         self.stand_if_eager();
