@@ -137,6 +137,7 @@ impl<H: History> Shard<H> {
         // A follower may be looking at a claim that its group got rid of long ago.
         self.stats.oldest_claim = if self.desk.is_some() { oldest } else { Duration::ZERO };
         self.stats.longest_claim = self.stats.longest_claim.max(self.stats.oldest_claim);
+        self.desk.iter().for_each(|desk| desk.omit_resolved(&mut stale));
         stale.sort_unstable();
         if let Some(desk) = self.desk.as_mut().filter(|_| planted(Bug::Timer)) {
             stale.drain(..).for_each(|it| {

@@ -170,6 +170,18 @@ fn a_claim_is_reported_sooner_when_a_rival_waits_for_its_coin() {
 }
 
 #[test]
+fn a_claim_is_not_reported_again_while_its_release_waits_for_the_log() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    leader.wait(1);
+    assert_eq!(leader.wait(3000).len(), 1);
+
+    leader.send(release(coin, 2), true);
+    assert_eq!(leader.wait(500), []);
+}
+
+#[test]
 fn replay_is_not_fooled_by_history_that_outlived_a_crash() {
     let mut leader = Leader::new();
     let coin = leader.mint(1);

@@ -420,6 +420,20 @@ impl Desk {
         age >= self.tuning.resolve_after || age.min(waited) >= self.tuning.resolve_awaited_after
     }
 
+    /// Drops the tickets whose end is in the queue already. Resolving them again would only lengthen it.
+    pub fn omit_resolved(&self, stale: &mut Vec<Stale>) {
+        if stale.is_empty() {
+            return;
+        }
+        let end = |pending: &Pending| match pending.write {
+            Write::Settle { coin } => Some((coin, None)),
+            Write::Release { coin, ticket } => Some((coin, Some(ticket))),
+            _ => None,
+        };
+        let ends: HashSet<_> = self.queue.iter().filter_map(end).collect();
+        stale.retain(|it| !ends.contains(&(it.coin, None)) && !ends.contains(&(it.coin, Some(it.ticket))));
+    }
+
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
         (self.queued_bytes, self.parking.bytes())
     }
