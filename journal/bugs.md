@@ -101,11 +101,38 @@ the failed run unchanged, and switched the fix on by itself: each was then cured
 - **That fix was too narrow** (158734 of dc37fb0, the one failure when we went on to 200,000). A leader that has died asks for no votes, and its late messages
   held off the election for 8 s. Messages now carry their sender's clock, and one that a newer one overtook by 200 ms is dropped (2200640).
 
-**Still open.** At 2200640, seeds 0 to 199,999 give no wrong answer ([the runs](../results/simulator.jsonl)), but in 131886 and 185017 a claim outlives its 10 s.
-In both a voter is gone, and the survivors wait several seconds to be vouched for, in one case three times over. We have not found why.
-
 The first fix changed what is stored and sent, and we forgot to raise the formats' versions: an older directory was set aside as damaged.
 Review caught it. No test would have.
+
+### Claims that outlived their 10 s
+
+At 2200640, seeds 0 to 199,999 gave no wrong answer ([the runs](../results/simulator.jsonl)), but in two a claim lasted too long. They looked
+alike, with a voter dead and the others vouched for again and again, and had different causes.
+
+- **Voters that were vouched for waited for a tail that nobody could bring** (131886). Of five, one was dead and the one with the longest log
+  was on an old disk, so it could not rejoin. The other three took its tail as their fence. It cost a failed election and a second inquiry,
+  2.4 s, to lower that, and then as much again for a child of the shard. A disk that is vouched for has forgotten nothing, so it is now fenced
+  only by what is committed (c18e90f). With that switched on at the end of the storm, the same run ended its claims in 8.0 s. The attack
+  `stranded-tail` fails in 100 seeds of 100 without it.
+- **The shard had no majority, and the simulator did not see it** (185017). A move had left it six voters. One was dead, and two waited for it
+  on disks that could not be vouched for. One of those two was rolled back to before the shard was split off, so it had no replica of it, and
+  the check looked only at replicas of the shard. The majority came back 8.1 s after the storm. The check now looks at the parent there
+  (5c6b498), and the old code then passes that seed, and still fails 131886.
+
+8.0 s is close. Failures of one in 100,000 are too rare to steer by, so for a while we printed how long every run took to end its claims, and
+read the traces of the slowest. We also drew harsher faults: more deaths, rollbacks and blackouts, and five replicas more often. That found five more delays,
+none of which had failed a seed yet:
+
+- **Each generation of children waited its own second for a dead voter.** A child can start only after its parent. A lane now waits for a
+  silent node once (266ffbc).
+- **A claim that only an election committed got 3 s from then.** It now gets one (d5e897d). With these two, of 6,000 harsh seeds those that took
+  6 s or more fell from 94 to 25, and those that took 7 s or more from 27 to 1.
+- **A replica asked a dead leader for its snapshot for 5 s,** while the new leader could commit nothing without it (142 of 56d3ff5). It now
+  turns to another that offers after one (fa1c3f1).
+- **A blank child cost two election timeouts,** one round of pre-votes to create it and the next to count it, for each generation (4076 of
+  56d3ff5). A candidate now asks again every 200 ms (9a0914f). We replayed neither of these two with the fix alone.
+- **Resolving fed on itself** (10136, just before c977f77). Every look at the claims resolved again those whose Release was still queued, and queued
+  another, and nothing bounds those. A slow log took seconds to work them off. They are now left out (c977f77): replayed so, 7.2 s became 5.0.
 
 ## Found by faults on real processes
 
@@ -163,6 +190,10 @@ We read it afresh, looking only for ways to lose a payment, spend a coin twice o
 - **A snapshot could be put together from two checkpoints.** Pieces are asked for by log index. A lender that was rolled
   back might write another checkpoint at that index with its coins in another order, and only a 5 s timeout stood in
   the way. We did not reproduce it. A fetch now begins anew when its lender restarts.
+- **Former members could revive a shard even on a sound network.** We had written that they must be cut off. But if they had held the directory
+  too, they revived that as well, and asked nobody else. And one whose saved view told of the move kept that to itself. Without the fix, a
+  script for each fails in 100 seeds of 100: with "not found" for an acked payment, or two leaders in one term.
+  See [rejoining.md](rejoining.md) for the fix (b1b9c59).
 
 ## Tests that were themselves wrong
 
@@ -199,8 +230,13 @@ the storm, and three lost one for good.
 
 That change was checked in turn, by reading. Its faults are as harsh as the first version's, and no check of an answer
 changed. Its deadline is later than before in those nine runs, as promise 3 allows, but for one thing: a shard without a
-majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs has the same
-slack, and `docs/guarantees.md` now says so. The other tests that changed since the review only gained cases.
+majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs had the same
+slack. The other tests that changed since the review only gained cases.
+
+Both now excuse a claim only for the two shards that it needs (5c6b498, 9ee23f3), and in the simulator a shard or a directory that
+is lost for good no longer excuses the claims of the others. One thing was eased, for seed 185017 above: a voter also counts as away
+if it has yet to split the shard off, and the parent there waits for the dead and cannot be vouched for.
+
 ## A large cluster that was slow dialled itself to death
 
 In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every

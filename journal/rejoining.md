@@ -36,13 +36,34 @@ seen. Seeds are in [bugs.md](bugs.md).
    replica that helped to commit one knows that it votes. One that still calls itself a learner holds nothing
    that the voters need. It is asked all the same, for its term and its members.
 
-   A voter that cannot rejoin cannot stand either. So a replica that is vouched for, and whose fence has blocked an
-   election, lowers the fence to what is known to be committed.
+   A voter that cannot rejoin cannot stand either. So a replica that is vouched for is fenced only by what is known
+   to be committed. At first it tried the full fence, in case the operator was wrong, and lowered it once an election
+   had been blocked. That guarded a wrong vouch for 2.4 s at most, and cost as much of a claim's 10 s (c18e90f).
 4. **A tombstone can be rolled back too.** We found this one by reading, while working out which disks the simulator
    may roll back; no seed has shown a wrong answer from it. Say a shard has left A, B and C. B and C, one after the
    other, return on disks from before they held it. Later A returns on a disk from when it did. A would ask B and C,
    who would create blank replicas and elect it, and the shard would exist twice. A lane now refuses to create a
    replica that its view shows to be removed (1c897ca). That check fired 24 times in 3,000 seeds.
+
+## A shard that has moved
+
+The fourth fix rested on the view, and the view is rolled back with the disk. Two scripted attacks showed that this
+was worse than we had written. In `revival`, three nodes hand on a shard and the directory, and come back on old disks.
+The network is sound, but they revive the directory too, and so never ask anybody else. In `revival-in-the-dark` one of
+them is still a member and its view knows of the move, but its answers named only the members in its log.
+
+We thought of three remedies, and built the last (b1b9c59):
+
+- **Wait for the directory at every start.** It is no proof, since the directory can be revived in the same way, and it
+  ends the promise that payments go on without it.
+- **Ask every node.** At a thousand nodes, everybody dialling everybody is what once brought the cluster down.
+- **Ask six, spread over the cluster, and wait a second for them.** Nearly every node knows of a move within a second, so
+  any one that was not rolled back will do. They are asked only once the voters have answered, or a replica that began
+  while cut off would have used up its second. Whatever anybody hears of a group's members now counts in its inquiry
+  and goes into its answers.
+
+It costs a start one round trip, or a second if one of the six is down. Each attack now passes 1,000 seeds, and fails
+100 of 100 with its rule taken out.
 
 ## What remains
 
@@ -53,5 +74,5 @@ seen. Seeds are in [bugs.md](bugs.md).
   voter was not dead, and another dies before the successor votes, the group has lost its majority although two
   of its three machines live. The leader now waits for fresh word from those who stay, which narrows the
   window but cannot close it.
-- The fourth fix rests on the view. If all of a shard's former members return on old disks and none has since heard
-  from the directory or a present member, nothing can tell them that the shard has moved on.
+- If all of a shard's former members return on old disks, and those that they ask are cut off or as old, nothing can
+  tell them that the shard has moved on. `docs/guarantees.md` has the exact condition.

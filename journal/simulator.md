@@ -36,7 +36,7 @@ It leaves out signatures, admission, the API, TLS, the mesh's pacing and the rea
 
 ## Can it fail?
 
-`crates/sim/plant-bugs.sh` plants nine bugs in turn. At ab3f19c each was caught within the first twelve seeds:
+`crates/sim/plant-bugs.sh` began with nine bugs, planted in turn. At ab3f19c each was caught within the first twelve seeds:
 
 | bug | seed | how |
 | --- | --- | --- |
@@ -69,7 +69,19 @@ group's traffic and around splits and moves (0ac5be3).
 | ask a learner whose promotion is pending | none in 1,500 | none in 1,000 |
 | never use a read's context twice | not run | none in 1,000 |
 
-The last three rules rest on reasoning and on scripted cases. A clean run of that size says nothing about them.
+A clean run of that size says nothing about the last three rules. Working out by hand why each is needed showed why chance
+misses them, and gave a script for each (`src/attacks`, 56d3ff5). They are planted bugs now, with a fourth for the bystanders
+of [rejoining.md](rejoining.md), which makes thirteen.
+
+| bug | attack | what it takes | caught in 100 seeds |
+| --- | --- | --- | --- |
+| `vote-twice` | `second-vote` | five voters, two candidates in one term, and one request held up through a whole rollback | 100: two leaders in a term |
+| `skip-promoted` | `hidden-promotion` | a group of two, cut in the instant between proposing a promotion and committing it | 99: an acked payment not found |
+| `reuse-read` | `replayed-read` | a deposed leader with a slow clock, and copies of replies from before | 100: an acked payment not found |
+| `no-bystanders` | `revival` | every member moved away and then rolled back | 100: a payment not found, or two leaders |
+
+With three voters we could find no way to use the first, and with three that become four none for the second. Our first
+`replayed-read` caught nothing: it replayed the new candidates' requests too, which deposed the leader in time.
 
 ## The exhaustive check
 
