@@ -125,7 +125,7 @@ none of which had failed a seed yet:
 
 - **Each generation of children waited its own second for a dead voter.** A child can start only after its parent. A lane now waits for a
   silent node once (266ffbc).
-- **A claim that only an election committed got 3 s from then.** It now gets one (d5e897d). With these two, of 6,000 harsh seeds those that took
+- **A claim that only an election committed got 3 s from then.** It now gets one (d5e897d), as later did any that a new leader inherits. With these two, of 6,000 harsh seeds those that took
   6 s or more fell from 94 to 25, and those that took 7 s or more from 27 to 1.
 - **A replica asked a dead leader for its snapshot for 5 s,** while the new leader could commit nothing without it (142 of 56d3ff5). It now
   turns to another that offers after one (fa1c3f1).

@@ -198,8 +198,8 @@ impl<H: History> Machine for Shard<H> {
     }
 
     fn lead(&mut self, now: Now, leading: bool) {
-        if leading && !self.restored {
-            // Claims that only this election committed may have lain in the log for long.
+        if leading {
+            // Claims may have lain in the log for long before this replica applied them.
             let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
             self.book.ticket_ages(now, since).for_each(drop);
         }

@@ -290,7 +290,7 @@ impl<H: History> Book<H> {
         }
     }
 
-    /// Every ticket on a claim, with its age. A new one is taken to date from `since`. In no particular order.
+    /// Every ticket on a claim, with its age. None is taken to be younger than `since`. In no particular order.
     pub(crate) fn ticket_ages(
         &mut self,
         now: Now,
@@ -298,9 +298,10 @@ impl<H: History> Book<H> {
     ) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
         self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets })| {
             let holder = *holder;
-            tickets
-                .iter_mut()
-                .map(move |(ticket, seen)| (*coin, holder, *ticket, now - *seen.get_or_insert(since)))
+            tickets.iter_mut().map(move |(ticket, seen)| {
+                let seen = seen.insert(seen.map_or(since, |seen| seen.min(since)));
+                (*coin, holder, *ticket, now - *seen)
+            })
         })
     }
 
