@@ -126,7 +126,7 @@ impl<H: History> Shard<H> {
         self.old_claims.clear();
         for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
             oldest = oldest.max(age);
-            if self.desk.as_ref().is_some_and(|desk| desk.is_stale(now, coin, age)) {
+            if self.desk.as_ref().is_some_and(|desk| desk.is_stale(coin, age)) {
                 stale.push(Stale { coin, payment, ticket });
                 if self.old_claims.get(&payment.0[0]).is_none_or(|other| other.age < age) {
                     let claim = OldClaim { coin: coin.payment.prefix(), home: payment.prefix(), age };

@@ -160,9 +160,8 @@ fn a_claim_is_reported_sooner_when_a_rival_waits_for_its_coin() {
     leader.call(claim(&pay(awaited, 0), 2));
     leader.call(claim(&pay(other, 0), 3));
     assert_eq!(leader.wait(1), []);
-    assert_eq!(leader.wait(500), []);
     leader.send(commit(&pay(awaited, 1), 4), true);
-    assert_eq!(leader.wait(200), []);
+    assert_eq!(leader.wait(500), []);
     assert_eq!(
         leader.wait(200),
         [Stale { coin: awaited.coin, payment: pay(awaited, 0).id(), ticket: ticket(2) }]

@@ -34,8 +34,8 @@ pub struct Tuning {
     pub grace: Duration,
     /// A ticket that has been on a claim for this long is resolved.
     pub resolve_after: Duration,
-    /// Or once a request has waited this long for it to go. That costs a holder that was only slow a new attempt,
-    /// so it is longer than `grace`: in a ring, the one that stays must not be undone by the one that gives way.
+    /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt,
+    /// so it must outlast a ring: `grace` and three round trips.
     pub resolve_awaited_after: Duration,
     /// An abort record is kept for between one and two of these.
     pub floor_interval: Duration,
@@ -53,7 +53,7 @@ impl Default for Tuning {
             patience: Duration::from_secs(2),
             grace: Duration::from_millis(200),
             resolve_after: Duration::from_secs(3),
-            resolve_awaited_after: Duration::from_millis(300),
+            resolve_awaited_after: Duration::from_millis(700),
             floor_interval: Duration::from_secs(10),
             max_entry_bytes: 512 << 10,
             max_queued_bytes: 4 << 20,
@@ -415,9 +415,9 @@ impl Desk {
     }
 
     /// Whether a ticket that has been on the coin's claim for `age` is to be resolved.
-    pub fn is_stale(&self, now: Now, coin: CoinId, age: Duration) -> bool {
-        let waited = self.parking.first_arrival(Awaited::Coin(coin)).map_or(Duration::ZERO, |it| now - it);
-        age >= self.tuning.resolve_after || age.min(waited) >= self.tuning.resolve_awaited_after
+    pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
+        age >= self.tuning.resolve_after
+            || (age >= self.tuning.resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
     }
 
     /// Drops the tickets whose end is in the queue already. Resolving them again would only lengthen it.

@@ -36,9 +36,8 @@ impl Parking {
         self.bytes
     }
 
-    /// Of those who wait for this.
-    pub fn first_arrival(&self, awaited: Awaited) -> Option<Now> {
-        self.waiting.get(&awaited)?.iter().map(|parked| parked.pending.arrived).min()
+    pub fn has(&self, awaited: Awaited) -> bool {
+        self.waiting.contains_key(&awaited)
     }
 
     pub fn park(&mut self, awaited: Awaited, parked: Parked) {
