@@ -111,8 +111,8 @@ impl Admission {
             state.streams_opened += 1;
             Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
         });
-        let (fitting, cost) =
-            if queue.admits(now) { self.fitting(&queue.stream, &questions) } else { (0, 0) };
+        let is_moving = queue.admits(now, questions.len());
+        let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
         self.refuse(questions.split_off(fitting), OVERLOADED, replier);
         if fitting > 0 {
             queue.stream.hold(cost);

@@ -3,6 +3,9 @@
 //! Newcomers are turned away at the door while the oldest question has waited too long, so a refusal is
 //! prompt. A stream that has had none lately is given time to ride out a burst or a stall. One that has is
 //! sending more than its share, and a long queue would only add delay.
+//!
+//! A stream also pays for what it was refused. Otherwise a flood would get as large a share as a client that
+//! needs nearly that much, who would fall behind at the first stall and never catch up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,6 +23,10 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// A suspect's signatures are checked one by one, at up to this many times the cost.
 const SUSPECT_SURCHARGE: u64 = 4;
+/// A stream is charged at most this many times the cost of what it is served, so that a backlog can drain.
+const MOST_SURCHARGE: u64 = 4;
+/// What a stream was refused and served counts half as much after each of these.
+const HALF_LIFE: Duration = Duration::from_millis(500);
 
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
 
@@ -28,6 +35,14 @@ pub struct Queue {
     arrivals: VecDeque<(Instant, std::vec::IntoIter<Asked>)>,
     refused_at: Option<Instant>,
     last_arrival: Instant,
+    lately: Lately,
+}
+
+/// Counts of questions, which fade.
+struct Lately {
+    offered: u64,
+    admitted: u64,
+    halved_at: Instant,
 }
 
 /// What has been taken out of queues, to be worked on or turned away.
@@ -40,11 +55,14 @@ pub struct Taken {
 
 impl Queue {
     pub fn new(stream: Stream, now: Instant) -> Self {
-        Self { stream: Arc::new(stream), arrivals: VecDeque::new(), refused_at: None, last_arrival: now }
+        let (stream, lately) = (Arc::new(stream), Lately { offered: 0, admitted: 0, halved_at: now });
+        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
     }
 
-    /// Whether newcomers may join. A no counts as a refusal.
-    pub fn admits(&mut self, now: Instant) -> bool {
+    /// Whether these newcomers may join. A no counts as a refusal.
+    pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
+        self.lately.fade(now);
+        self.lately.offered += newcomers as u64;
         let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR);
         let patience = if was_refused { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
@@ -56,6 +74,7 @@ impl Queue {
 
     pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {
         self.last_arrival = now;
+        self.lately.admitted += questions.len() as u64;
         self.arrivals.push_back((now, questions.into_iter()));
     }
 
@@ -77,7 +96,7 @@ impl Queue {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
-        Some(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost })
+        Some(self.lately.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
     }
 
     /// Turns away what has waited too long, and returns its cost.
@@ -95,5 +114,20 @@ impl Queue {
 
     pub fn is_in_use(&self, now: Instant) -> bool {
         self.stream.own.held() > 0 || now < self.last_arrival + FORGOTTEN_AFTER
+    }
+}
+
+impl Lately {
+    fn fade(&mut self, now: Instant) {
+        let halvings = now.duration_since(self.halved_at).div_duration_f32(HALF_LIFE) as u32;
+        if halvings > 0 {
+            let [offered, admitted] = [self.offered, self.admitted].map(|it| it.unbounded_shr(halvings));
+            *self = Self { offered, admitted, halved_at: now };
+        }
+    }
+
+    /// The cost of a question that was let in, and of its share of those that were not.
+    fn charge(&self, cost: u64) -> u64 {
+        (cost * self.offered / self.admitted.max(1)).clamp(cost, MOST_SURCHARGE * cost)
     }
 }

@@ -85,6 +85,26 @@ fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
 }
 
 #[test]
+fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
+    let (admission, start) = with_room_for(100_000);
+    let (flood, modest) = (Asker::of(1), Asker::of(1));
+    let shares_at = |now| {
+        let parts = take(&admission, now, 5);
+        [&flood, &modest].map(|asker| asker.share_of(&parts))
+    };
+    flood.ask(&admission, start, 1000);
+    flood.ask(&admission, start + 110 * MS, 9000);
+    modest.ask(&admission, start + 110 * MS, 1000);
+    let [floods, modests] = shares_at(start + 110 * MS);
+    assert!(floods > 0 && modests > 3 * floods, "{floods} and {modests}");
+
+    let later = start + 10_000 * MS;
+    take(&admission, later, 1);
+    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 1000));
+    assert_eq!(shares_at(later), [320, 320]);
+}
+
+#[test]
 fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
     let (admission, start) = with_room_for(100_000);
     let mut asker = Asker::of(1);
