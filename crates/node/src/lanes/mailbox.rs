@@ -16,12 +16,15 @@ pub struct Mailbox {
     mail: Mutex<Mail>,
     has_mail: Condvar,
     has_room: Condvar,
+    is_wanted: Condvar,
 }
 
 #[derive(Default)]
 struct Mail {
     inputs: Vec<Input>,
     questions: usize,
+    /// More questions wait outside.
+    holds_back: bool,
 }
 
 impl Mailbox {
@@ -33,11 +36,23 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_questions(&self, questions: Vec<Asks>) {
         let mut mail = self.mail.lock();
-        self.has_room.wait_while(&mut mail, |mail| mail.questions >= MOST_QUESTIONS);
+        while mail.questions >= MOST_QUESTIONS {
+            mail.holds_back = true;
+            self.is_wanted.notify_one();
+            self.has_room.wait(&mut mail);
+        }
         mail.questions += questions.iter().map(|it| it.asks.len()).sum::<usize>();
         mail.inputs.extend(questions.into_iter().map(Input::Asks));
         drop(mail);
         self.has_mail.notify_one();
+    }
+
+    /// Lets mail gather until `deadline`, unless that holds questions back: the lane of a hot shard has no
+    /// time to spare.
+    pub fn gather(&self, deadline: Instant) {
+        if Instant::now() < deadline {
+            self.is_wanted.wait_while_until(&mut self.mail.lock(), |mail| !mail.holds_back, deadline);
+        }
     }
 
     /// Waits for mail until `deadline`, and exchanges all there is for the empty vector.
@@ -47,7 +62,7 @@ impl Mailbox {
             self.has_mail.wait_until(&mut mail, deadline);
         }
         std::mem::swap(&mut mail.inputs, empty);
-        mail.questions = 0;
+        (mail.questions, mail.holds_back) = (0, false);
         drop(mail);
         self.has_room.notify_all();
     }

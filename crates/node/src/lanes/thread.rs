@@ -48,7 +48,7 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
         let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
         inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
         runner.poll();
-        std::thread::sleep(next_round.saturating_duration_since(Instant::now()));
+        node.lanes.0[index].gather(next_round);
     }
 }
 
