@@ -52,11 +52,12 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
     }
 }
 
-/// A question goes to the lane that runs its home shard. So each lane makes batches for only some shards,
-/// a local shard is on the same thread, and a chain of payments stays in order.
+/// All questions for one home shard go to one lane. So each lane makes batches for only some shards, and a
+/// chain of payments stays in order. It is the lane after the shard's own, so that a hot shard has two threads.
 fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
-    let lane_of = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
+    let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
+    let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
     let mut hands: Vec<Vec<Asks>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
     for Checking { stream, arrived, passed, rejected, rejected_cost, .. } in batch {
         stream.answer(rejected, rejected_cost);
