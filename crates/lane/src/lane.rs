@@ -63,6 +63,8 @@ pub struct Lane<D: Disk + History> {
     reporter: Reporter,
     /// What the replicas here knew at the last tick.
     routes: Vec<Route>,
+    /// How many of them served as leaders. That begins a little after the route names one.
+    leading: usize,
     memory: Memory,
     traffic: Traffic,
     /// Shards with a follower that is full, and until when to believe it.
@@ -114,6 +116,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             agent: Agent::new(origin, known.clone(), now),
             reporter: Reporter::default(),
             routes: Vec::new(),
+            leading: 0,
             memory: Memory::default(),
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
@@ -264,11 +267,12 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.search(now);
         self.tick_shards(now);
         let routes: Vec<Route> = self.host.statuses().filter_map(|status| status.route).collect();
-        if routes != self.routes {
+        let leading = routes.iter().filter(|route| self.host.leads(route.group)).count();
+        if (&routes, leading) != (&self.routes, self.leading) {
             self.agent.hurry();
             let shards = routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
             shards.for_each(|route| self.validator.learn(route));
-            self.routes = routes;
+            (self.routes, self.leading) = (routes, leading);
         }
     }
 
