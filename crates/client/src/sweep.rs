@@ -12,13 +12,17 @@ use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
     Amount, Answer, Draft, Input, InvalidPayment, Ledger, MissingKey, Output, Payment, PublicKey, Question,
-    Retry, SecretKey, SignedPayment, Verdict,
+    Retry, RetryReason, SecretKey, SignedPayment, Verdict,
 };
 
 use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_stream};
 
 /// The most links that are sent and not yet accepted.
-const WINDOW: usize = 8192;
+const WIDEST_WINDOW: usize = 8192;
+/// A refusal leaves a gap that holds up every later link. So the window is halved, though not below this, and
+/// widens by one for so many links that are accepted.
+const NARROWEST_WINDOW: usize = 256;
+const LINKS_TO_WIDEN: u64 = 16;
 /// Links are signed on other threads, up to this many at a time on each.
 const LINKS_PER_CHUNK: usize = 128;
 const MOST_SIGNING_THREADS: usize = 4;
@@ -72,6 +76,8 @@ impl Client {
             accepted,
             swept,
             window: VecDeque::new(),
+            width: WIDEST_WINDOW,
+            narrowed_at: 0,
             unsent: BTreeSet::new(),
             resume_at: Instant::now(),
             progress_at: Instant::now(),
@@ -125,6 +131,9 @@ struct Chain<'a, L, A> {
     swept: Swept,
     /// The links after the accepted prefix.
     window: VecDeque<SignedPayment>,
+    width: usize,
+    /// Where the window ended when it was last halved. Refusals of earlier links are no news.
+    narrowed_at: Tag,
     /// Those of the window to send, or to send again, once it is `resume_at`.
     unsent: BTreeSet<Tag>,
     resume_at: Instant,
@@ -173,7 +182,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
             let outcome = tokio::select! {
                 () = sleep_until(self.resume_at), if due => Ok(()),
                 () = sleep_until(stalled_at), if !idle => Err(stalled()),
-                chunk = self.links.next(), if self.ending.is_none() && self.window.len() < WINDOW => {
+                chunk = self.links.next(), if self.ending.is_none() && self.window.len() < self.width => {
                     self.extend(chunk);
                     Ok(())
                 }
@@ -230,6 +239,9 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
                     if retry.reason.may_be_local() {
                         outcome = Err(Setback::Retry(retry));
                     }
+                    if retry.reason == RetryReason::Overloaded && tag >= self.narrowed_at {
+                        (self.width, self.narrowed_at) = (NARROWEST_WINDOW.max(self.width / 2), self.end());
+                    }
                     // Only the earliest link that waits sets the pause, or its children would keep putting it off.
                     if self.unsent.first().is_none_or(|first| tag < *first) {
                         self.resume_at = Instant::now() + retry.after();
@@ -246,6 +258,9 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         for link in self.window.drain(..count) {
             self.swept = Swept { head: link.payment().spend(0), links: self.swept.links + 1 };
             (self.accepted)(&link);
+            if self.swept.links.is_multiple_of(LINKS_TO_WIDEN) {
+                self.width = WIDEST_WINDOW.min(self.width + 1);
+            }
         }
         (self.progress_at, self.failures) = (Instant::now(), 0);
     }
