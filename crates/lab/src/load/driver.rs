@@ -71,7 +71,8 @@ impl Driver {
             }
 
             // Turns that a swamped cluster has left no room or time for stay unsent, and count as unanswered.
-            is_sending &= now < end || now < end + patience / 2 && self.traffic.undecided() < MOST_UNDECIDED;
+            let may_catch_up = !retries_take_turns && self.traffic.undecided() < MOST_UNDECIDED;
+            is_sending &= now < end || now < end + patience / 2 && may_catch_up;
             let to_send = if is_sending { due.saturating_sub(self.sent) } else { 0 };
             let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now)?;
             self.traffic.dispatch();

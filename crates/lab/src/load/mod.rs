@@ -59,7 +59,8 @@ pub struct Plan {
     /// How long after the window to wait for the last answers.
     pub patience: Duration,
     /// A retry is sent in place of a new payment. A rate beyond capacity then stays as planned, and builds
-    /// no backlog; but the tally counts the turns that were given up as unanswered.
+    /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
+    /// up as unanswered.
     pub retries_take_turns: bool,
     /// Like a load balancer, send to the endpoint that owes the fewest answers. Otherwise, to each in turn.
     pub prefers_idle: bool,

@@ -13,7 +13,7 @@ use super::bystanders::{Bystanders, Figures};
 use super::coins::HotSlot;
 use super::crowd::Crowd;
 use super::vitals::Vitals;
-use super::{Pace, Scenario, scenario, shard_of};
+use super::{HELD, Pace, Scenario, scenario, shard_of};
 use crate::check::Promise;
 use crate::stage::Stage;
 use crate::witness::submit;
@@ -88,7 +88,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
     let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
     let share = |payments: u64| payments as f64 / (capacity * seconds) as f64;
     let (background, report) = (Second::sum(during), &mut stage.report);
-    report.figure("offered_to_capacity", share(background.planned + surge.submissions));
+    report.at_least("offered_to_capacity", share(background.planned + surge.submissions), 3.0 * HELD);
     report.at_least("accepted_to_capacity", share(background.accepted + surge.tally.window().accepted), 0.9);
     report.at_most("retry_p99_ms", surge.refusals.quantile_ms(0.99), 100.0);
     report.at_most("afterwards_p99_ms", after[NORMAL_WITHIN_S].quantile_ms(0.99), normal_ms);
