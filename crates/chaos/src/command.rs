@@ -35,6 +35,9 @@ pub struct Args {
     /// Keep the record in this file, for `tollgate check`
     #[arg(long, value_name = "FILE")]
     pub(crate) record: Option<PathBuf>,
+    /// Keep the cluster's folder, with the nodes' logs and data, even if there is no violation
+    #[arg(long)]
+    pub(crate) keep: bool,
     /// A key of node.toml and its value, for every node of the local cluster
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = key_and_value)]
     pub(crate) node_settings: Vec<(String, String)>,

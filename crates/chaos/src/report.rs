@@ -26,7 +26,7 @@ pub struct Report {
     pub p99_ms_each_second: Vec<u64>,
     /// What was done, and when by the record's clock.
     pub timeline: Vec<String>,
-    /// Where the record and the nodes' folders were left after a violation.
+    /// Where the record and the nodes' folders were left, after a violation or on request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kept: Option<PathBuf>,
 }

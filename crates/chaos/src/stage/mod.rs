@@ -66,6 +66,10 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     };
     (scenario.adjust)(&mut spec);
     let mut cluster = LocalCluster::temporary(spec)?;
+    if args.keep {
+        cluster.keep_files();
+        eprintln!("{}: the nodes' logs are in {}", scenario.name, cluster.dir().display());
+    }
     let record = args.record.clone().unwrap_or_else(|| cluster.dir().join("record"));
     let founders = cluster.nodes().len();
     for _ in 0..scenario.spare_nodes {
@@ -127,7 +131,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     cluster.kill_all();
     witness.record.finish()?;
     report.judgement = check::judge(&[record])?;
-    if report.judgement.violations > 0 {
+    if args.keep || report.judgement.violations > 0 {
         cluster.keep_files();
         report.kept = Some(cluster.dir().to_owned());
     }
