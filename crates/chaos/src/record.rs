@@ -194,8 +194,19 @@ impl Recorder {
     }
 
     pub fn write(&self, entry: &Entry) {
+        self.append(|file| entry.serialize(file));
+    }
+
+    /// Takes the lock once. Threads that each took it for every entry of a flood would shut out all others.
+    pub fn write_all(&self, entries: impl Iterator<Item = Entry>) {
+        let mut bytes = Vec::new();
+        entries.for_each(|entry| entry.serialize(&mut bytes).expect("a vector takes any bytes"));
+        self.append(|file| file.write_all(&bytes));
+    }
+
+    fn append(&self, write: impl FnOnce(&mut BufWriter<File>) -> std::io::Result<()>) {
         let mut file = self.file.lock();
-        if let Ok(Err(error)) = file.as_mut().map(|file| entry.serialize(file)) {
+        if let Ok(Err(error)) = file.as_mut().map(write) {
             *file = Err(error);
         }
     }

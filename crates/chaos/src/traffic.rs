@@ -105,7 +105,7 @@ impl Traffic {
     /// Sends `rate` payments a second until [`Traffic::stop`].
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
         let witness = self.witness.clone();
-        let observer = Arc::new(move |exchange: &tollgate_lab::Exchange| _ = witness.observe(exchange));
+        let observer = Arc::new(move |exchange: &tollgate_lab::Exchange| witness.observe(exchange));
         let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
         let load = self.resting.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;

@@ -92,13 +92,22 @@ impl Questions {
         &self,
         questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
     ) -> Result<(), ConnectionError> {
-        for batch in v1::Questions::pack(questions) {
+        self.send_packed(questions.into_iter().collect()).await
+    }
+
+    pub async fn send_packed(&self, Packed(batches): Packed) -> Result<(), ConnectionError> {
+        for batch in batches {
             self.0.send(batch).await.map_err(|_| ConnectionError::closed())?;
         }
         Ok(())
     }
 
-    /// The same, for a thread outside the async runtime.
+    /// Waits until the connection has taken up all that was sent, or has ended.
+    pub async fn drained(&self) {
+        _ = self.0.reserve_many(QUEUED_BATCHES).await;
+    }
+
+    /// Like [`Questions::send`], for a thread outside the async runtime.
     pub fn blocking_send(
         &self,
         questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
@@ -110,6 +119,16 @@ impl Questions {
     /// Whether one batch can be sent now without waiting.
     pub fn has_room(&self) -> bool {
         self.0.capacity() > 0
+    }
+}
+
+/// Questions that were packed ahead of time, so that sending them takes none.
+#[derive(Debug, Default)]
+pub struct Packed(Vec<v1::Questions>);
+
+impl FromIterator<(Tag, Question<Bytes>)> for Packed {
+    fn from_iter<I: IntoIterator<Item = (Tag, Question<Bytes>)>>(questions: I) -> Self {
+        Self(v1::Questions::pack(questions).collect())
     }
 }
 

@@ -14,7 +14,7 @@ mod sweep;
 pub mod wallet;
 
 pub use client::{Client, Coin, Timeouts};
-pub use connection::{Answers, Connection, Questions};
+pub use connection::{Answers, Connection, Packed, Questions};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};
 pub use sweep::{SweepError, Swept, sweep_link};

@@ -44,7 +44,7 @@ impl Witness {
         let doubts: Vec<_> = in_doubt.into_keys().collect();
         let look_for = |closing: Arc<Closing>, id| async move { _ = closing.ask(Question::Status(id)).await };
         closing.for_each(doubts.clone(), look_for).await;
-        closing.for_each(acked, look_for).await;
+        closing.for_each(acked.into_iter().flatten().collect(), look_for).await;
         closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
         // Only now that their inputs are taken is "not found" the last word.
         closing.for_each(doubts, look_for).await;

@@ -8,12 +8,13 @@ use tollgate_payment::{Payment, PaymentId};
 use crate::record::Reply;
 
 const RECENT_ACKS: usize = 100_000;
+const ACKS_PER_PAGE: usize = 4096;
 const SAMPLE_SIZE: usize = 20_000;
 
 #[derive(Default)]
 pub struct Memory {
-    /// Every ack.
-    pub acked: Vec<PaymentId>,
+    /// Every ack, in pages: while one long vector grew, all clients would wait, and count that as latency.
+    pub acked: Vec<Vec<PaymentId>>,
     /// The latest acks, oldest first.
     pub recent: VecDeque<Payment>,
     /// Every payment whose last reply left the outcome open.
@@ -40,7 +41,10 @@ impl Memory {
         let troubled = self.in_doubt.remove(&payment.id()).is_some() || reply != Reply::Accepted;
         if troubled { &mut self.troubled } else { &mut self.calm }.offer(&payment);
         if reply == Reply::Accepted {
-            self.acked.push(payment.id());
+            match self.acked.last_mut().filter(|page| page.len() < ACKS_PER_PAGE) {
+                Some(page) => page.push(payment.id()),
+                None => self.acked.push(vec![payment.id()]),
+            }
             if self.recent.len() == RECENT_ACKS {
                 self.recent.pop_front();
             }

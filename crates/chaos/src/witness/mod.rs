@@ -64,7 +64,15 @@ impl Witness {
     }
 
     /// Records an exchange, and keeps in mind what the closing questions must come back to.
-    pub fn observe(&self, seen: &tollgate_lab::Exchange) -> Reply {
+    pub fn observe(&self, seen: &tollgate_lab::Exchange) {
+        self.record.write(&self.note(seen));
+    }
+
+    pub fn observe_all<'a>(&self, seen: impl Iterator<Item = tollgate_lab::Exchange<'a>>) {
+        self.record.write_all(seen.map(|seen| self.note(&seen)));
+    }
+
+    fn note(&self, seen: &tollgate_lab::Exchange) -> Entry {
         let reply = Reply::from(seen.answer);
         let question = match seen.question {
             Question::Submit(bytes) => {
@@ -80,8 +88,7 @@ impl Witness {
         };
         let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
         let endpoint = seen.endpoint as u16;
-        self.record.write(&Entry::Exchange(Exchange { asked, answered, endpoint, question, reply }));
-        reply
+        Entry::Exchange(Exchange { asked, answered, endpoint, question, reply })
     }
 
     /// Records a violation that shows in no exchange.

@@ -44,7 +44,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
 
     let kill = async {
         stage.wait(pace.briefly().seconds as f64 / 2.0).await;
-        let (_, leader) = shard_of(&stage.operator.status().await?, &heads[1])?;
+        let (_, leader) = shard_of(stage, &heads[1]).await?;
         stage.kill(&[leader]);
         Ok(())
     };

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, oneshot};
 use tokio::task::JoinSet;
-use tollgate_client::{Answers, Connection, Endpoint, Questions, Tag};
+use tollgate_client::{Answers, Connection, Endpoint, Packed, Questions, Tag};
 use tollgate_lab::Exchange;
 use tollgate_payment::{Answer, Question, SignedPayment, Verdict};
 
@@ -40,8 +40,6 @@ pub struct Crowd {
 pub struct Heard {
     pub answer: Option<Answer>,
     pub asked: Instant,
-    /// When it had been encoded and handed to the connection.
-    pub sent: Instant,
     pub ended: Instant,
 }
 
@@ -57,9 +55,18 @@ struct Line {
 type OpenBatches = Arc<Mutex<Option<Slab<Batch>>>>;
 
 struct Batch {
-    answers: Vec<Option<(Answer, Instant)>>,
+    answers: Arrivals,
     missing: usize,
-    done: oneshot::Sender<Vec<Option<(Answer, Instant)>>>,
+    done: oneshot::Sender<Arrivals>,
+}
+
+type Arrivals = Vec<Option<(Answer, Instant)>>;
+
+/// A batch whose answers a line is listening for.
+struct Expected {
+    endpoint: usize,
+    questions: Vec<Question<Bytes>>,
+    answers: oneshot::Receiver<Arrivals>,
 }
 
 impl Crowd {
@@ -90,17 +97,35 @@ impl Crowd {
 
     /// One try, as one batch.
     pub async fn ask(&self, endpoint: usize, questions: Vec<Question<Bytes>>) -> Vec<Heard> {
-        let (line, asked) = (&self.lines[endpoint % self.lines.len()], Instant::now());
-        let answers = line.send(&questions).await;
-        let sent = Instant::now();
+        let (line, asked) = (self.line(endpoint), Instant::now());
+        let (packed, expected) = line.prepare(questions);
+        line.send(packed).await;
+        self.hear(expected, asked).await
+    }
+
+    fn line(&self, endpoint: usize) -> &Line {
+        &self.lines[endpoint % self.lines.len()]
+    }
+
+    async fn hear(&self, Expected { endpoint, questions, answers }: Expected, asked: Instant) -> Vec<Heard> {
         let answers = answers.await.unwrap_or_else(|_| vec![None; questions.len()]);
-        let hear = |(question, answer): (_, Option<(Answer, Instant)>)| {
-            let (answer, ended) = (answer.map(|it| it.0), answer.map_or_else(Instant::now, |it| it.1));
-            let (endpoint, forged) = (line.endpoint, self.forges);
-            self.witness.observe(&Exchange { endpoint, question, forged, asked, ended, answer });
-            Heard { answer, asked, sent, ended }
+        let hear = |answer: Option<(Answer, Instant)>| Heard {
+            answer: answer.map(|it| it.0),
+            asked,
+            ended: answer.map_or_else(Instant::now, |it| it.1),
         };
-        questions.iter().zip(answers).map(hear).collect()
+        let (heard, forged) = (Vec::from_iter(answers.into_iter().map(hear)), self.forges);
+        self.witness.observe_all(questions.iter().zip(&heard).map(
+            |(question, &Heard { answer, ended, .. })| Exchange {
+                endpoint,
+                question,
+                forged,
+                asked,
+                ended,
+                answer,
+            },
+        ));
+        heard
     }
 
     pub async fn submit(&self, endpoint: usize, payments: &[SignedPayment]) -> Vec<Heard> {
@@ -110,7 +135,11 @@ impl Crowd {
     /// Obeys every `retry`, at one endpoint after another. The times run from the first try.
     pub async fn insist(&self, payments: &[SignedPayment]) -> Vec<Heard> {
         let first = self.next_endpoint();
-        let mut all = self.submit(first, payments).await;
+        self.try_again(payments, first, self.submit(first, payments).await).await
+    }
+
+    /// Goes on from what the endpoint `first` said.
+    async fn try_again(&self, payments: &[SignedPayment], first: usize, mut all: Vec<Heard>) -> Vec<Heard> {
         for endpoint in first + 1.. {
             let open: Vec<usize> = (0..all.len()).filter(|&place| all[place].reply().is_open()).collect();
             let Some(delay) = open.iter().map(|&place| all[place].delay()).max() else { break };
@@ -136,6 +165,30 @@ impl Crowd {
             tokio::spawn(async move { crowd.insist(&hand).await })
         });
         try_join_all(tasks).await.expect("asking does not panic").concat()
+    }
+
+    /// The same, with every hand packed before the first leaves. Also returns how long it was from then until
+    /// the connections had taken up the last.
+    pub async fn burst(&self, payments: &[SignedPayment], hands: usize) -> (Vec<Heard>, Duration) {
+        let prepare = |(hand, first): (&[SignedPayment], usize)| {
+            let (packed, expected) = self.line(first).prepare(hand.iter().map(submit).collect());
+            (self.line(first).send(packed), (hand.to_vec(), first, expected))
+        };
+        let hands = payments.chunks(payments.len().div_ceil(hands)).zip(0..);
+        let (sends, hands): (Vec<_>, Vec<_>) = hands.map(prepare).unzip();
+
+        let asked = Instant::now();
+        join_all(sends).await;
+        join_all(self.lines.iter().map(|line| line.questions.drained())).await;
+        let spread = asked.elapsed();
+
+        let tasks = hands.into_iter().map(|(hand, first, expected)| {
+            let crowd = self.clone();
+            tokio::spawn(
+                async move { crowd.try_again(&hand, first, crowd.hear(expected, asked).await).await },
+            )
+        });
+        (try_join_all(tasks).await.expect("asking does not panic").concat(), spread)
     }
 }
 
@@ -168,15 +221,17 @@ impl Line {
         Ok(Self { endpoint: number, questions, open, _listener })
     }
 
-    async fn send(&self, questions: &[Question<Bytes>]) -> oneshot::Receiver<Vec<Option<(Answer, Instant)>>> {
+    fn prepare(&self, questions: Vec<Question<Bytes>>) -> (Packed, Expected) {
         let (done, answers) = oneshot::channel();
         let batch = Batch { answers: vec![None; questions.len()], missing: questions.len(), done };
         let key = self.open.lock().as_mut().map(|open| open.insert(batch) as Tag);
-        if let Some(key) = key {
-            // If the stream has broken, the listener is about to find out.
-            let _ = self.questions.send((key << PLACE_BITS..).zip(questions.iter().cloned())).await;
-        }
-        answers
+        let packed = key.map(|key| (key << PLACE_BITS..).zip(questions.iter().cloned()).collect());
+        (packed.unwrap_or_default(), Expected { endpoint: self.endpoint, questions, answers })
+    }
+
+    async fn send(&self, packed: Packed) {
+        // If the stream has broken, the listener is about to find out.
+        let _ = self.questions.send_packed(packed).await;
     }
 }
 

@@ -16,10 +16,9 @@ mod vitals;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
-use tollgate_admin::ClusterStatus;
+use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_payment::Input;
 use tollgate_topology::IdRange;
 
@@ -31,6 +30,9 @@ use crate::stage::Stage;
 const BATCHES_PER_S: u64 = 500;
 /// A rate counts as held if this share of it is.
 const HELD: f64 = 0.98;
+/// The planner splits a hot shard and hands it over, and the status names no leader until the new one has
+/// reported. This is too short to hide an election.
+const HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Hot coins and overload")]
@@ -103,8 +105,16 @@ fn quantile_ms(latencies: impl IntoIterator<Item = Duration>, quantile: f64) -> 
 }
 
 /// The range of the coin's shard, and the node that leads it.
-fn shard_of(status: &ClusterStatus, coin: &Input) -> Result<(IdRange, usize)> {
-    let shard = status.shards.iter().find(|shard| shard.range.contains(&coin.coin.payment));
-    let led = shard.and_then(|shard| Some((shard.range, *numbers(status, shard.leader).first()?)));
-    led.context("the hot shard has no leader")
+async fn shard_of(stage: &Stage, coin: &Input) -> Result<(IdRange, usize)> {
+    let began = Instant::now();
+    loop {
+        let status = stage.operator.status().await?;
+        let shard = status.shards.iter().find(|shard| shard.range.contains(&coin.coin.payment));
+        let led = shard.and_then(|shard| Some((shard.range, *numbers(&status, shard.leader).first()?)));
+        match led {
+            Some(led) => return Ok(led),
+            None if began.elapsed() < HAND_OVER => sleep(HAND_OVER / 20).await,
+            None => bail!("the hot shard has had no leader for {HAND_OVER:?}"),
+        }
+    }
 }

@@ -52,7 +52,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
     let briefly = |per_s| Pace { per_s, seconds }.briefly();
 
     let mut slot = HotSlot::choose(&stage.witness).await?;
-    let (_, leader) = shard_of(&stage.operator.status().await?, &slot.purse)?;
+    let (_, leader) = shard_of(stage, &slot.purse).await?;
     let slow_node = stage.any_of(&stage.all_but(&[leader]));
     let mut bystanders = Bystanders::watch_at(stage, &mut slot, &stage.all_but(&[slow_node])).await?;
     let vitals = Vitals::watch(stage).await;

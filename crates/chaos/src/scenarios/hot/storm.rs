@@ -76,7 +76,7 @@ impl Storm {
     async fn brew(stage: &Stage, crowd: &Crowd, slot: &mut HotSlot, own_inputs: usize) -> Result<Self> {
         let (count, witness) = (stage.hot_rate as usize * 2 / 5, &stage.witness);
         let prize = slot.coins(crowd, 1, 1).await?[0];
-        let (hot_range, _) = shard_of(&stage.operator.status().await?, &prize)?;
+        let (hot_range, _) = shard_of(stage, &prize).await?;
         let mut own = Vec::new();
         while own.len() < count * own_inputs {
             own.extend(scattered(crowd, count).await?);
@@ -94,7 +94,7 @@ impl Storm {
     }
 
     async fn break_out(&self, crowd: &Crowd) -> Result<Timings> {
-        let heard = crowd.release(&self.rivals, HANDS_PER_ENDPOINT * crowd.endpoints()).await;
+        let (heard, spread) = crowd.burst(&self.rivals, HANDS_PER_ENDPOINT * crowd.endpoints()).await;
         let winners = heard.iter().filter(|it| it.is_accepted()).count();
         ensure!(winners == 1, "{winners} rivals won");
         let again = match self.second_thoughts.as_slice() {
@@ -105,12 +105,11 @@ impl Storm {
         ensure!(refused <= winners, "{refused} rivals could not spend their own coins");
 
         let began = heard.iter().map(|it| it.asked).min().expect("there are rivals");
-        let last_ms =
-            |all: &[Heard], time: fn(&Heard) -> _| quantile_ms(all.iter().map(|it| time(it) - began), 1.0);
+        let last_ms = |all: &[Heard]| quantile_ms(all.iter().map(|it| it.ended - began), 1.0);
         Ok(Timings {
-            released_ms: last_ms(&heard, |it| it.sent),
-            answered_ms: last_ms(&heard, |it| it.ended),
-            spent_again_ms: last_ms(&again, |it| it.ended),
+            released_ms: spread.as_secs_f64() * 1e3,
+            answered_ms: last_ms(&heard),
+            spent_again_ms: last_ms(&again),
         })
     }
 }
