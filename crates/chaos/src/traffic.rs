@@ -19,6 +19,7 @@ const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
 const FOR_EVER_S: u64 = 1_000_000;
 const DESERTERS: usize = 32;
 const TRIAL_S: u64 = 2;
+const LONG_TRIAL_S: u64 = 10;
 const HELD_P99_MS: f64 = 100.0;
 
 #[derive(Debug, Clone, clap::Args)]
@@ -73,9 +74,22 @@ impl Traffic {
         })
     }
 
-    /// The highest rate that holds for a few seconds, in a search that begins at `first`. Call it before
-    /// [`Traffic::start`]: the load checks these answers by itself, and the record takes them for mints.
+    /// The highest rate that holds for a moment, in a search that begins at `first`; or as much of it as the
+    /// cluster keeps up through checkpoints. Call it before [`Traffic::start`].
     pub async fn find_capacity(&mut self, first: u64) -> Result<u64> {
+        let (mut tried, mut next) = (Vec::new(), Some(first));
+        while let Some(rate) = next {
+            let tally = self.try_rate(rate, TRIAL_S).await?;
+            tried.push((rate, tally.window().quantile_ms(0.99) <= HELD_P99_MS));
+            next = next_rate(tried.iter().copied());
+        }
+        let held = tried.into_iter().filter_map(|(rate, held)| held.then_some(rate));
+        let rate = held.max().context("the cluster holds no rate at all")?;
+        Ok(rate.min(self.try_rate(rate, LONG_TRIAL_S).await?.accepted_per_s() as u64))
+    }
+
+    /// The load checks these answers by itself, and the record takes them for mints.
+    async fn try_rate(&mut self, rate: u64, seconds: u64) -> Result<Tally> {
         let witness = self.witness.clone();
         let observer: Observer = Arc::new(move |exchange| {
             if let (Question::Submit(bytes), Reply::Accepted) = (exchange.question, exchange.answer.into()) {
@@ -83,18 +97,12 @@ impl Traffic {
                 witness.record.write(&Entry::Minted(payment.id().into()));
             }
         });
-        let (mut tried, mut next) = (Vec::new(), Some(first));
-        while let Some(rate) = next {
-            let load = self.resting.take().context("the load is already running")?;
-            let plan = Plan { observer: Some(observer.clone()), ..Plan::new(rate, TRIAL_S) };
-            let (load, tally) = load.run(&self.endpoints, plan).await?;
-            self.resting = Some(load);
-            self.witness.heed(&tally);
-            tried.push((rate, tally.window().quantile_ms(0.99) <= HELD_P99_MS));
-            next = next_rate(tried.iter().copied());
-        }
-        let held = tried.into_iter().filter_map(|(rate, held)| held.then_some(rate));
-        held.max().context("the cluster holds no rate at all")
+        let load = self.resting.take().context("the load is already running")?;
+        let plan = Plan { observer: Some(observer), ..Plan::new(rate, seconds) };
+        let (load, tally) = load.run(&self.endpoints, plan).await?;
+        self.resting = Some(load);
+        self.witness.heed(&tally);
+        Ok(tally)
     }
 
     /// Gives a third of the coins and threads to another client.
