@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_api::Tag;
 use tollgate_payment::{Answer, PaymentId, Question, Rejection, SignedPayment, Verdict, Verifier};
 
-use crate::admission::{Part, Stream, cost};
+use crate::admission::{Batch, Part, Stream, cost};
 use crate::lanes::{Ask, Asks};
 use crate::{node::Node, process, spent::SpentCoins};
 
@@ -25,7 +25,7 @@ pub fn serve(node: &Node) {
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
     loop {
-        let parts = node.admission.next_batch();
+        let Batch { parts, is_mixed } = node.admission.next_batch();
         let started = Instant::now();
         let mut waits = node.meters.queue.lock();
         parts.iter().for_each(|part| waits.record(started - part.arrived, part.questions.len()));
@@ -35,7 +35,7 @@ pub fn serve(node: &Node) {
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
         verify(&mut verifier, &mut batch);
-        deal(node, batch, started);
+        deal(node, batch, started, is_mixed);
     }
 }
 
@@ -54,7 +54,7 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
 
 /// All questions for one home shard go to one lane. So each lane makes batches for only some shards, and a
 /// chain of payments stays in order. It is the lane after the shard's own, so that a hot shard has two threads.
-fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
+fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
     let view = node.view.borrow().clone();
     let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
@@ -80,7 +80,7 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
             hand.last_mut().expect("it was just made").asks.push(Ask { tag, cost, question });
         }
     }
-    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand));
+    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand, is_mixed));
 }
 
 impl Checking {

@@ -47,6 +47,13 @@ pub fn cost(question: &Question<Bytes>) -> u64 {
     }
 }
 
+pub struct Batch {
+    pub parts: Vec<Part>,
+    /// It holds both a stream that is mostly refused and one that is not. A flood keeps the lanes busy, and the
+    /// others wait out about ten of their rounds. So such a batch is half as large, and so should the rounds be.
+    pub is_mixed: bool,
+}
+
 /// One stream's share of a batch.
 pub struct Part {
     pub stream: Arc<Stream>,
@@ -134,7 +141,7 @@ impl Admission {
     }
 
     /// Waits for the next batch.
-    pub fn next_batch(&self) -> Vec<Part> {
+    pub fn next_batch(&self) -> Batch {
         let mut state = self.state.lock();
         loop {
             let (now, next_batch) = (Instant::now(), state.next_batch);
@@ -204,15 +211,15 @@ impl Admission {
 }
 
 impl State {
-    fn take_batch(&mut self, now: Instant) -> Vec<Part> {
+    fn take_batch(&mut self, now: Instant) -> Batch {
         let mut taken = Taken::default();
-        while taken.served_cost < BATCH_COST
+        while taken.served_cost < if taken.is_mixed() { BATCH_COST / 2 } else { BATCH_COST }
             && self.clients.turn(|client| client.streams.turn(|queue| queue.serve(now, &mut taken))).is_some()
         {
         }
         self.queued -= taken.served_cost + taken.shed_cost;
         self.next_batch = self.pace.next_round(now, taken.served_cost);
-        taken.parts
+        Batch { is_mixed: taken.is_mixed(), parts: taken.parts }
     }
 }
 

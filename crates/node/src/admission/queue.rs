@@ -51,6 +51,14 @@ pub struct Taken {
     pub parts: Vec<Part>,
     pub served_cost: u64,
     pub shed_cost: u64,
+    has_flood: bool,
+    has_modest: bool,
+}
+
+impl Taken {
+    pub fn is_mixed(&self) -> bool {
+        self.has_flood && self.has_modest
+    }
 }
 
 impl Queue {
@@ -96,6 +104,8 @@ impl Queue {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
+        taken.has_flood |= self.lately.is_flood();
+        taken.has_modest |= !self.lately.is_flood();
         Some(self.lately.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
     }
 
@@ -124,6 +134,10 @@ impl Lately {
             let [offered, admitted] = [self.offered, self.admitted].map(|it| it.unbounded_shr(halvings));
             *self = Self { offered, admitted, halved_at: now };
         }
+    }
+
+    fn is_flood(&self) -> bool {
+        self.offered > 2 * self.admitted
     }
 
     /// The cost of a question that was let in, and of its share of those that were not.

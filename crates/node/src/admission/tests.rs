@@ -45,7 +45,7 @@ fn with_room_for(payments: u64) -> (Admission, Instant) {
 }
 
 fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {
-    (0..batches).flat_map(|_| admission.state.lock().take_batch(now)).collect()
+    (0..batches).flat_map(|_| admission.state.lock().take_batch(now).parts).collect()
 }
 
 #[test]
@@ -97,6 +97,8 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     modest.ask(&admission, start + 110 * MS, 1000);
     let [floods, modests] = shares_at(start + 110 * MS);
     assert!(floods > 0 && modests > 3 * floods, "{floods} and {modests}");
+
+    assert!(floods + modests < 5 * 100, "batches that mix the two are smaller");
 
     let later = start + 10_000 * MS;
     take(&admission, later, 1);

@@ -34,9 +34,10 @@ impl Mailbox {
     }
 
     /// Blocks while the lane is behind.
-    pub fn post_questions(&self, questions: Vec<Asks>) {
+    pub fn post_questions(&self, questions: Vec<Asks>, short_rounds: bool) {
+        let most = if short_rounds { MOST_QUESTIONS / 2 } else { MOST_QUESTIONS };
         let mut mail = self.mail.lock();
-        while mail.questions >= MOST_QUESTIONS {
+        while mail.questions >= most {
             mail.holds_back = true;
             self.is_wanted.notify_one();
             self.has_room.wait(&mut mail);

@@ -79,10 +79,10 @@ impl Lanes {
         usize::from(lane_key) % self.count()
     }
 
-    /// Blocks while the lane is behind.
-    pub fn ask(&self, lane: usize, questions: Vec<Asks>) {
+    /// Blocks while the lane is behind. For `short_rounds` it counts as behind sooner.
+    pub fn ask(&self, lane: usize, questions: Vec<Asks>, short_rounds: bool) {
         if !questions.is_empty() {
-            self.0[lane].post_questions(questions);
+            self.0[lane].post_questions(questions, short_rounds);
         }
     }
 
