@@ -55,6 +55,8 @@ pub(crate) struct Host<'a> {
     pub lost: bool,
     /// It may be given leaderships.
     pub steady: bool,
+    /// Lately much slower than the others. Wide payments would nearly all wait for it, if it led.
+    pub slow: bool,
     /// None unless it is up.
     pub heard: Option<&'a Heard>,
 }
@@ -78,6 +80,7 @@ impl<'a> Cluster<'a> {
         for host in &mut hosts.all.0 {
             host.heard = watch.heard(now, host.id);
             host.steady = watch.is_steady(now, host.id);
+            host.slow = watch.is_slow(now, host.id);
             host.lost = match host.node.standing {
                 Standing::Active => false,
                 Standing::Draining => watch.is_overdue(now, host.id, view),
@@ -150,7 +153,7 @@ impl<'a> Hosts<'a> {
             let unused = zones.len();
             let zone = *zones.entry(&node.profile.zone).or_insert(unused);
             let wanted = node.standing == Standing::Active && node.profile.role.hosts_shards();
-            Host { id: node.id, node, zone, wanted, lost: false, steady: false, heard: None }
+            Host { id: node.id, node, zone, wanted, lost: false, steady: false, slow: false, heard: None }
         };
         let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };
         let counts = |host: &Host| host.node.profile.role.hosts_shards() && !host.node.standing.is_retired();

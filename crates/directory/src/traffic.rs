@@ -12,9 +12,11 @@ pub const BUCKETS_US: [u64; 19] = [
     150_000, 250_000, 500_000, 1_000_000, 2_500_000,
 ];
 
+const FEWEST_SYNCS: u64 = 10;
+
 pub type Buckets = [u64; BUCKETS_US.len() + 1];
 
-/// The answers of one second.
+/// The answers of one second, and the syncs of the log behind them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
     /// By the time from a payment's arrival to its answer.
@@ -23,6 +25,9 @@ pub struct Traffic {
     /// Payments that were told to retry.
     pub deferred: u64,
     pub look_ups: u64,
+    pub syncs: u64,
+    /// The time that those took in all.
+    pub syncing_us: u64,
 }
 
 /// Answers a second, and how long accepted payments spent inside the cluster.
@@ -45,11 +50,18 @@ impl Traffic {
             rejected: join(self.rejected, other.rejected),
             deferred: join(self.deferred, other.deferred),
             look_ups: join(self.look_ups, other.look_ups),
+            syncs: join(self.syncs, other.syncs),
+            syncing_us: join(self.syncing_us, other.syncing_us),
         }
     }
 
+    /// The mean, if there were enough syncs for one to mean anything.
+    pub(crate) fn sync_us(&self) -> Option<u64> {
+        (self.syncs >= FEWEST_SYNCS).then(|| self.syncing_us / self.syncs)
+    }
+
     pub(crate) fn status(&self) -> TrafficStatus {
-        let Self { accepted, rejected, deferred, look_ups } = *self;
+        let Self { accepted, rejected, deferred, look_ups, .. } = *self;
         let (p50_ms, p99_ms) = (quantile_ms(&accepted, 0.5), quantile_ms(&accepted, 0.99));
         TrafficStatus { accepted: accepted.iter().sum(), rejected, deferred, look_ups, p50_ms, p99_ms }
     }

@@ -12,6 +12,12 @@ use crate::{Memory, Node, Origin, ReplicaReport, ReplicaState, Standing, Traffic
 pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
 /// A node that has been up for this long may be given leaderships.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// A node is slow if its syncs take this share of the usual time, and this much more. They show a starved
+/// processor as well as a poor disk, and hardly depend on what the node leads.
+const SLOW_SYNC_PERCENT: u64 = 150;
+const SLOW_SYNC_EXTRA_US: u64 = 1_000;
+/// It counts as slow for this long, since every handover costs its shard a moment.
+const SLOW_FOR: Duration = Duration::from_secs(15);
 /// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
 const HEAT_SAMPLES: usize = 9;
 /// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
@@ -27,6 +33,7 @@ pub(crate) struct Watch {
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
     excused: BTreeMap<NodeId, Now>,
+    slow_until: BTreeMap<NodeId, Now>,
     groups: BTreeMap<GroupId, Figures>,
     sample_at: Now,
 }
@@ -85,8 +92,8 @@ impl Figures {
 
 impl Watch {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, excused, groups) = Default::default();
-        Self { began: now, nodes, joined, excused, groups, sample_at: now + SAMPLE_EVERY }
+        let (nodes, joined, excused, slow_until, groups) = Default::default();
+        Self { began: now, nodes, joined, excused, slow_until, groups, sample_at: now + SAMPLE_EVERY }
     }
 
     pub fn hear(&mut self, now: Now, origin: Origin, vitals: Vitals) {
@@ -126,6 +133,7 @@ impl Watch {
 
     pub fn tick(&mut self, now: Now, view: &View) {
         self.excuse_outages(now, view);
+        self.find_slow_nodes(now);
         if now >= self.sample_at {
             self.sample_at = now + SAMPLE_EVERY;
             self.sample_heat();
@@ -153,6 +161,20 @@ impl Watch {
         }
     }
 
+    fn find_slow_nodes(&mut self, now: Now) {
+        let timed = |&node: &NodeId| Some((self.heard(now, node)?.traffic.sync_us()?, node));
+        let mut syncs: Vec<(u64, NodeId)> = self.nodes.keys().filter_map(timed).collect();
+        syncs.sort_unstable();
+        let Some(&(usual_us, _)) = syncs.get(syncs.len() / 2) else { return };
+        let limit_us = usual_us * SLOW_SYNC_PERCENT / 100 + SLOW_SYNC_EXTRA_US;
+        for (sync_us, node) in syncs.into_iter().filter(|&(sync_us, _)| sync_us > limit_us) {
+            if !self.is_slow(now, node) {
+                tracing::info!(%node, sync_us, usual_us, "a slow node gives up its leaderships");
+            }
+            self.slow_until.insert(node, now + SLOW_FOR);
+        }
+    }
+
     fn sample_heat(&mut self) {
         let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
         for Figures { report, heat, .. } in self.groups.values_mut() {
@@ -174,6 +196,10 @@ impl Watch {
 
     pub fn is_steady(&self, now: Now, node: NodeId) -> bool {
         self.heard(now, node).is_some_and(|heard| !heard.stopping && now >= heard.up_since + STEADY_AFTER)
+    }
+
+    pub fn is_slow(&self, now: Now, node: NodeId) -> bool {
+        self.slow_until.get(&node).is_some_and(|&until| now < until)
     }
 
     /// A node that has only just joined, or not yet found this leader, is neither up nor down.

@@ -143,15 +143,19 @@ impl Storage {
 
     /// Lists the directory, so it is not for a lane's thread.
     pub fn stats(&self) -> Stats {
-        let Shared { dir, history, stats, .. } = &*self.0.shared;
-        let totals = *stats.lock();
+        let Shared { dir, history, .. } = &*self.0.shared;
         Stats {
             log_disk_bytes: dir::size_bytes(&dir.join(LOG)),
             checkpoint_disk_bytes: dir::size_bytes(&dir.join(CHECKPOINTS)),
             history_disk_bytes: dir::size_bytes(&dir.join(HISTORY)),
             history_memory_bytes: history.memory_bytes(),
-            ..totals
+            ..self.totals()
         }
+    }
+
+    /// Without the present sizes, which take a walk through the folders.
+    pub fn totals(&self) -> Stats {
+        *self.0.shared.stats.lock()
     }
 }
 

@@ -161,7 +161,7 @@ impl<'a> Round<'a> {
         Some(Step::Move { from, to })
     }
 
-    /// Hands leaderships from busy nodes and lanes to idle ones, counting every group as already at its goal.
+    /// Hands leaderships from slow or busy nodes and lanes to idle ones, counting every group as already at its goal.
     pub fn move_leaders(&mut self, goals: &Goals) {
         let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
         let mut strain = Strain::new(cluster);
@@ -182,12 +182,13 @@ impl<'a> Round<'a> {
         for group in at_goal {
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
-            let Some(heir) = group.voters().filter(fit).min_by_key(|&node| strain.at(node, group)) else {
+            let heirs = group.voters().filter(fit).filter(|&node| !hosts[node].slow);
+            let Some(heir) = heirs.min_by_key(|&node| strain.at(node, group)) else {
                 continue;
             };
             let gains = strain.at(heir, group) + group.weight + margin.max(group.weight / 4)
                 < strain.at(leader, group);
-            if gains && self.order(group, Step::Lead(heir)) {
+            if (gains || hosts[leader].slow) && self.order(group, Step::Lead(heir)) {
                 strain.remove(leader, group);
                 strain.add(heir, group);
             }

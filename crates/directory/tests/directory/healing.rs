@@ -5,7 +5,7 @@ use tollgate_topology::NodeId;
 
 use crate::{
     growing::assert_even_and_still,
-    model::{Model, profile},
+    model::{Model, Work, profile},
 };
 
 fn alarms(model: &mut Model) -> Vec<AlarmKind> {
@@ -157,4 +157,28 @@ fn a_move_that_waits_for_a_dead_voter_ends_when_that_is_dropped() {
     model.run(70);
     model.settle();
     assert_even_and_still(&mut model);
+}
+
+#[test]
+fn a_slow_node_leads_nothing_until_it_has_recovered() {
+    let mut model = Model::new(12);
+    let led = |model: &Model| model.shards().filter(|shard| shard.route.leader == Some(NodeId(5))).count();
+    let usual = led(&model);
+    model.sync_ms.insert(NodeId(5), 4);
+    assert_patient(&mut model, 3);
+    assert_eq!(led(&model), 0);
+    assert_eq!(model.run(120), Work::default());
+
+    model.sync_ms.clear();
+    assert_eq!(model.run(10), Work::default(), "it may only seem to have recovered");
+    assert_patient(&mut model, 20);
+    assert_eq!(led(&model), usual);
+    assert_even_and_still(&mut model);
+}
+
+#[test]
+fn nobody_is_slow_when_everybody_is() {
+    let mut model = Model::new(12);
+    model.sync_ms.extend((1..=12).map(|node| (NodeId(node), 20 + u64::from(node))));
+    assert_eq!(model.run(60), Work::default());
 }

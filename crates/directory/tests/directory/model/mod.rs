@@ -30,6 +30,8 @@ pub struct Model {
     pub noise: f64,
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
+    /// Nodes whose syncs take this long, and not a millisecond.
+    pub sync_ms: BTreeMap<NodeId, u64>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
     pub rejoining: BTreeMap<NodeId, NodeId>,
     /// The chance that a message is lost, and also that it is copied.
@@ -84,6 +86,7 @@ impl Model {
             noise: 0.1,
             hot_slots: BTreeMap::new(),
             memory_limits: BTreeMap::new(),
+            sync_ms: BTreeMap::new(),
             rejoining: BTreeMap::new(),
             unreliability: 0.0,
             work: Work::default(),
@@ -275,7 +278,9 @@ impl Model {
             }
         };
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
-        Vitals { memory, replicas, ..Vitals::default() }
+        let syncing_us = 100_000 * self.sync_ms.get(&node).unwrap_or(&1);
+        let traffic = Box::new(Traffic { syncs: 100, syncing_us, ..Traffic::default() });
+        Vitals { memory, traffic, replicas, ..Vitals::default() }
     }
 
     fn handle(&mut self, node: NodeId, event: Event) {
