@@ -21,9 +21,10 @@ use crate::quota::Share;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
-/// A write costs as much as hundreds of answers in it, so a stream with this many to come pauses after each.
-const BUSY_QUESTIONS: usize = 32;
-const BUSY_PAUSE: Duration = Duration::from_millis(1);
+/// A write costs as much as hundreds of answers in it, so a stream with this many to come pauses after each:
+/// a millisecond for every so many, up to the longest pause.
+const BUSY_QUESTIONS: usize = 64;
+const LONGEST_PAUSE_MS: usize = 3;
 
 /// What a stream is given when it opens.
 pub(crate) struct Opening {
@@ -122,7 +123,8 @@ impl Stream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
-        self.paused_until = (self.unanswered >= BUSY_QUESTIONS).then(|| Instant::now() + BUSY_PAUSE);
+        let pause = Duration::from_millis((self.unanswered / BUSY_QUESTIONS).min(LONGEST_PAUSE_MS) as u64);
+        self.paused_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         v1::Answers::pack(answers)
     }
 }

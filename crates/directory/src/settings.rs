@@ -48,7 +48,7 @@ impl Settings {
     pub(crate) fn replicas_for(&self, hosts: usize, replication: usize) -> usize {
         let by_size: usize = match hosts {
             ..=9 => 12,
-            10..=99 => 6,
+            10..=47 => 6,
             _ => 3,
         };
         self.replicas_per_node.map_or(by_size.next_multiple_of(replication), |chosen| chosen as usize)

@@ -18,8 +18,8 @@ const ECHO_WITHIN: Duration = Duration::from_millis(200);
 pub const ECHO_PATIENCE: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
 /// A corner that is not in use is probed only to learn whether it has become the quicker.
 const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
-/// The second corner is taken if the first is half as slow again, and this much more.
-const SLOWER_BY: Duration = Duration::from_millis(4);
+/// The second corner is taken if the first is a tenth slower, and this much more. Either uses the same links.
+const SLOWER_BY: Duration = Duration::from_micros(1_500);
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;
@@ -75,7 +75,7 @@ impl Paths {
     /// Whether the second corner is clearly the quicker, as when the first is on an overloaded machine.
     pub fn prefers_second(&self) -> bool {
         match self.corners.lock().each_ref().map(|corner| corner.as_ref()?.delay) {
-            [Some(first), Some(second)] => first > second * 3 / 2 + SLOWER_BY,
+            [Some(first), Some(second)] => first > second * 11 / 10 + SLOWER_BY,
             _ => false,
         }
     }
@@ -205,8 +205,8 @@ mod tests {
             }
             paths.prefers_second()
         };
-        assert!(!prefers_second([25, 20]));
-        assert!(prefers_second([60, 20]));
+        assert!(!prefers_second([23, 20]));
+        assert!(prefers_second([25, 20]));
     }
 
     /// The choice after each second of requests, spread evenly over the nodes.

@@ -31,7 +31,7 @@ impl Default for Tuning {
             heartbeat_ticks: 2,
             election_ticks: 14,
             proposal_gap: Duration::from_millis(1),
-            max_uncommitted_entries: 4,
+            max_uncommitted_entries: 16,
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 32 << 20,
             log_to_state_ratio: 2.0,
