@@ -55,7 +55,7 @@ pub(crate) struct Reply<P> {
 pub(crate) struct Courier<P> {
     links: Vec<Link>,
     last_link: usize,
-    /// Each batch goes to the endpoint that owes the fewest answers, and not to the next in turn.
+    /// Each batch goes to the endpoint that is quickest and owes least, and not to the next in turn.
     pub prefers_idle: bool,
     /// For each link. An endpoint that turns everything away owes nothing, and must not pass for idle.
     shunned_until: Vec<Instant>,
@@ -186,7 +186,7 @@ impl<P: Purpose> Courier<P> {
         // The last link comes last even so, since what is asked apart must go elsewhere.
         let backlog = |&link: &usize| {
             self.prefers_idle
-                .then(|| (self.shunned_until[link] > now, link == self.last_link, self.links[link].owed()))
+                .then(|| (self.shunned_until[link] > now, link == self.last_link, self.links[link].burden()))
         };
         self.last_link = in_turn.filter(|&link| self.links[link].is_up()).min_by_key(backlog)?;
         Some(self.last_link)
@@ -198,6 +198,7 @@ impl<P: Purpose> Courier<P> {
             self.strays += 1;
             return None;
         };
+        let asked = errand.out.map_or(at, |(_, asked)| asked);
         errand.end_exchange(Some(answer), at, &self.observer);
         if let Answer::Submit(Verdict::Retry(retry))
         | Answer::Status(Status::Unavailable(retry))
@@ -211,6 +212,7 @@ impl<P: Purpose> Courier<P> {
             self.deferred.push(Reverse((at + retry.after(), key)));
             return None;
         }
+        self.links[link].note_delay(at.saturating_duration_since(asked));
         let Errand { purpose, question, .. } = self.errands.remove(key);
         Some(Reply { purpose, question, answer, at })
     }

@@ -17,6 +17,9 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
 const OPEN_WITHIN: Duration = Duration::from_secs(3);
+/// An endpoint's delay is smoothed over about this many answers. None counts for more than the longest.
+const ANSWERS_SMOOTHED: f64 = 1024.0;
+const LONGEST_DELAY: Duration = Duration::from_millis(150);
 
 type Questions = Vec<(Tag, Question<Bytes>)>;
 type Answers = (Instant, Vec<(Tag, Answer)>);
@@ -25,6 +28,7 @@ pub(crate) struct Link {
     endpoint: Endpoint,
     runtime: Handle,
     patience: Duration,
+    delay_ms: f64,
     session: Session,
 }
 
@@ -43,7 +47,7 @@ impl Link {
     pub fn open(endpoint: &Endpoint) -> Self {
         let runtime = Handle::current();
         let session = Session::open(&runtime, endpoint.clone(), Duration::ZERO);
-        Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, session }
+        Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, delay_ms: 1.0, session }
     }
 
     /// Only an endpoint that has agreed to the stream is up, so a paused one stays down.
@@ -51,8 +55,14 @@ impl Link {
         self.session.is_up.load(Relaxed)
     }
 
-    pub fn owed(&self) -> usize {
-        self.session.owed
+    /// How poor a choice it is for the next batch. By answers owed alone, an endpoint that is half as slow
+    /// again would still get two thirds of a share; this gives it a fifth.
+    pub fn burden(&self) -> u64 {
+        (self.session.owed as f64 * self.delay_ms.powi(3)) as u64
+    }
+
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.delay_ms += (delay.min(LONGEST_DELAY).as_secs_f64() * 1e3 - self.delay_ms) / ANSWERS_SMOOTHED;
     }
 
     pub fn owes_answers(&self) -> bool {

@@ -62,7 +62,7 @@ pub struct Plan {
     /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
     /// up as unanswered.
     pub retries_take_turns: bool,
-    /// Like a load balancer, send to the endpoint that owes the fewest answers. Otherwise, to each in turn.
+    /// Like a load balancer, send to the endpoint that is quickest and owes least. Otherwise, to each in turn.
     pub prefers_idle: bool,
     pub observer: Option<Observer>,
 }
