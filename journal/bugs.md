@@ -168,6 +168,20 @@ none of which had failed a seed yet:
   free (a99912d).
 - **A false `no_leader` alarm at handovers and splits** (same run). It now takes 4 s without a leader's report (182081d).
 
+## Found by failing syncs, and by HTTP under faults
+
+The `failed_sync` tests preload a library into a real node. It fails one sync and drops what that sync covered: of a log file, a purge's
+file, a checkpoint, a run of history, its manifest, each of their folders, and the log's first sync at a start. No ack was lost. With an ack
+before the sync planted, or an error ignored, the tests fail. Their first load only added coins, so that no second checkpoint ever fell due
+and one fault never struck. It now passes coins on.
+
+- **A failed sync of the log did not say where.** The node's last words were the text of a library's `unwrap`. They now name the folder (5064d69).
+- **A restart could build on writes that the failed sync had lost** (found by reading). Linux keeps them in its cache, marked as written. A start
+  now drops the newest log files from the cache first. No test shows this: it takes a device that really fails.
+- **A stranger's large HTTP/2 body got a reset** in place of its 401. The node now reads and drops the body first (65dd937).
+
+The `http` scenario found nothing. With `unavailable` planted to read `not_found`, it reports 88 hidden acks.
+
 ## Found by CI
 
 - **A paused node outlived a killed `tollgate up`** (`up_keeps_its_data_grows_and_leaves_no_process_behind`, on a busy
