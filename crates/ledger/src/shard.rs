@@ -177,7 +177,8 @@ impl<H: History> Machine for Shard<H> {
         if ours {
             return self.desk.as_mut().expect("only a leader has entries of its own").apply(&mut self.book);
         }
-        let (mut rest, mut writes) = (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES));
+        let (mut rest, mut writes) =
+            (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
             self.book.warm(&writes);

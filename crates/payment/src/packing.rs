@@ -131,7 +131,7 @@ impl<'a> Unpacker<'a> {
             HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference_bytes);
         let mut body = std::mem::take(&mut self.bodies);
         if body.capacity() < length {
-            body = BytesMut::with_capacity(length.max(BODIES_BYTES));
+            body = BytesMut::with_capacity(length + (2 * self.bytes.len()).min(BODIES_BYTES));
         }
         body.put_slice(&flags);
         body.put_u16(inputs as u16);

@@ -187,7 +187,7 @@ impl Desk {
 
     fn screen<H: History>(&mut self, book: &Book<H>, pending: Pending, is_new: bool) {
         let range = book.range();
-        let judged = self.recall_spender(range, &pending.write);
+        let judged = self.recall_spender(book, &pending.write);
         let judged =
             judged.and_then(|()| book.judge(&pending.write, |parent| self.accepting.contains(parent)));
         let patience = self.tuning.patience;
@@ -235,8 +235,10 @@ impl Desk {
         }
     }
 
-    fn recall_spender(&self, range: IdRange, write: &Write) -> Result<(), Reply> {
-        match coins_taken(range, write).find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
+    fn recall_spender<H: History>(&self, book: &Book<H>, write: &Write) -> Result<(), Reply> {
+        // The coins are in the cache by now, and the spenders are not.
+        let mut gone = coins_taken(book.range(), write).filter(|(_, coin)| !book.has(coin));
+        match gone.find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
             None => Ok(()),
             Some((_, spender)) if payment_of(write) == Some(spender) => Err(Reply::Accepted),
             Some((input, spender)) => {
