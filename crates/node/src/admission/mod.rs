@@ -25,7 +25,7 @@ use tollgate_api::{Replier, Tag};
 use tollgate_payment::{Answer, Question, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
-use self::queue::{OVERLOADED, Queue, Taken};
+use self::queue::{Queue, Taken};
 use self::rota::Rota;
 use self::stream::Account;
 pub use self::stream::Stream;
@@ -120,7 +120,7 @@ impl Admission {
         });
         let is_moving = queue.admits(now, questions.len());
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
-        self.refuse(questions.split_off(fitting), OVERLOADED, replier);
+        self.refuse(questions.split_off(fitting), queue.retry(), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
             queue.push(now, questions);

@@ -29,6 +29,9 @@ const MOST_SURCHARGE: u64 = 4;
 const HALF_LIFE: Duration = Duration::from_millis(500);
 
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
+const LONGEST_RETRY_MS: u64 = 1_500;
+/// A stream that has offered little is no flood, even if none of it was let in.
+const FEW_QUESTIONS: u64 = 500;
 
 pub struct Queue {
     pub stream: Arc<Stream>,
@@ -78,6 +81,14 @@ impl Queue {
             self.refused_at = Some(now);
         }
         !is_behind
+    }
+
+    /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
+    /// to work it off, so the delay grows with the square of the excess.
+    pub fn retry(&self) -> Retry {
+        let excess = self.lately.offered / self.lately.admitted.max(FEW_QUESTIONS) / 2;
+        let after_ms = u64::from(OVERLOADED.after_ms) * excess.clamp(1, 10).pow(2);
+        Retry { after_ms: after_ms.min(LONGEST_RETRY_MS) as u32, ..OVERLOADED }
     }
 
     pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tollgate_payment::Verdict;
 
-use super::*;
+use super::{queue::OVERLOADED, *};
 
 const PAYMENT_COST: u64 = 512;
 const MS: Duration = Duration::from_millis(1);
@@ -104,6 +104,21 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     take(&admission, later, 1);
     [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 1000));
     assert_eq!(shares_at(later), [320, 320]);
+}
+
+#[test]
+fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
+    let (admission, start) = with_room_for(100_000);
+    let mut flood = Asker::of(1);
+    flood.ask(&admission, start, 1000);
+    let delays_ms = [1000, 2000, 2000, 50_000].map(|payments| {
+        flood.ask(&admission, start + 110 * MS, payments);
+        match flood.replies.try_recv().unwrap()[0] {
+            (_, Answer::Submit(Verdict::Retry(retry))) => retry.after_ms,
+            (_, answer) => panic!("{answer:?}"),
+        }
+    });
+    assert_eq!(delays_ms, [100, 400, 900, 1500]);
 }
 
 #[test]
