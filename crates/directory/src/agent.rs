@@ -148,7 +148,7 @@ impl Agent {
         }
         let overdue = self.unanswered > 0 && now >= self.reported_at + ANSWER_WITHIN;
         if !mem::take(&mut self.redirected) && overdue {
-            self.leader = self.next_guess();
+            self.leader = self.next_guess(&vitals);
         }
         self.unanswered += 1;
         (self.reported_at, self.report_at) = (now, now + ANSWER_WITHIN);
@@ -158,12 +158,14 @@ impl Agent {
     }
 
     /// The directory's members in turn, and after each round one other node, in case they have all moved.
-    fn next_guess(&self) -> NodeId {
+    fn next_guess(&self, vitals: &Vitals) -> NodeId {
         let members: Vec<NodeId> = self.view.directory.membership.nodes().collect();
         let (round, turn) = (self.unanswered / (members.len() + 1), self.unanswered % (members.len() + 1));
         members.get(turn).copied().unwrap_or_else(|| {
             let active = self.view.nodes.iter().filter(|node| node.standing == Standing::Active);
-            let others: Vec<NodeId> = active.map(|node| node.id).filter(|id| !members.contains(id)).collect();
+            let newcomers = self.view.newcomers(vitals.replicas.iter().map(|replica| &replica.route));
+            let others = active.map(|node| node.id).chain(newcomers);
+            let others: Vec<NodeId> = others.filter(|id| !members.contains(id)).collect();
             let pick = (self.origin.node.0 as usize + round).checked_rem(others.len());
             pick.map_or(self.leader, |position| others[position])
         })

@@ -3,6 +3,8 @@
 //! A view is a set of [`Fact`]s, each about one [`Subject`]. The directory numbers them as they change, so a
 //! lane that says how far it has got is sent only the subjects that have changed since, each once.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
@@ -84,6 +86,12 @@ impl View {
     /// The shards' in ID order, then the directory's.
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.shards.routes().iter().chain([&self.directory])
+    }
+
+    /// The members of these groups that joined after this view was saved. They may be all that is left to ask.
+    pub fn newcomers<'a>(&self, routes: impl IntoIterator<Item = &'a Route>) -> Vec<NodeId> {
+        let members = routes.into_iter().flat_map(|route| route.membership.nodes());
+        Vec::from_iter(BTreeSet::from_iter(members.filter(|&node| self.node(node).is_none())))
     }
 
     /// A few other nodes that are likely to be up, spread over the cluster, and different ones for each `asker`.

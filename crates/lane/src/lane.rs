@@ -187,7 +187,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             Message::Probe { group, term, lane } => {
                 self.host.heed_term(group, term);
                 let local = self.host.shard_covering(group.first()).and_then(|group| self.host.route(group));
-                let route = local.unwrap_or_else(|| self.validator.map().route(group.first()).clone());
+                let route = local.unwrap_or_else(|| self.distant_route(group.first()));
                 let serving = self.host.leads(route.group);
                 self.outbox.push((from, Message::Route { lane, route, serving }));
             }
@@ -216,6 +216,16 @@ impl<D: Disk + History + 'static> Lane<D> {
             // These were meant for an earlier start.
             Message::Replies { .. } | Message::Inspected { .. } => {}
         }
+    }
+
+    /// Of a shard that is not here. If it once was, its tombstone may be newer than the view that was saved.
+    fn distant_route(&self, prefix: u32) -> Route {
+        let mut route = self.validator.map().route(prefix).clone();
+        let membership = self.host.membership(route.group);
+        if membership.is_newer_than(&route.membership) {
+            route.membership = membership;
+        }
+        route
     }
 
     fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<Request>) {
@@ -297,11 +307,13 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// other node is asked too, one a tick, or fewer in a large cluster.
     fn search(&mut self, now: Now) {
         let ticks = |time: Duration| (time.as_nanos() / self.tick.as_nanos()) as usize;
-        let (nodes, stride) = (&self.agent.view().nodes, 1 + ticks(self.validator.restraint()));
+        let (view, stride) = (self.agent.view(), 1 + ticks(self.validator.restraint()));
         if ticks(now) % stride > 0 {
             return;
         }
-        let node = nodes[ticks(now) / stride % nodes.len()].id;
+        let newcomers = view.newcomers(&self.routes);
+        let turn = ticks(now) / stride % (view.nodes.len() + newcomers.len());
+        let node = view.nodes.get(turn).map_or_else(|| newcomers[turn - view.nodes.len()], |node| node.id);
         let probe = |group| (node, Message::Probe { group, term: 0, lane: self.me.lane });
         self.outbox.extend(self.validator.missing(now).map(probe));
     }

@@ -1,7 +1,7 @@
 //! Taking in messages: checking who wrote, and finding or creating the replica that is meant.
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
 
 use super::Host;
 use crate::disk::{Disk, Job, LogWrite, Position};
@@ -34,7 +34,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 }
             }
             Body::Canvass => {
-                let membership = self.testimony(group).membership;
+                let membership = self.membership(group);
                 self.io.send(from, group, Body::Hearsay { asker: sender, membership });
             }
             Body::Hearsay { asker, membership } => {
@@ -148,6 +148,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
             reached("rejoin: a removed replica answered");
             self.io.reply(group, letter, Content::Answer { round, testimony });
         }
+    }
+
+    /// The newest that this host knows of, if only from a tombstone. Empty if it knows none.
+    pub fn membership(&self, group: GroupId) -> Membership {
+        self.testimony(group).membership
     }
 
     /// All that this host knows of the group, with or without a replica.
