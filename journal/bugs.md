@@ -134,6 +134,17 @@ none of which had failed a seed yet:
 - **Resolving fed on itself** (10136, just before c977f77). Every look at the claims resolved again those whose Release was still queued, and queued
   another, and nothing bounds those. A slow log took seconds to work them off. They are now left out (c977f77): replayed so, 7.2 s became 5.0.
 
+The slowest runs now take 7 to 8 s. In those that we read, either snapshots were slow, or a claim was parked for up to 2 s, granted after its validator's
+3 s were over, and so left to the resolver's 3 s.
+
+Seeds 0 to 89,999 of bc99231 then failed twice, both for one reason: a node restarted with a view from before most of the cluster had joined, and asked
+only the nodes in that view. Each run was cured by switching the fix on at the end of its storm.
+
+- **A node never found the directory again** (38095), since all the others that it knew of were dead. It was given up, though it still served its shards,
+  and a move waited for ever. It now also asks the nodes that share its shards, as does the search for a silent shard.
+- **A validator could not find a shard that had left its own node** (61926: a claim outlived its 10 s, with the directory down). The tombstone there
+  named the new members, but probes were answered from the map alone. Now from both.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims
