@@ -144,6 +144,9 @@ only the nodes in that view. Each run was cured by switching the fix on at the e
   and a move waited for ever. It now also asks the nodes that share its shards, as does the search for a silent shard.
 - **A validator could not find a shard that had left its own node** (61926: a claim outlived its 10 s, with the directory down). The tombstone there
   named the new members, but probes were answered from the map alone. Now from both.
+- **A wrong guess at a child's members was never corrected** (10825 of 9880d4f, with that fix in). A map guesses that a child has its parent's members,
+  at version zero. If the parent had moved since and the child never had, the truth was at version zero too, and the validator sent the child nothing.
+  Members that include the leader now replace a guess that does not.
 
 ## Found by faults on real processes
 

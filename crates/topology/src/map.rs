@@ -35,7 +35,14 @@ impl Route {
         if elected {
             (self.term, self.leader) = (other.term, other.leader);
         }
-        narrower || changed || elected
+        // A child that has never moved has version zero, as a guess does. Its leader tells which is right.
+        let has_leader =
+            |route: &Route| self.leader.is_some_and(|leader| route.membership.on(leader).is_some());
+        let corrected = self.membership.version == 0 && !has_leader(self) && has_leader(other);
+        if corrected {
+            self.membership = other.membership.clone();
+        }
+        narrower || changed || elected || corrected
     }
 
     /// The leader, unless it is known to have left.
@@ -103,5 +110,25 @@ impl RangeMap {
         self.firsts.insert(position + 1, first);
         self.routes.insert(position + 1, Route { range: upper, membership, ..template.clone() });
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_guess_at_a_child_gives_way_to_members_that_include_its_leader() {
+        let (group, [moved, founding]) =
+            (GroupId::shard(0, 0), [[1, 2, 4], [1, 2, 3]].map(|it| it.map(NodeId)));
+        let membership = Membership { version: 3, ..Membership::founding(moved) };
+        let parent = Route { group, range: IdRange::ALL, membership, term: 2, leader: Some(moved[0]) };
+        let mut map = RangeMap::new([parent.clone()]);
+        let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
+        map.learn(&Route { range: lower, ..parent });
+
+        let (group, membership) = (group.child(upper.first), Membership::founding(founding));
+        map.learn(&Route { group, range: upper, membership, term: 3, leader: Some(founding[2]) });
+        assert_eq!(map.route(upper.first).serving_node(), Some(founding[2]));
     }
 }
