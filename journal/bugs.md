@@ -146,7 +146,10 @@ only the nodes in that view. Each run was cured by switching the fix on at the e
   named the new members, but probes were answered from the map alone. Now from both.
 - **A wrong guess at a child's members was never corrected** (10825 of 9880d4f, with that fix in). A map guesses that a child has its parent's members,
   at version zero. If the parent had moved since and the child never had, the truth was at version zero too, and the validator sent the child nothing.
-  Members that include the leader now replace a guess that does not.
+  Members that include the leader now replace a guess that does not, which cured that run when switched on late.
+
+**Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
+first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 
 ## Found by faults on real processes
 
