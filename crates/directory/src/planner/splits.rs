@@ -53,7 +53,8 @@ pub(super) fn for_balance(round: &mut Round) {
     for group in
         cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
     {
-        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady) {
+        // The mates of a slow node are meant to be busier, for a while.
+        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !hosts[node].slow) {
             continue;
         }
         for node in group.voters() {

@@ -161,7 +161,7 @@ fn a_move_that_waits_for_a_dead_voter_ends_when_that_is_dropped() {
 
 #[test]
 fn a_slow_node_leads_nothing_until_it_has_recovered() {
-    let mut model = Model::new(12);
+    let mut model = Model::new(48);
     let led = |model: &Model| model.shards().filter(|shard| shard.route.leader == Some(NodeId(5))).count();
     let usual = led(&model);
     model.sync_ms.insert(NodeId(5), 4);
