@@ -19,10 +19,12 @@ use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_str
 
 /// The most links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
-/// A refusal leaves a gap that holds up every later link. So the window is halved, though not below this, and
-/// widens by one for so many links that are accepted.
-const NARROWEST_WINDOW: usize = 256;
-const LINKS_TO_WIDEN: u64 = 16;
+/// A refusal leaves a gap that holds up every later link. So the window is halved, though not below this.
+const NARROWEST_WINDOW: usize = 2048;
+/// It widens by one for so many accepted links: quickly to half of its widest, since the cause may have been a
+/// mere stall, and slowly from there.
+const LINKS_TO_WIDEN: u64 = 4;
+const LINKS_TO_WIDEN_FURTHER: u64 = 32;
 /// Links are signed on other threads, up to this many at a time on each.
 const LINKS_PER_CHUNK: usize = 128;
 const MOST_SIGNING_THREADS: usize = 4;
@@ -258,7 +260,8 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         for link in self.window.drain(..count) {
             self.swept = Swept { head: link.payment().spend(0), links: self.swept.links + 1 };
             (self.accepted)(&link);
-            if self.swept.links.is_multiple_of(LINKS_TO_WIDEN) {
+            let step = if self.width < WIDEST_WINDOW / 2 { LINKS_TO_WIDEN } else { LINKS_TO_WIDEN_FURTHER };
+            if self.swept.links.is_multiple_of(step) {
                 self.width = WIDEST_WINDOW.min(self.width + 1);
             }
         }
