@@ -25,7 +25,7 @@ use tollgate_api::{Replier, Tag};
 use tollgate_payment::{Answer, Question, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
-use self::queue::{Queue, Taken};
+use self::queue::{Lately, Queue, Taken};
 use self::rota::Rota;
 use self::stream::Account;
 pub use self::stream::Stream;
@@ -73,6 +73,7 @@ struct State {
     clients: Rota<ClientId, Client>,
     /// The cost of all that waits its turn.
     queued: u64,
+    lately: Lately,
     pace: Pace,
     /// A batch that is not full starts no sooner.
     next_batch: Instant,
@@ -92,6 +93,7 @@ impl Admission {
         let state = State {
             clients: Rota::default(),
             queued: 0,
+            lately: Lately::new(now),
             pace: Pace::new(now, lanes),
             next_batch: now,
             streams_opened: 0,
@@ -120,7 +122,8 @@ impl Admission {
         });
         let is_moving = queue.admits(now, questions.len());
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
-        self.refuse(questions.split_off(fitting), queue.retry(), replier);
+        state.lately.count(now, questions.len(), fitting);
+        self.refuse(questions.split_off(fitting), queue.retry(&state.lately), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
             queue.push(now, questions);

@@ -42,7 +42,7 @@ pub struct Queue {
 }
 
 /// Counts of questions, which fade.
-struct Lately {
+pub struct Lately {
     offered: u64,
     admitted: u64,
     halved_at: Instant,
@@ -66,14 +66,13 @@ impl Taken {
 
 impl Queue {
     pub fn new(stream: Stream, now: Instant) -> Self {
-        let (stream, lately) = (Arc::new(stream), Lately { offered: 0, admitted: 0, halved_at: now });
+        let (stream, lately) = (Arc::new(stream), Lately::new(now));
         Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
     }
 
     /// Whether these newcomers may join. A no counts as a refusal.
     pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
-        self.lately.fade(now);
-        self.lately.offered += newcomers as u64;
+        self.lately.count(now, newcomers, 0);
         let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR);
         let patience = if was_refused { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
@@ -84,16 +83,17 @@ impl Queue {
     }
 
     /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
-    /// to work it off, so the delay grows with the square of the excess.
-    pub fn retry(&self) -> Retry {
-        let excess = self.lately.offered / self.lately.admitted.max(FEW_QUESTIONS) / 2;
+    /// to work it off, so the delay grows with the square of the excess. A stream that gets little only
+    /// because others go first is no such burden, so the excess of the whole `node` counts if it is less.
+    pub fn retry(&self, node: &Lately) -> Retry {
+        let excess = self.lately.excess().min(node.excess());
         let after_ms = u64::from(OVERLOADED.after_ms) * excess.clamp(1, 10).pow(2);
         Retry { after_ms: after_ms.min(LONGEST_RETRY_MS) as u32, ..OVERLOADED }
     }
 
     pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {
         self.last_arrival = now;
-        self.lately.admitted += questions.len() as u64;
+        self.lately.count(now, 0, questions.len());
         self.arrivals.push_back((now, questions.into_iter()));
     }
 
@@ -139,6 +139,20 @@ impl Queue {
 }
 
 impl Lately {
+    pub fn new(now: Instant) -> Self {
+        Self { offered: 0, admitted: 0, halved_at: now }
+    }
+
+    pub fn count(&mut self, now: Instant, offered: usize, admitted: usize) {
+        self.fade(now);
+        self.offered += offered as u64;
+        self.admitted += admitted as u64;
+    }
+
+    fn excess(&self) -> u64 {
+        self.offered / self.admitted.max(FEW_QUESTIONS) / 2
+    }
+
     fn fade(&mut self, now: Instant) {
         let halvings = now.duration_since(self.halved_at).div_duration_f32(HALF_LIFE) as u32;
         if halvings > 0 {
