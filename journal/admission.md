@@ -54,3 +54,43 @@ scenario found was less than half of what it then accepted, so we cannot say whe
 
 Refusing at the door has a price that we accept: what was let in just before an overload waits behind the
 rest, up to the overload's factor times the patience. After 500 ms it is refused anyway.
+
+## A surge that did not end
+
+On 8 cores `overload` twice left bystanders with a p99 of 8 s "afterwards". In our repeat the cluster held no backlog: about 6,000 questions
+were in flight throughout, for 30 ms each. The backlog was in the load process, and had two causes.
+
+- **The surge was still going on.** Its one thread could not keep up, and went on sending its missed turns for 7 to 18 s after the
+  end. Now it stops on time, and offering less than three times capacity is a missed aim of its own (62e15d8).
+- **Equal shares were too small.** Bystanders need half of capacity and had as many streams as the surge, so they got half of
+  a little less. They fell behind for good, and their retries made a second surge. Now a stream pays for what it was refused, up to four
+  times the cost of what it is served (192230c). With both changes, on 8 cores: 127 ms in the surge, and 43 ms afterwards.
+
+What remained was the length of a saturated lane's rounds. A surge of 20 s on an idle EPYC without IFMA, one run each:
+
+| batch, and questions that may wait at a lane | cores | capacity | accepted of it | bystanders' p99 |
+| --- | --- | --- | --- | --- |
+| 64 KiB, 128 | 32 | 112,000 | 1.04 | 181 ms |
+| 32 KiB, 64 | 32 | 112,000 | 1.00 | 70 ms |
+| 64 KiB, 128 | 16 | 127,000 | 0.97 | 226 ms |
+| 48 KiB, 96 | 16 | 123,000 | 1.00 | 76 ms |
+| 64 KiB, 128 | 8 | 86,000 | 1.08 | 167 ms |
+| 32 KiB, 64 | 8 | 84,000 | 0.98 | 132 ms |
+
+Short rounds cost 4 to 11% of the throughput. So we halve both only for a batch that holds a flood *and* a modest stream
+(59af31c). When everybody is behind there is nobody to protect, and the node works at its most efficient.
+
+At full length on that machine (59af31c, no violation; misses in bold):
+
+| cores | accepted | `retry` p99 | surge | afterwards | greedy | statuses | slow reader | forgeries | slow shard |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 | 0.97 | 8 ms | **107 ms** | 30 ms | 47 | 72 | 66 | 43 | 92 |
+| 8 | 1.14 | 14 ms | **132 ms** | 38 ms | 56 | 39 | 59 | 70 | 59 |
+
+**On a shared machine the same code collapsed once more.** It seems to have lost a third of its speed after the search, so it
+accepted 0.69 of "capacity", and the bystanders' backlog never drained: their thread spent its time on refusals. A delay that
+grows with a stream's excess (0d70978) is meant for that. But a surge's stream is served last, so its own excess is
+twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and 0.85 was accepted. Now the lesser of the two excesses counts.
+
+**Still open:** the surge's p99 is over 100 ms. Our guess is that a node paces itself only by its own lanes, so quick nodes let in more than
+the slowest replica can apply promptly, and the validators' window acts only from 150 ms. We have not tried a tighter window for floods.

@@ -206,6 +206,12 @@ The `http` scenario found nothing. With `unavailable` planted to read `not_found
   the stop is complete by then. With the two signals sent back to back, 30 of 60 nodes stayed. A supervised node now asks
   Linux to kill it with its parent, and 0 of 60 stay. The test is unchanged.
 
+## Found by hot coins and overload
+
+- **The status named no leader for a second after a split.** A new leader's report could leave just before it began to serve, and
+  nothing hurried the next. Found by `sweep-chain`, fixed in 685946e: see `hot-coins.md`.
+- **A surge starved a client that needed half of capacity.** Found by `overload` on 8 cores, fixed in 192230c: see `admission.md`.
+
 ## Found by reading the code
 
 We read it afresh, looking only for ways to lose a payment, spend a coin twice or give a wrong answer.
@@ -267,6 +273,10 @@ slack. The other tests that changed since the review only gained cases.
 Both now excuse a claim only for the two shards that it needs (5c6b498, 9ee23f3), and in the simulator a shard or a directory that
 is lost for good no longer excuses the claims of the others. One thing was eased, for seed 185017 above: a voter also counts as away
 if it has yet to split the shard off, and the parent there waits for the dead and cannot be vouched for.
+
+In the scenarios of hot coins, a surge ran on after its end (62e15d8), capacity came from trials too short to hold a checkpoint
+(2861763), and the witness stalled the clients that it timed (fe6dffe). That last change also packs a storm before its release, and
+waits up to 500 ms for the status to name a leader. `hot-coins.md` and `admission.md` have the evidence.
 
 ## A large cluster that was slow dialled itself to death
 

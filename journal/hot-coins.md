@@ -71,29 +71,82 @@ the code was newer, and the machine's host kept it waiting for about a core's wo
 against 27, so the capacity that we gave was probably too high for that machine on that day. In `overload` the search erred
 the other way, so the surge was about twice what the cluster took, not three times.
 
+## Finding the causes
+
+We watched each thread's CPU time and its wait for a processor, second by second, beside the nodes' own meters. Runs marked
+*shared* were on a Xeon that also ran builds and simulations, and stopped before the closing questions
+(`results/chaos/hot-shared.jsonl`). There the same setting could vary by a third, so only large differences count.
+
+**Bystanders had probably waited for the machine.** We could get the misses above only on a crowded one. With other work at equal priority, threads waited for a processor about half
+of the time, and `sweep-fan-in` on 8 cores had a p99 of 1,180 ms. With the cluster given priority on 32 cores, the *unchanged* code
+had 72 ms beside 176,000 payments a second. We had suspected checkpoints, splits and long rounds, and none stood out.
+
+**Some had waited for our witness.** Its list of acks doubled under a lock that all clients need: 17 to 36 ms each time. And when
+the slow reader read again, 32 threads fought for the record's lock, once for each of a million answers. The load fell 2.2 s
+behind, and that counted as a p99 of 3,195 ms. With pages, and one lock for a batch, it is 59 to 95 ms (fe6dffe).
+
+**"The hot shard has no leader" was a stale status.** After about 50 s of heat the planner splits the hot shard, and the slow
+chain had lasted that long. Asking for the status every 15 ms, we saw a child shown without a leader for 1.0 s while its
+log said that it led. A lane reported at once when a route changed, but a route names the leader at its election, a moment
+before it serves. A report in between said "following", and the next came a second later. Now serving counts as a change
+(685946e), and the gaps that we saw were at most 35 ms. We have no logs of the failed run, so this fits it but is not proven of it.
+
+**The chain was slow for three reasons.** A lane rested 2 ms between rounds even with questions waiting outside, which capped it
+near 64,000 a second (7fb9410). A hot shard's replica and the validator of its payments shared one thread (03afe6a). And once
+behind, the client kept 8,192 links out, which is more than admission lets wait, and each refusal held up all later links for
+100 ms (57e56b2). Links a second when 100,000 are offered for 5 s at the leader's own node, beside 175,000 payments (shared, one
+run each, all without the rest):
+
+| | fixed window | window halved at a refusal |
+| --- | --- | --- |
+| one thread | 51,800 | 70,450 |
+| two threads | 87,860 | 71,680 |
+
+A fixed window is best while it is never refused, and worst once it is. Our first window shrank to 256 and grew by a sixteenth,
+which was too timid: stalls kept it at 45,000 links a second (shared), and at 19,000 on 8 saturated cores. Now it stops at 2,048 and
+is soon back at 4,096. We did not repeat the table or the run on 8 cores with that.
+
+**The storm's spread** of 9 to 20 ms included packing the rivals. That is now done before the release, and the clock runs
+on until the connections have taken up the last batch.
+
+## At full length again
+
+One run each, checked to the end, on an AMD EPYC without IFMA that ran nothing else (`results/chaos/hot-epyc.jsonl`). No violation.
+The code is 59af31c, and the flags are the defaults unless given.
+
+| scenario, cores | beside | what it measured | p99 in ms, all / on the hot shard |
+| --- | --- | --- | --- |
+| `storm`, 32 | 116,768/s | sent in 2.0 ms, answered in 129 ms | 63 / 56 |
+| the same with coins of their own | | sent in **7.6 ms**, answered in 92 ms | 61 / 41 |
+| `sweep-chain --seed 2 --capacity 250000`, 32 | 125,000/s | **40,644** links a second; the host withheld 413 core-seconds | **171** / **119** |
+| the same with the quicker window | | 49,925, p99 104 ms; the host withheld 59 | 68 / 46 |
+| `sweep-fan-in`, 32 | 123,818/s | 49,856 gathered | 64 / 40 |
+| `sweep-siblings`, 16 | 51,460/s | 50,062 | 83 / 64 |
+| `early-children`, 16 | 49,963/s | none told to retry | 61 / 37, amid orphans 70 / 48 |
+| `sweep-rivals`, 8 | 21,518/s | 50,000 | 47 / 34 |
+| `conflict-rings`, 8 | 34,680/s | the slowest 506 ms | 68 / 48 |
+
+`overload` is in [admission](admission.md#a-surge-that-did-not-end).
+
 ## What is still open
 
-- **`sweep-chain` failed at full length:** "the hot shard has no leader". The scenario asks for the status 5 s into its second
-  chain, to find the leader to kill, and there was none, though nothing had been harmed. We have no logs, and do not know whether the
-  leader had stepped down or the status was behind, nor why the first chain made half its rate. The scenario is unchanged.
+- **The storm's spread is the worst of 13 releases,** and one that is preempted misses: 5.4 to 17 ms in each of three runs.
+- **A chain needs CPU to spare.** Eight cores that carry half of their capacity have too little left for 50,000 links a second.
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran
   while other work held the load average near 400. Even the quiet p99 was 9 s, leaders stepped down for want of a quorum
   again and again, and one claim lasted 11.9 s (14 violations, no wrong answer). The promise allows for the time without
   a majority, but the record knows only of outages that a scenario causes. We did not prove that they account for it all.
-- **The slow reader** cost bystanders a p99 of 167 ms in one run, against an aim of 100 (55 ms in another). We suspect
-  the moment when it reads again, and half a million answers reach the process that also times the bystanders.
-  `p99_ms_each_second` would show that, but the run was made before we had it.
-- **The good figures above are from runs of 6 or 12 s, not the default 30.** An earlier chain of full length ran on the crowded
-  machine. It made only 10,200 links a second there, but 2 million links came through a split and a move of their
-  shard and a killed leader with no violation.
 - **`--capacity` is taken on trust.** On the crowded machine, `overload --capacity 60000` could not even carry half of
   that. It broke no promise and lost no leader, but its bystanders waited 20 s.
 
 ## How the scenarios measure
 
-- The release of a storm is timed until the last rival is handed to its connection, not until it reaches a node.
+- The release of a storm is timed until the connections have taken up the last rival, not until it reaches a node.
 - A shard's log cannot tell rivals from the workload, so their requests are counted in a last storm with the load stopped.
 - In a surge every retry takes the place of a new payment. Otherwise three times capacity would snowball into thirty,
   and the clients' backlog, not the cluster, would decide when p99 is normal again.
 - A slow shard is a node that is stopped for 350 ms in every 500. Bystanders are those who need none of the shards it leads.
-- The capacity comes from trials of 2 s, and is a little low: that is how more than all of it can be accepted.
+- The capacity is the highest rate that holds for 2 s, or what the cluster accepts of it over 10 s if that is less (2861763).
+  Held for 10 s, five of six such rates had a p99 of 126 to 2,376 ms; the correction was 0 to 6%.
+- To find the hot shard's leader, a scenario asks again for up to 500 ms. That covers a hand-over, and not an election.
+- `--keep` keeps the nodes' logs of a run that passes. Those of a run that fails are always kept.
