@@ -75,11 +75,19 @@ impl Queue {
         self.lately.count(now, newcomers, 0);
         let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR);
         let patience = if was_refused { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
-        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
+        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience)
+            || was_refused && self.is_long();
         if is_behind {
             self.refused_at = Some(now);
         }
         !is_behind
+    }
+
+    /// Whether it holds about 100 ms of what it is served. A flood can bring far more within its patience, and
+    /// that would only be shed.
+    fn is_long(&self) -> bool {
+        let waiting: usize = self.arrivals.iter().map(|(_, questions)| questions.len()).sum();
+        waiting as u64 > FEW_QUESTIONS.max(self.lately.admitted / 8)
     }
 
     /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time

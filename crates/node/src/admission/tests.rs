@@ -122,6 +122,16 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
 }
 
 #[test]
+fn a_stream_that_was_refused_cannot_slip_a_burst_into_its_empty_queue() {
+    let (admission, start) = with_room_for(100_000);
+    let mut flood = Asker::of(1);
+    [0, 110].into_iter().for_each(|ms| flood.ask(&admission, start + ms * MS, 10));
+    take(&admission, start + 110 * MS, 1);
+    (0..10).for_each(|_| flood.ask(&admission, start + 120 * MS, 300));
+    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 8 * 300);
+}
+
+#[test]
 fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
     let (admission, start) = with_room_for(100_000);
     let mut asker = Asker::of(1);
