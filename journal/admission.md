@@ -92,5 +92,12 @@ accepted 0.69 of "capacity", and the bystanders' backlog never drained: their th
 grows with a stream's excess (0d70978) is meant for that. But a surge's stream is served last, so its own excess is
 twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and 0.85 was accepted. Now the lesser of the two excesses counts.
 
-**Still open:** the surge's p99 is over 100 ms. Our guess is that a node paces itself only by its own lanes, so quick nodes let in more than
+That was measured only on the shared Xeon, without the closing questions. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
+and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more through
+the door in 20 ms than it was served in 500, and that was shed. So a refused stream may now queue only about 100 ms of what it is served.
+In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were
+as busy as before, so we blame the machine, but we did not show it.
+
+**Still open:** on 8 cores with IFMA the load process takes over two of them, offers 2.7 to 2.9 times capacity, and less than 0.9 is accepted.
+And the surge's p99 is mostly over 100 ms. Our guess is that a node paces itself only by its own lanes, so quick nodes let in more than
 the slowest replica can apply promptly, and the validators' window acts only from 150 ms. We have not tried a tighter window for floods.

@@ -104,7 +104,7 @@ run each, all without the rest):
 
 A fixed window is best while it is never refused, and worst once it is. Our first window shrank to 256 and grew by a sixteenth,
 which was too timid: stalls kept it at 45,000 links a second (shared), and at 19,000 on 8 saturated cores. Now it stops at 2,048 and
-is soon back at 4,096. We did not repeat the table or the run on 8 cores with that.
+is soon back at 4,096. We did not repeat the table with that.
 
 **The storm's spread** of 9 to 20 ms included packing the rivals. That is now done before the release, and the clock runs
 on until the connections have taken up the last batch.
@@ -132,6 +132,7 @@ The code is 59af31c, and the flags are the defaults unless given.
 
 - **The storm's spread is the worst of 13 releases,** and one that is preempted misses: 5.4 to 17 ms in each of three runs.
 - **A chain needs CPU to spare.** Eight cores that carry half of their capacity have too little left for 50,000 links a second.
+  Beside 40,000 payments they made 44,230 (shared).
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran
   while other work held the load average near 400. Even the quiet p99 was 9 s, leaders stepped down for want of a quorum
   again and again, and one claim lasted 11.9 s (14 violations, no wrong answer). The promise allows for the time without
