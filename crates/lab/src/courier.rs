@@ -4,8 +4,7 @@
 //! grow with the cluster. A `retry` is obeyed. The open questions of an endpoint that breaks or falls
 //! silent go to the others. The owner calls [`Courier::collect`] and [`Courier::dispatch`] from one thread.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,7 +62,8 @@ pub(crate) struct Courier<P> {
     errands: Slab<Errand<P>>,
     due: VecDeque<usize>,
     due_apart: Vec<usize>,
-    deferred: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// By when they are due. Those refused together share an entry, which keeps a large backlog cheap.
+    deferred: BTreeMap<Instant, Vec<usize>>,
     observer: Option<Observer>,
     pub retries: BTreeMap<RetryReason, u64>,
     /// How many of those were answers to submissions.
@@ -96,7 +96,7 @@ impl<P: Purpose> Courier<P> {
             errands: Slab::new(),
             due: VecDeque::new(),
             due_apart: Vec::new(),
-            deferred: BinaryHeap::new(),
+            deferred: BTreeMap::new(),
             observer,
             retries: BTreeMap::new(),
             payments_put_off: 0,
@@ -120,17 +120,18 @@ impl<P: Purpose> Courier<P> {
     }
 
     pub fn ask_at(&mut self, time: Instant, purpose: P, question: Question<Bytes>) {
-        self.deferred.push(Reverse((time, self.errands.insert(Errand { purpose, question, out: None }))));
+        self.deferred.entry(time).or_default().push(self.errands.insert(Errand {
+            purpose,
+            question,
+            out: None,
+        }));
     }
 
     /// Sends all that is due, if any endpoint is up.
     pub fn dispatch(&mut self) {
         let now = Instant::now();
-        while let Some(&Reverse((at, key))) = self.deferred.peek()
-            && at <= now
-        {
-            self.deferred.pop();
-            self.due.push_back(key);
+        while let Some(earliest) = self.deferred.first_entry().filter(|it| *it.key() <= now) {
+            self.due.extend(earliest.remove());
         }
         self.send_due(now);
         self.due.extend(self.due_apart.drain(..));
@@ -209,7 +210,7 @@ impl<P: Purpose> Courier<P> {
             }
             *self.retries.entry(retry.reason).or_default() += 1;
             self.payments_put_off += u64::from(matches!(answer, Answer::Submit(_)));
-            self.deferred.push(Reverse((at + retry.after(), key)));
+            self.deferred.entry(at + retry.after()).or_default().push(key);
             return None;
         }
         self.links[link].note_delay(at.saturating_duration_since(asked));
