@@ -9,6 +9,9 @@ use tollgate_topology::{GroupId, Membership, ReplicaId};
 use crate::disk::{Disk, Entry, Header, Position};
 use crate::io::encode;
 
+/// In one message to a follower that is catching up. At full speed it would take a small leader's whole processor.
+const MOST_BYTES_FROM_DISK: usize = 16 << 10;
+
 pub(crate) struct Log<D> {
     group: GroupId,
     disk: D,
@@ -113,7 +116,8 @@ impl<D: Disk> raft::Storage for Log<D> {
         let first_cached = self.last_index + 1 - self.cache.len() as u64;
         if first < first_cached {
             // Only a follower that is catching up asks for these, and a short answer will do for it.
-            return Ok(self.disk.entries(self.group, first, end.min(first_cached), max_bytes));
+            let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MOST_BYTES_FROM_DISK));
+            return Ok(self.disk.entries(self.group, first, end, max_bytes));
         }
         let mut bytes = 0;
         let wanted = self.cache.range((first - first_cached) as usize..(end - first_cached) as usize);
