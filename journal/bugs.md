@@ -253,6 +253,17 @@ and the new with the promises, and where the new one asked less than it could, p
 | storage: kill | panicked on comparing with an older log than the disk's | As strict: it still needs one exact match with a log that has all that was done. |
 | mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
 | ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |
+| simulator: claims (5c6b498) | counted a voter as present though it had yet to split the shard off, and the parent there waited for the dead | Right, by promises 3 and 6: that node cannot vote for the shard. Otherwise stricter: only the two shards that a claim needs excuse it. |
+| checker: claims (9ee23f3) | let any outage excuse every claim | Stricter, but for one slip: `mixed` now records outages that hit no shard, and those excused a claim of unknown shards. They no longer do. |
+| attack: `stranded-tail` | missed its limit of 3.2 s for a leader | Eased too far: it forbade a second inquiry instead, and allowed 30 s. It now demands both, and seeds 0 to 2,999 pass. |
+| attacks: `pay` | left its retries to any node, also one that the script had stuck | As strict: it only sets the stage, such a node may refuse, and every call must still be answered in the end. |
+| `failed_sync` | only added coins, so that one fault never struck | Stricter: each fault must strike, and inputs must stay spent. It would have passed over a wrong rejection, and now fails on one. |
+| `overload`: the surge (62e15d8) | went on into the seconds that count as afterwards | Right, and offering too little is now a missed aim. The greedy client also stops on time, and has no such aim. |
+| hot scenarios: capacity (2861763) | came from trials too short to hold a checkpoint | Easier by the 0 to 6% measured, and right: the p99 is still held to 100 ms for only 2 s, so the rate errs high. A stall in the long trial would lower every load, so read the rate with the result. |
+| hot scenarios: finding the leader (fe6dffe) | failed if one look at the status fell in a hand-over | Right: nothing promises a leader at every instant, and the stale status itself was fixed. But 500 ms can hide the end of an election, and only `overload` counts lost leaders. |
+| `storm`, and the witness (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing has left the spread and the 500 ms, and the connections' queues have entered the spread. |
+| mesh: the quicker corner (5a4e160) | nothing: the rule that it tests was changed | As strict: it holds the threshold between 23 and 25 ms, where it was between 25 and 60. |
+| simulator: seeds and planted bugs | nothing | They only gained cases. An old seed takes another course on newer code, so it does not replay its bug. |
 
 For a while the simulator did not roll a node back while a partner was still behind in some other group. We put that back
 for 19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and one run kept a claim too long: its shard waited

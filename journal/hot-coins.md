@@ -149,5 +149,5 @@ The code is 59af31c, and the flags are the defaults unless given.
 - A slow shard is a node that is stopped for 350 ms in every 500. Bystanders are those who need none of the shards it leads.
 - The capacity is the highest rate that holds for 2 s, or what the cluster accepts of it over 10 s if that is less (2861763).
   Held for 10 s, five of six such rates had a p99 of 126 to 2,376 ms; the correction was 0 to 6%.
-- To find the hot shard's leader, a scenario asks again for up to 500 ms. That covers a hand-over, and not an election.
+- To find the hot shard's leader, a scenario asks again for up to 500 ms. That covers a hand-over, or the end of an election, but not a whole one.
 - `--keep` keeps the nodes' logs of a run that passes. Those of a run that fails are always kept.

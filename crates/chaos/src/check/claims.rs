@@ -60,7 +60,10 @@ impl<'a> Claims<'a> {
     }
 
     pub fn judge_watched(&self, life: Range<Micros>, needs: Option<[u32; 2]>, judgement: &mut Judgement) {
-        let is_excuse = |outage: &Outage| needs.is_none_or(|needs| needs.iter().any(|&it| outage.covers(it)));
+        let is_excuse = |outage: &Outage| match needs {
+            Some(needs) => needs.iter().any(|&it| outage.covers(it)),
+            None => !outage.ranges.is_empty(),
+        };
         self.judge(life, is_excuse, format_args!("a watched claim that needs {needs:08x?}"), judgement);
     }
 

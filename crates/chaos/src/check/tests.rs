@@ -178,6 +178,7 @@ fn a_claim_that_outlives_its_time() {
     assert_breaks(&refused_at(12), &[ClaimsEnd]);
     let watched = |needs| Entry::Claim { from: 0, until: 29 * SECOND, needs };
     assert_breaks(&[watched(None)], &[ClaimsEnd]);
+    assert_breaks(&[watched(None), outage(2, 20, &[], false)], &[ClaimsEnd]);
 
     // The coin's shard and the holder's home can excuse it. The refused payment's home cannot.
     for (down, broken) in [(MINT, &[][..]), (1, &[]), (2, &[ClaimsEnd])] {

@@ -178,6 +178,9 @@ fn stranded_tail(stage: &mut Stage) {
     stage.destroy(dead);
     survivors.into_iter().for_each(|node| stage.restart_vouched_for(node));
     stage.world.cuts.clear();
+    let began = stage.world.agenda.now();
     stage.wait_for("a leader", |stage| survivors.iter().any(|&node| stage.leads(node)));
+    let took = stage.world.agenda.now() - began;
+    assert!(took <= Duration::from_millis(3200), "the election took {took:?}");
     assert!(!stage.has_reached("rejoin: asked afresh"), "the tail held up the election");
 }

@@ -64,7 +64,8 @@ async fn pay(cluster: &Cluster, times: usize) -> Vec<SignedPayment> {
         for _ in 0..times {
             let asked = cluster.via(0).ask_once(Question::Submit(payment.bytes().clone()));
             let Ok(answer) = asked.await else { return };
-            if answer == Answer::Submit(Verdict::Accepted) {
+            if !matches!(answer, Answer::Submit(Verdict::Retry(_))) {
+                assert_eq!(answer, Answer::Submit(Verdict::Accepted));
                 let next = cluster.spend(&[payment.payment().spend(0)]);
                 acked.borrow_mut().push(std::mem::replace(&mut payment, next));
             }

@@ -31,7 +31,7 @@ const BATCHES_PER_S: u64 = 500;
 /// A rate counts as held if this share of it is.
 const HELD: f64 = 0.98;
 /// The planner splits a hot shard and hands it over, and the status names no leader until the new one has
-/// reported. This is too short to hide an election.
+/// reported. A whole election takes longer.
 const HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, clap::Args)]
