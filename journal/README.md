@@ -23,6 +23,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [load-generator.md](load-generator.md): making 500,000 payments a second without flattering the servers.
 - [one-machine.md](one-machine.md): where a payment's microseconds go, and which settings matter.
 - [many-small-machines.md](many-small-machines.md): packets, hops and the slowest percent on separate machines.
+- [slow-machines.md](slow-machines.md): why one starved machine sets the p99 of 64, and going round it.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.

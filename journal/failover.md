@@ -55,4 +55,7 @@ before any fault. In one `leader-kill`, leaders lost their seats all over and a 
 above were taken afterwards, with the cluster's priority restored and no tracing.
 
 Still slower than the aim: a payment through the Python client, which bears 4 s of silence; a sweep, likewise; and an early child whose reply
-dies with a relay, 2.5 s. None of this has been run on separate machines. `bench --json` now has `max_ms` for each second, to show the phase there.
+dies with a relay, 2.5 s. `bench --json` now has `max_ms` for each second.
+
+On 64 machines at 500,000 a second (da19d43, one run), the slowest payment took 1.8 s when one lost power, and 2.7 s when a zone did.
+[That zone's return](slow-machines.md#a-zone-that-comes-back) was worse than its loss.

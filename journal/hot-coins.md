@@ -128,6 +128,24 @@ The code is 59af31c, and the flags are the defaults unless given.
 
 `overload` is in [admission](admission.md#a-surge-that-did-not-end).
 
+## On a Xeon with IFMA (d7bae7c)
+
+One run each with seed 1 and the defaults, alone on 32 cores. No violation. A quicker cluster gets a heavier background, and misses more.
+
+| scenario | beside | what it measured | p99 in ms, all / on the hot shard |
+| --- | --- | --- | --- |
+| `storm` | 148,806/s | sent in 1.2 ms, answered in 53 ms; 1 request in the log | **137** / 43 |
+| the same with coins of their own | | sent in **7.1 ms**, answered in 135 ms, coins spent again by 291 ms | **157** / 54 |
+| `sweep-chain` | 123,900/s | 49,672 links a second; a pause of 0.9 s at the kill | **229** / **180** |
+| `sweep-fan-in` | 159,600/s | 49,907 gathered | 66 / 37 |
+| `sweep-siblings` | 148,736/s | 50,052 | 72 / 44 |
+| `early-children` | 168,599/s | none told to retry | 53 / 32, amid orphans 86 / 67 |
+| `overload` | 60,412/s | **2.54** times offered, **0.82** accepted; p99 of a `retry` **506 ms**; **258 ms** afterwards; no leader lost | **946** |
+| beside a greedy client, status flood, slow reader, forgeries, slow shard | | | 39, 73, 53, 34, 94 |
+
+In the chain and the surge, the bad seconds mostly have a p99 of 230 to 390 ms, and the others 45 to 100. That is about one `retry` of 200 ms, which is what a validator
+says when it takes a shard for congested, to flood and bystander alike. We have not confirmed it. If so, a flood must be held back before a shard's queue reaches 150 ms.
+
 ## What is still open
 
 - **The storm's spread is the worst of 13 releases,** and one that is preempted misses: 5.4 to 17 ms in each of three runs.

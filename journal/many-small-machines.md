@@ -97,7 +97,7 @@ Designs that we worked through on paper and did not build:
 | Claim and commit at once, and ack when all are durable | about 35 ms | The outputs would not yet exist at the ack, which promises 1 and 4 demand. |
 | Clients send to the home's leader | about 17 ms | Clients would need the map, and a link to every node. |
 
-What we would try next is to move leaderships off the slowest tenth of the machines, since wide payments meet one of them nearly always.
+What did help in the end was to [go round the slowest machines](slow-machines.md).
 
 ## Failing at full load
 

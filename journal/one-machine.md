@@ -69,9 +69,39 @@ Three runs of each, alternately, on new seeds, with no violation. The median, an
 Latency at light loads got worse, most likely because [threads now wait](threads.md) for larger batches. The windows are short,
 and the new version's held no checkpoint, so they flatter its capacity.
 
+## A second round (fe9be44 to d7bae7c)
+
+On a Xeon with IFMA at 280,000 a second, a payment took about 55 µs: lanes 25, signatures 16, network 10 and storage 4. A third of the
+network's share is waking other threads. Copying is a fifth of the lanes' time, but it is spread over a dozen callers, and mostly waits for memory.
+
+Three nodes and the load on four 8-core machines with IFMA, at 100,000 a second. Each figure is the mean of eight runs, taken in turn:
+
+| | CPU a payment | |
+| --- | --- | --- |
+| before | 46.7 µs | |
+| warming coins without a list, smaller buffers (524c8b7) | 46.6 µs | No gain that we can show. Kept, since it allocates less. |
+| and one network thread, not two | 44.9 µs | Not kept: we did not try it under a flood, which would share that thread with Raft. |
+| the last again, in a later series | 44.2 µs | |
+| and whole-program optimisation | 43.1 µs | Not kept: a clean build took over nine minutes on a busy machine. |
+| and compiled for x86-64-v3 | 41.9 µs | Not kept: it would not start on older processors. |
+
+The reference check there read 40 to 68 µs, mostly about 47. So on a machine that is nearly full, a payment costs about one check. On the 32-core Xeon it
+cost 52 to 63 µs from hour to hour, for a check of about 52.
+
+**Beyond capacity the throughput fell by half.** At 330,000 a second on a busy machine, 174,000 were accepted, beside 58 million refusals: a backlog of
+millions came back every 100 ms. Now the delay grows with the excess (0d70978, 3dbe9b8). In three alternating runs without IFMA, offered 350,000, the old code
+accepted 140,000 to 177,000 and the new 184,000 to 196,000 (`results/one-machine/second-round.csv`). On the quiet Xeon it accepts 265,000 to 330,000 of
+400,000 or 500,000, with two, three or four lanes. At 60 µs, and 14 more for the generator, 500,000 a second would need 37 cores.
+
+Those alternating runs also showed a worse p99 at 200,000 a second: 127 to 206 ms, against 98 to 164. Their host withheld a sixth of the CPU. On a quiet
+one, with 5 million coins, three more pairs gave 60 to 62 ms against 64 to 82, and undoing any one of the five changes that we suspected moved it by 4 ms at most.
+
+**120 million coins** are as many as this machine's disk would hold: they took over 54 GiB at the peak. The import took 127 s, and a coin 95 bytes. No rate held: p99 was
+176 ms at 200,000 a second, and 250,000 and 300,000 were not carried. The disk took 2.4 to 3.2 kB a payment, twice the usual, probably for the
+checkpoints of shards that the import had split. We also deleted some gigabytes from that disk during the run, so it is not a clean one.
+
 ## What is not shown
 
-- **CPU within the reference check.** Without IFMA it is 1.5 times the check. With IFMA it is 1.16 times, at 300,000 a second (dc37fb0).
-- **500,000 a second.** This machine's cores run out near 275,000. One with IFMA held 300,000. 200 million coins were not tried.
-- **120 bytes a coin during checkpoints.** The one run of 6956045 that held some, on that crowded machine, ended at 123.
-- **A quiet soak, and the cost of `--secure` at capacity.** [The figures](../docs/performance.md#one-machine) leave both open.
+- **CPU within the reference check,** for six nodes on 32 cores. Without IFMA it is about 1.5 times the check, and with it 1.0 to 1.2 times.
+- **500,000 a second.** The cores run out between 300,000 and 350,000 with IFMA, and below 275,000 without.
+- **The cost of `--secure` at capacity,** which is [less than the noise](../docs/performance.md#one-machine).
