@@ -79,7 +79,7 @@ Three nodes and the load on four 8-core machines with IFMA, at 100,000 a second.
 | | CPU a payment | |
 | --- | --- | --- |
 | before | 46.7 µs | |
-| warming coins without a list, smaller buffers (524c8b7) | 46.6 µs | No gain that we can show. Kept, since it allocates less. |
+| warming coins without a list, smaller buffers (524c8b7) | 46.6 µs | No gain that we can show. We kept the buffers, and went back to the list, which is plainer. |
 | and one network thread, not two | 44.9 µs | Not kept: we did not try it under a flood, which would share that thread with Raft. |
 | the last again, in a later series | 44.2 µs | |
 | and whole-program optimisation | 43.1 µs | Not kept: a clean build took over nine minutes on a busy machine. |

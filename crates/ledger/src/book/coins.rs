@@ -48,8 +48,19 @@ impl Coins {
         self.slots[self.slot_number(id)].get(hash(&self.hasher, id), id)
     }
 
-    pub fn warmer(&self) -> Warmer<'_> {
-        Warmer { coins: self, places: [(&self.slots[0], 0); WARM_AT_ONCE], count: 0 }
+    /// Brings into the cache what finding or creating these coins will touch. Each costs several misses, one
+    /// after another. In short loops with no branch to guess, the processor overlaps those of many coins.
+    pub fn warm(&self, ids: &[CoinId]) {
+        for ids in ids.chunks(WARM_AT_ONCE) {
+            let mut places = [(&self.slots[0], 0); WARM_AT_ONCE];
+            let places = &mut places[..ids.len()];
+            for (place, id) in places.iter_mut().zip(ids) {
+                *place = (&self.slots[self.slot_number(id)], hash(&self.hasher, id));
+            }
+            black_box(places.iter().fold(0, |any, &(slot, hash)| any ^ slot.touch_index(hash)));
+            places.iter_mut().for_each(|(slot, found)| *found = slot.likely_position(*found));
+            black_box(places.iter().fold(0, |any, &(slot, position)| any ^ slot.touch_coin(position)));
+        }
     }
 
     pub fn insert(&mut self, id: &CoinId, output: Output) {
@@ -155,33 +166,6 @@ impl Coins {
 
     fn slot_number(&self, id: &CoinId) -> usize {
         usize::from(id.payment.slot() - self.first_slot)
-    }
-}
-
-/// Brings into the cache what finding or creating some coins will touch. Each costs several misses, one after
-/// another. In short loops with no branch to guess, the processor overlaps those of many coins.
-pub(super) struct Warmer<'a> {
-    coins: &'a Coins,
-    /// Slots and hashes.
-    places: [(&'a Slot, u32); WARM_AT_ONCE],
-    count: usize,
-}
-
-impl Warmer<'_> {
-    pub fn add(&mut self, id: &CoinId) {
-        self.places[self.count] =
-            (&self.coins.slots[self.coins.slot_number(id)], hash(&self.coins.hasher, id));
-        self.count += 1;
-        if self.count == WARM_AT_ONCE {
-            self.finish();
-        }
-    }
-
-    pub fn finish(&mut self) {
-        let places = &mut self.places[..std::mem::take(&mut self.count)];
-        black_box(places.iter().fold(0, |any, &(slot, hash)| any ^ slot.touch_index(hash)));
-        places.iter_mut().for_each(|(slot, found)| *found = slot.likely_position(*found));
-        black_box(places.iter().fold(0, |any, &(slot, position)| any ^ slot.touch_coin(position)));
     }
 }
 

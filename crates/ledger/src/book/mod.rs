@@ -105,23 +105,19 @@ impl<H: History> Book<H> {
 
     /// Makes judging or applying these writes faster, and changes nothing.
     pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
-        let mut warmer = self.coins.warmer();
-        let mut add = |coin: CoinId| {
-            if self.range.contains(&coin.payment) {
-                warmer.add(&coin);
-            }
-        };
+        let mut coins = Vec::with_capacity(256);
         for write in writes {
             match write {
-                Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => add(*coin),
+                Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => coins.push(*coin),
                 Write::Commit { payment, .. } => {
-                    payment.inputs().for_each(|input| add(input.coin));
-                    (0..payment.output_count()).for_each(|index| add(payment.id().coin(index)));
+                    coins.extend(payment.inputs().map(|input| input.coin));
+                    coins.extend((0..payment.output_count()).map(|index| payment.id().coin(index)));
                 }
                 _ => {}
             }
         }
-        warmer.finish();
+        coins.retain(|coin| self.range.contains(&coin.payment));
+        self.coins.warm(&coins);
     }
 
     /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
