@@ -197,7 +197,7 @@ impl Recorder {
         self.append(|file| entry.serialize(file));
     }
 
-    /// Takes the lock once. Threads that each took it for every entry of a flood would shut out all others.
+    /// Takes the lock once.
     pub fn write_all(&self, entries: impl Iterator<Item = Entry>) {
         let mut bytes = Vec::new();
         entries.for_each(|entry| entry.serialize(&mut bytes).expect("a vector takes any bytes"));

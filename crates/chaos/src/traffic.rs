@@ -91,11 +91,15 @@ impl Traffic {
     /// The load checks these answers by itself, and the record takes them for mints.
     async fn try_rate(&mut self, rate: u64, seconds: u64) -> Result<Tally> {
         let witness = self.witness.clone();
-        let observer: Observer = Arc::new(move |exchange| {
-            if let (Question::Submit(bytes), Reply::Accepted) = (exchange.question, exchange.answer.into()) {
-                let payment = SignedPayment::decode(bytes.clone()).expect("it was accepted");
-                witness.record.write(&Entry::Minted(payment.id().into()));
-            }
+        let observer: Observer = Arc::new(move |exchanges| {
+            witness.record.write_all(exchanges.iter().filter_map(|seen| {
+                let (Question::Submit(bytes), Reply::Accepted) = (seen.question, seen.answer.into()) else {
+                    return None;
+                };
+                Some(Entry::Minted(
+                    SignedPayment::decode(bytes.clone()).expect("it was accepted").id().into(),
+                ))
+            }));
         });
         let load = self.resting.take().context("the load is already running")?;
         let plan = Plan { observer: Some(observer), ..Plan::new(rate, seconds) };
@@ -113,7 +117,7 @@ impl Traffic {
     /// Sends `rate` payments a second until [`Traffic::stop`].
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
         let witness = self.witness.clone();
-        let observer = Arc::new(move |exchange: &tollgate_lab::Exchange| witness.observe(exchange));
+        let observer: Observer = Arc::new(move |exchanges| witness.observe(exchanges));
         let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
         let load = self.resting.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;

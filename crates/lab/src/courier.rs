@@ -20,8 +20,9 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 const SHUN_FOR: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
-/// Sees every [`Exchange`] as it ends. It is called from several threads, and its time counts as latency.
-pub type Observer = Arc<dyn Fn(&Exchange) + Send + Sync>;
+/// Sees every [`Exchange`] as it ends, a batch at a time. It is called from several threads, and its time counts
+/// as latency.
+pub type Observer = Arc<dyn Fn(&[Exchange]) + Send + Sync>;
 
 /// One question to one endpoint. A retry is an exchange of its own.
 pub struct Exchange<'a> {
@@ -143,6 +144,7 @@ impl<P: Purpose> Courier<P> {
         let mut replies = Vec::new();
         for link in 0..self.links.len() {
             while let Some((at, answers)) = self.links[link].receive() {
+                self.observe(link, at, answers.iter().map(|&(tag, answer)| (tag as usize, Some(answer))));
                 replies
                     .extend(answers.into_iter().filter_map(|(tag, answer)| self.take(link, tag, answer, at)));
             }
@@ -199,8 +201,7 @@ impl<P: Purpose> Courier<P> {
             self.strays += 1;
             return None;
         };
-        let asked = errand.out.map_or(at, |(_, asked)| asked);
-        errand.end_exchange(Some(answer), at, &self.observer);
+        let asked = errand.out.take().map_or(at, |(_, asked)| asked);
         if let Answer::Submit(Verdict::Retry(retry))
         | Answer::Status(Status::Unavailable(retry))
         | Answer::Coin(CoinStatus::Unavailable(retry)) = answer
@@ -223,24 +224,28 @@ impl<P: Purpose> Courier<P> {
         if !self.links[link].owes_answers() {
             return false;
         }
-        let now = Instant::now();
+        self.observe(link, Instant::now(), self.errands.iter().map(|(key, _)| (key, None)));
         for (key, errand) in self.errands.iter_mut().filter(|(_, errand)| errand.is_out_on(link)) {
-            errand.end_exchange(None, now, &self.observer);
+            errand.out = None;
             self.due.push_front(key);
         }
         true
     }
+
+    /// Shows the observer how those of these errands end that are out on `link`.
+    fn observe(&self, link: usize, ended: Instant, ends: impl Iterator<Item = (usize, Option<Answer>)>) {
+        let Some(observer) = &self.observer else { return };
+        let exchange = |(key, answer)| {
+            let Errand { purpose, question, out } = self.errands.get(key)?;
+            let (endpoint, asked) = out.filter(|&(out_on, _)| out_on == link)?;
+            Some(Exchange { endpoint, question, forged: purpose.is_forgery(), asked, ended, answer })
+        };
+        observer(&Vec::from_iter(ends.filter_map(exchange)));
+    }
 }
 
-impl<P: Purpose> Errand<P> {
+impl<P> Errand<P> {
     fn is_out_on(&self, link: usize) -> bool {
         self.out.is_some_and(|(out_on, _)| out_on == link)
-    }
-
-    fn end_exchange(&mut self, answer: Option<Answer>, ended: Instant, observer: &Option<Observer>) {
-        if let (Some((endpoint, asked)), Some(observer)) = (self.out.take(), observer) {
-            let forged = self.purpose.is_forgery();
-            observer(&Exchange { endpoint, question: &self.question, forged, asked, ended, answer });
-        }
     }
 }

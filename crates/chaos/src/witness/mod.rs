@@ -63,32 +63,32 @@ impl Witness {
         })
     }
 
-    /// Records an exchange, and keeps in mind what the closing questions must come back to.
-    pub fn observe(&self, seen: &tollgate_lab::Exchange) {
-        self.record.write(&self.note(seen));
-    }
-
-    pub fn observe_all<'a>(&self, seen: impl Iterator<Item = tollgate_lab::Exchange<'a>>) {
-        self.record.write_all(seen.map(|seen| self.note(&seen)));
-    }
-
-    fn note(&self, seen: &tollgate_lab::Exchange) -> Entry {
-        let reply = Reply::from(seen.answer);
-        let question = match seen.question {
-            Question::Submit(bytes) => {
-                let signed = SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
-                let question = Asked::submit(signed.payment(), seen.forged);
-                if !seen.forged {
-                    self.memory.lock().note(signed.into_payment(), reply);
+    /// Records exchanges, and keeps in mind what the closing questions must come back to.
+    ///
+    /// It takes each lock once. Threads that took them for every exchange would keep all clients waiting, and
+    /// that would pass for the cluster's latency.
+    pub fn observe(&self, exchanges: &[tollgate_lab::Exchange]) {
+        let mut payments = Vec::new();
+        self.record.write_all(exchanges.iter().map(|seen| {
+            let reply = Reply::from(seen.answer);
+            let question = match seen.question {
+                Question::Submit(bytes) => {
+                    let signed =
+                        SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
+                    let question = Asked::submit(signed.payment(), seen.forged);
+                    payments.extend((!seen.forged).then(|| (signed.into_payment(), reply)));
+                    question
                 }
-                question
-            }
-            Question::Status(payment) => Asked::Status((*payment).into()),
-            Question::Coin(coin) => Asked::Coin((*coin).into()),
-        };
-        let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
-        let endpoint = seen.endpoint as u16;
-        Entry::Exchange(Exchange { asked, answered, endpoint, question, reply })
+                Question::Status(payment) => Asked::Status((*payment).into()),
+                Question::Coin(coin) => Asked::Coin((*coin).into()),
+            };
+            let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
+            Entry::Exchange(Exchange { asked, answered, endpoint: seen.endpoint as u16, question, reply })
+        }));
+        if !payments.is_empty() {
+            let mut memory = self.memory.lock();
+            payments.into_iter().for_each(|(payment, reply)| memory.note(payment, reply));
+        }
     }
 
     /// Records a violation that shows in no exchange.
@@ -217,6 +217,13 @@ impl Drop for OpenExchange<'_> {
     fn drop(&mut self) {
         let Self { witness, endpoint, ref question, asked, answer } = *self;
         let ended = Instant::now();
-        witness.observe(&tollgate_lab::Exchange { endpoint, question, forged: false, asked, ended, answer });
+        witness.observe(&[tollgate_lab::Exchange {
+            endpoint,
+            question,
+            forged: false,
+            asked,
+            ended,
+            answer,
+        }]);
     }
 }

@@ -71,14 +71,14 @@ async fn sweep(
     let accepted = |link: &SignedPayment| {
         let asked = due_times.borrow_mut().pop_front().expect("a link has a receipt");
         let (ended, answer) = (Instant::now(), Some(Answer::Submit(Verdict::Accepted)));
-        witness.observe(&Exchange {
+        witness.observe(&[Exchange {
             endpoint: 0,
             question: &submit(link),
             forged: false,
             asked,
             ended,
             answer,
-        });
+        }]);
         links.push((asked, ended));
     };
     let (client, keys) =

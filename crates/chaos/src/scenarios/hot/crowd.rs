@@ -115,7 +115,7 @@ impl Crowd {
             ended: answer.map_or_else(Instant::now, |it| it.1),
         };
         let (heard, forged) = (Vec::from_iter(answers.into_iter().map(hear)), self.forges);
-        self.witness.observe_all(questions.iter().zip(&heard).map(
+        self.witness.observe(&Vec::from_iter(questions.iter().zip(&heard).map(
             |(question, &Heard { answer, ended, .. })| Exchange {
                 endpoint,
                 question,
@@ -124,7 +124,7 @@ impl Crowd {
                 ended,
                 answer,
             },
-        ));
+        )));
         heard
     }
 

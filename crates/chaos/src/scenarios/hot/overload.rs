@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tollgate_lab::{Exchange, Load, Plan, Second, Tally};
+use tollgate_lab::{Load, Observer, Plan, Second, Tally};
 use tollgate_payment::{Answer, PaymentId, Question, Verdict};
 
 use super::bystanders::{Bystanders, Figures};
@@ -108,16 +108,18 @@ struct Pushed {
 async fn push(stage: &Stage, load: Load, endpoints: usize, pace: Pace) -> Result<(Load, Pushed)> {
     let (witness, seen) = (stage.witness.clone(), Arc::new(Mutex::new((0, Second::default()))));
     let (began, counts) = (Instant::now(), seen.clone());
-    let observer = Arc::new(move |exchange: &Exchange| {
-        witness.observe(exchange);
-        let Some(Answer::Submit(verdict)) = exchange.answer else { return };
+    let observer: Observer = Arc::new(move |exchanges| {
+        witness.observe(exchanges);
         let (submissions, refusals) = &mut *counts.lock();
-        *submissions += u64::from((exchange.asked - began).as_secs() < pace.seconds);
-        if let Verdict::Retry(retry) = verdict {
-            refusals.planned += 1;
-            refusals.latencies.record(exchange.ended - exchange.asked);
-            if retry.after_ms == 0 {
-                witness.fail(Promise::Scenario, "a retry came without a delay");
+        for exchange in exchanges {
+            let Some(Answer::Submit(verdict)) = exchange.answer else { continue };
+            *submissions += u64::from((exchange.asked - began).as_secs() < pace.seconds);
+            if let Verdict::Retry(retry) = verdict {
+                refusals.planned += 1;
+                refusals.latencies.record(exchange.ended - exchange.asked);
+                if retry.after_ms == 0 {
+                    witness.fail(Promise::Scenario, "a retry came without a delay");
+                }
             }
         }
     });
