@@ -5,7 +5,7 @@
 //! on a quiet node or copies gigabytes on a busy one. Ours goes by live bytes: it copies the little that idle
 //! groups leave in a file, and waits for busy groups to checkpoint.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs::File, os::unix::fs::MetadataExt, thread, time::Duration};
 
 use raft_engine::{Engine, internals::LogQueue};
 
@@ -15,6 +15,8 @@ const NEARLY_DEAD: u64 = 32;
 const MAX_SPREAD: u64 = 4;
 /// ... plus this many files.
 const SPARE_FILES: u64 = 4;
+/// A disk that is told to discard hundreds of megabytes at once keeps the log's syncs waiting meanwhile.
+const FREED_BYTES_PER_S: f64 = 128e6;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Purge {
@@ -40,11 +42,24 @@ impl Purge {
 
     /// Panics if the disk fails.
     pub fn run(&self, engine: &Engine) {
+        // A deleted file keeps its room while it is open. One that cannot be opened is only freed sooner.
+        let paths = crate::dir::list(engine.path().as_ref()).unwrap_or_default();
+        let files: Vec<File> = paths.iter().flat_map(File::open).collect();
         engine.purge_manager().must_rewrite_append_queue(Some(self.last_file), None);
         let (first, active) = engine.file_span(LogQueue::Rewrite);
         if active - first >= self.max_rewrite_files {
             engine.purge_manager().must_rewrite_rewrite_queue();
         }
+        // Not on this thread, since a write may be waiting for the purge to end.
+        let _ = thread::Builder::new().name("log-free".into()).spawn(|| free_slowly(files));
+    }
+}
+
+fn free_slowly(files: Vec<File>) {
+    let deleted = |file: File| Some((file.metadata().ok().filter(|it| it.nlink() == 0)?.len(), file));
+    for (bytes, file) in Vec::from_iter(files.into_iter().filter_map(deleted)) {
+        drop(file);
+        thread::sleep(Duration::from_secs_f64(bytes as f64 / FREED_BYTES_PER_S));
     }
 }
 
