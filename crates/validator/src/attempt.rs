@@ -88,6 +88,10 @@ impl Attempt {
         attempt
     }
 
+    pub fn payment(&self) -> PaymentId {
+        self.payment.id()
+    }
+
     /// Whether the call is still worth sending.
     pub fn wants(&self, call: Call) -> bool {
         match (call, self.stage) {

@@ -8,6 +8,7 @@
 mod attempt;
 mod contact;
 mod courier;
+mod lineup;
 mod tickets;
 mod validator;
 

@@ -14,8 +14,12 @@ use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
 use crate::attempt::retry_later;
 use crate::contact::restraint;
 use crate::courier::{Courier, shrink_after_burst};
+use crate::lineup::Lineup;
 use crate::tickets::Tickets;
 use crate::{Attempt, Call, Dispatch, Effect, World};
+
+/// A payment holds up its children's Commits for no longer. It may be stuck, and yet accepted long ago.
+const LONGEST_LINEUP: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -45,6 +49,7 @@ pub struct Validator {
     started: u64,
     resolving: BTreeSet<Stale>,
     courier: Courier<Purpose>,
+    lineup: Lineup<Errand>,
     tickets: Tickets,
     pub output: Output,
 }
@@ -54,7 +59,7 @@ struct Task {
     number: u64,
     tag: u64,
     client: ClientId,
-    deadline: Now,
+    began: Now,
     work: Work,
 }
 
@@ -74,12 +79,26 @@ struct Purpose {
     call: Call,
 }
 
+struct Errand {
+    purpose: Purpose,
+    client: ClientId,
+    empty_handed: bool,
+    op: Op,
+}
+
+impl Errand {
+    fn send(self, now: Now, courier: &mut Courier<Purpose>) {
+        courier.ask(now, self.purpose, self.client, self.empty_handed, self.op);
+    }
+}
+
 /// The world as one task sees it.
 struct Surroundings<'a> {
     now: Now,
     task: (usize, u64),
     client: ClientId,
     courier: &'a mut Courier<Purpose>,
+    lineup: &'a mut Lineup<Errand>,
     tickets: &'a mut Tickets,
     contested: &'a mut Vec<(CoinId, PaymentId)>,
     answer: Option<Answer>,
@@ -90,7 +109,7 @@ impl Validator {
     pub fn new(now: Now, wall_clock: Duration, id: u64, map: RangeMap, tuning: Tuning) -> Self {
         let (tasks, resolving, output) = Default::default();
         let (courier, tickets) = (Courier::new(map), Tickets::new(now, wall_clock, id));
-        Self { tuning, tasks, started: 0, resolving, courier, tickets, output }
+        Self { tuning, tasks, started: 0, resolving, courier, lineup: Lineup::new(), tickets, output }
     }
 
     /// Gives exactly one answer with this tag, by the deadline.
@@ -134,16 +153,11 @@ impl Validator {
 
     fn start(&mut self, now: Now, tag: u64, client: ClientId, begin: impl FnOnce(&mut Surroundings) -> Work) {
         self.started += 1;
-        let Self { courier, tickets, output: Output { contested, .. }, .. } = self;
+        let Self { courier, lineup, tickets, output: Output { contested, .. }, .. } = self;
         let task = (self.tasks.vacant_key(), self.started);
-        let work = begin(&mut Surroundings { now, task, client, courier, tickets, contested, answer: None });
-        self.tasks.insert(Task {
-            number: self.started,
-            tag,
-            client,
-            deadline: now + self.tuning.deadline,
-            work,
-        });
+        let work =
+            begin(&mut Surroundings { now, task, client, courier, lineup, tickets, contested, answer: None });
+        self.tasks.insert(Task { number: self.started, tag, client, began: now, work });
     }
 
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, Reply)>) {
@@ -168,21 +182,26 @@ impl Validator {
 
     /// Lets a task act. It returns whether it is over.
     fn advance(&mut self, now: Now, place: usize, act: impl FnOnce(&mut Work, &mut Surroundings) -> bool) {
-        let Self { courier, tickets, output: Output { contested, answers }, .. } = self;
+        let Self { courier, lineup, tickets, output: Output { contested, answers }, .. } = self;
         let Task { number, tag, client, work, .. } = &mut self.tasks[place];
         let mut world = Surroundings {
             now,
             task: (place, *number),
             client: *client,
             courier,
+            lineup,
             tickets,
             contested,
             answer: None,
         };
         let over = act(work, &mut world) || world.answer.is_some();
         answers.extend(world.answer.map(|answer| (*tag, answer)));
-        if over && let Work::Resolve(stale) = self.tasks.remove(place).work {
-            self.resolving.remove(&stale);
+        if over {
+            match self.tasks.remove(place).work {
+                Work::Submit(attempt) => lineup.step_aside(attempt.payment(), |it| it.send(now, courier)),
+                Work::Resolve(stale) => _ = self.resolving.remove(&stale),
+                _ => {}
+            }
         }
     }
 
@@ -216,8 +235,13 @@ impl Validator {
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
         shrink_after_burst(&mut self.tasks);
-        let late: Vec<usize> =
-            self.tasks.iter().filter(|(_, task)| task.deadline <= now).map(|(at, _)| at).collect();
+        let mut late = Vec::new();
+        for (place, task) in self.tasks.iter().filter(|(_, task)| task.began + LONGEST_LINEUP <= now) {
+            if let Work::Submit(attempt) = &task.work {
+                self.lineup.step_aside(attempt.payment(), |it| it.send(now, &mut self.courier));
+            }
+            late.extend((task.began + self.tuning.deadline <= now).then_some(place));
+        }
         for place in late {
             reached("validator: a deadline passed");
             self.advance(now, place, |work, world| work.give_up(RetryReason::NoMajority, world));
@@ -311,7 +335,19 @@ impl World for Surroundings<'_> {
         match effect {
             Effect::Ask { call, op, empty_handed } => {
                 let purpose = Purpose { place: self.task.0, number: self.task.1, call };
-                self.courier.ask(self.now, purpose, self.client, empty_handed, op);
+                let errand = Errand { purpose, client: self.client, empty_handed, op };
+                let mut send = |errand: Errand| errand.send(self.now, self.courier);
+                match &errand.op {
+                    Op::Write(Write::Claim { payment, .. }) => {
+                        self.lineup.expect(*payment);
+                        send(errand);
+                    }
+                    Op::Write(Write::Commit { payment, .. }) => {
+                        let parent = payment.inputs().next().map(|input| input.coin.payment);
+                        self.lineup.join(payment.id(), parent, errand, send);
+                    }
+                    _ => send(errand),
+                }
             }
             Effect::Tell(write) => self.courier.tell(Op::Write(write)),
             Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
