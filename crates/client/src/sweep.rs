@@ -5,7 +5,7 @@
 //! before its parent, so the accepted links are always a prefix, and one ack speaks for all before it.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::{mem, num::NonZero, pin::pin, sync::Arc, thread};
+use std::{mem, num::NonZero, pin::pin, sync::Arc, thread, time::Duration};
 
 use futures::{Stream, StreamExt, future};
 use thiserror::Error;
@@ -25,6 +25,9 @@ const NARROWEST_WINDOW: usize = 2048;
 /// mere stall, and slowly from there.
 const LINKS_TO_WIDEN: u64 = 4;
 const LINKS_TO_WIDEN_FURTHER: u64 = 32;
+/// It is also halved when a link takes this much longer than the quickest did. More links would only stand in a
+/// queue at their shard, and everybody else would wait behind them.
+const QUEUEING: Duration = Duration::from_millis(40);
 /// Links are signed on other threads, up to this many at a time on each.
 const LINKS_PER_CHUNK: usize = 128;
 const MOST_SIGNING_THREADS: usize = 4;
@@ -80,6 +83,7 @@ impl Client {
             window: VecDeque::new(),
             width: WIDEST_WINDOW,
             narrowed_at: 0,
+            quickest: Duration::MAX,
             unsent: BTreeSet::new(),
             resume_at: Instant::now(),
             progress_at: Instant::now(),
@@ -131,11 +135,12 @@ struct Chain<'a, L, A> {
     links: L,
     accepted: A,
     swept: Swept,
-    /// The links after the accepted prefix.
-    window: VecDeque<SignedPayment>,
+    /// The links after the accepted prefix, each with when it came in.
+    window: VecDeque<(SignedPayment, Instant)>,
     width: usize,
-    /// Where the window ended when it was last halved. Refusals of earlier links are no news.
+    /// Where the window ended when it was last halved. Trouble with earlier links is no news.
     narrowed_at: Tag,
+    quickest: Duration,
     /// Those of the window to send, or to send again, once it is `resume_at`.
     unsent: BTreeSet<Tag>,
     resume_at: Instant,
@@ -205,7 +210,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
 
     fn take_unsent(&mut self) -> Vec<(Tag, Question<bytes::Bytes>)> {
         let link = |tag: Tag| self.window.get(tag.checked_sub(self.swept.links)? as usize);
-        let submit = |tag| Some((tag, Question::Submit(link(tag)?.bytes().clone())));
+        let submit = |tag| Some((tag, Question::Submit(link(tag)?.0.bytes().clone())));
         mem::take(&mut self.unsent).into_iter().filter_map(submit).collect()
     }
 
@@ -215,7 +220,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
             match link {
                 Ok(link) => {
                     self.unsent.insert(self.end());
-                    self.window.push_back(link);
+                    self.window.push_back((link, Instant::now()));
                 }
                 Err(error) => return self.ending = Some(Err(error)),
             }
@@ -232,7 +237,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
             match answer {
                 Answer::Submit(Verdict::Accepted) => self.accept(position + 1),
                 Answer::Submit(Verdict::Rejected(rejection)) => {
-                    let before = Swept { head: self.window[position].payment().input(0), links: tag };
+                    let before = Swept { head: self.window[position].0.payment().input(0), links: tag };
                     self.window.truncate(position);
                     self.ending = Some(Err(SweepError::Stopped(before, Error::Rejected(rejection))));
                 }
@@ -241,8 +246,8 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
                     if retry.reason.may_be_local() {
                         outcome = Err(Setback::Retry(retry));
                     }
-                    if retry.reason == RetryReason::Overloaded && tag >= self.narrowed_at {
-                        (self.width, self.narrowed_at) = (NARROWEST_WINDOW.max(self.width / 2), self.end());
+                    if retry.reason == RetryReason::Overloaded {
+                        self.narrow(tag);
                     }
                     // Only the earliest link that waits sets the pause, or its children would keep putting it off.
                     if self.unsent.first().is_none_or(|first| tag < *first) {
@@ -256,8 +261,20 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         outcome
     }
 
+    /// Because of what befell the link `tag`.
+    fn narrow(&mut self, tag: Tag) {
+        if tag >= self.narrowed_at {
+            (self.width, self.narrowed_at) = (NARROWEST_WINDOW.max(self.width / 2), self.end());
+        }
+    }
+
     fn accept(&mut self, count: usize) {
-        for link in self.window.drain(..count) {
+        let took = self.window[0].1.elapsed();
+        self.quickest = self.quickest.min(took);
+        if took > self.quickest + QUEUEING {
+            self.narrow(self.swept.links);
+        }
+        for (link, _) in self.window.drain(..count) {
             self.swept = Swept { head: link.payment().spend(0), links: self.swept.links + 1 };
             (self.accepted)(&link);
             let step = if self.width < WIDEST_WINDOW / 2 { LINKS_TO_WIDEN } else { LINKS_TO_WIDEN_FURTHER };
