@@ -48,6 +48,8 @@ pub struct Output {
     pub answers: Vec<(u64, Answer)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
+    /// Nodes that have just said that they are strained.
+    pub strained: Vec<NodeId>,
     pub outcomes: Vec<(u64, Outcome)>,
     /// `None` if the node has no such replica, or a blank one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
@@ -69,6 +71,8 @@ pub struct Lane<D: Disk + History> {
     traffic: Traffic,
     /// Shards with a follower that is full, and until when to believe it.
     full_elsewhere: BTreeMap<GroupId, Now>,
+    is_strained: bool,
+    strained: Vec<NodeId>,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
@@ -120,6 +124,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             memory: Memory::default(),
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
+            is_strained: false,
+            strained: Vec::new(),
             stopping: false,
             tick,
             next_tick: now,
@@ -175,13 +181,19 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.traffic = traffic;
     }
 
+    /// It is only passed on to validators, with replies.
+    pub fn set_strained(&mut self, is_strained: bool) {
+        self.is_strained = is_strained;
+    }
+
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         match message {
             Message::Requests { group, from: requester, requests } => {
                 self.take_requests(now, group, requester, requests);
             }
             Message::Replies { to, .. } if to.node != self.me.node => self.outbox.push((to.node, message)),
-            Message::Replies { group, to, replies } if to.validator == self.me.validator => {
+            Message::Replies { group, to, replies, is_strained } if to.validator == self.me.validator => {
+                self.strained.extend(is_strained.then_some(from));
                 self.validator.take_replies(now, group, replies);
             }
             Message::Probe { group, term, lane } => {
@@ -241,7 +253,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
         let replies =
             requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
-        self.outbox.push(replies_to(from, group, replies.collect()));
+        self.outbox.push(replies_to(from, group, replies.collect(), self.is_strained));
     }
 
     /// Does all that can be done now, and adds the effects to `output`.
@@ -258,6 +270,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.poll_validator(now, output);
         self.again |= self.deliver(now, output);
+        output.strained.append(&mut self.strained);
         output.inspections.append(&mut self.inspections);
     }
 
@@ -368,8 +381,11 @@ impl<D: Disk + History + 'static> Lane<D> {
         for (group, machine) in self.host.machines_mut() {
             match machine {
                 Group::Shard(shard) => {
-                    self.outbox
-                        .extend(shard.take_replies().map(|(to, replies)| replies_to(to, group, replies)));
+                    self.outbox.extend(
+                        shard
+                            .take_replies()
+                            .map(|(to, replies)| replies_to(to, group, replies, self.is_strained)),
+                    );
                 }
                 Group::Directory(directory) => {
                     let messages = directory.take_messages().into_iter();
@@ -420,6 +436,11 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 }
 
-fn replies_to(to: Requester, group: GroupId, replies: Vec<(u64, Reply)>) -> (NodeId, Message) {
-    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies })
+fn replies_to(
+    to: Requester,
+    group: GroupId,
+    replies: Vec<(u64, Reply)>,
+    is_strained: bool,
+) -> (NodeId, Message) {
+    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies, is_strained })
 }

@@ -16,6 +16,8 @@ pub enum Message {
         group: GroupId,
         to: Requester,
         replies: Vec<(u64, Reply)>,
+        /// The work of shards is leaving the sender's lane no time for its own clients.
+        is_strained: bool,
     },
     /// Who leads the shard that has this group's first prefix?
     Probe {

@@ -30,6 +30,7 @@ mod process;
 mod routes;
 mod signatures;
 mod spent;
+mod strain;
 mod upkeep;
 
 pub use access::{check_name, new_token};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_api::Tag;
 use tollgate_payment::{Answer, PaymentId, Question, Rejection, SignedPayment, Verdict, Verifier};
 
-use crate::admission::{Batch, Part, Stream, cost};
+use crate::admission::{Batch, OVERLOADED, Part, Stream, cost};
 use crate::lanes::{Ask, Asks};
 use crate::{node::Node, process, spent::SpentCoins};
 
@@ -15,9 +15,10 @@ struct Checking {
     stream: Arc<Stream>,
     arrived: Instant,
     is_suspect: bool,
+    is_flood: bool,
     passed: Vec<(Tag, u64, Question<SignedPayment>)>,
-    rejected: Vec<(Tag, Answer)>,
-    rejected_cost: u64,
+    refused: Vec<(Tag, Answer)>,
+    refused_cost: u64,
 }
 
 pub fn serve(node: &Node) {
@@ -34,6 +35,10 @@ pub fn serve(node: &Node) {
         let spent = node.spent.read();
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
+        for flood in batch.iter_mut().filter(|part| part.is_flood) {
+            let (view, strained) = (node.view.borrow().clone(), node.strained.read());
+            flood.turn_away(|question| strained.would_burden(started, &view.shards, question));
+        }
         verify(&mut verifier, &mut batch);
         deal(node, batch, started, is_mixed);
     }
@@ -59,8 +64,8 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
     let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
     let mut hands: Vec<Vec<Asks>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
-    for Checking { stream, arrived, passed, rejected, rejected_cost, .. } in batch {
-        stream.answer(rejected, rejected_cost);
+    for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
+        stream.answer(refused, refused_cost);
         let expected = passed.len().div_ceil(hands.len());
         for (tag, cost, question) in passed {
             let (home, question) = match question {
@@ -72,6 +77,7 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
             if hand.last().is_none_or(|last| last.stream.number != stream.number) {
                 hand.push(Asks {
                     stream: stream.clone(),
+                    is_flood,
                     arrived,
                     started,
                     asks: Vec::with_capacity(expected),
@@ -84,20 +90,28 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
 }
 
 impl Checking {
-    fn decode(Part { stream, arrived, questions }: Part, spent: &SpentCoins) -> Self {
+    fn decode(Part { stream, is_flood, arrived, questions }: Part, spent: &SpentCoins) -> Self {
         let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(questions.len()));
-        let mut part = Self { stream, arrived, is_suspect, passed, rejected: Vec::new(), rejected_cost: 0 };
+        let mut part =
+            Self { stream, arrived, is_suspect, is_flood, passed, refused: Vec::new(), refused_cost: 0 };
         for (tag, question) in questions {
             let cost = cost(&question);
             match decode(question, spent) {
                 Ok(question) => part.passed.push((tag, cost, question)),
                 Err(rejection) => {
-                    part.rejected.push((tag, Answer::Submit(Verdict::Rejected(rejection))));
-                    part.rejected_cost += cost;
+                    part.refused.push((tag, Answer::Submit(Verdict::Rejected(rejection))));
+                    part.refused_cost += cost;
                 }
             }
         }
         part
+    }
+
+    fn turn_away(&mut self, is_unwelcome: impl Fn(&Question<SignedPayment>) -> bool) {
+        for (tag, cost, question) in self.passed.extract_if(.., |(_, _, question)| is_unwelcome(question)) {
+            self.refused.push((tag, question.deferred(OVERLOADED)));
+            self.refused_cost += cost;
+        }
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {
@@ -116,8 +130,8 @@ impl Checking {
                 return true;
             };
             forged += 1;
-            self.rejected.push((*tag, Answer::Submit(Verdict::Rejected(rejection))));
-            self.rejected_cost += cost;
+            self.refused.push((*tag, Answer::Submit(Verdict::Rejected(rejection))));
+            self.refused_cost += cost;
             false
         });
         self.stream.judge(genuine, forged);

@@ -25,6 +25,7 @@ use tollgate_api::{Replier, Tag};
 use tollgate_payment::{Answer, Question, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
+pub use self::queue::OVERLOADED;
 use self::queue::{Lately, Queue, Taken};
 use self::rota::Rota;
 use self::stream::Account;
@@ -49,14 +50,16 @@ pub fn cost(question: &Question<Bytes>) -> u64 {
 
 pub struct Batch {
     pub parts: Vec<Part>,
-    /// It holds both a stream that is mostly refused and one that is not. A flood keeps the lanes busy, and the
-    /// others wait out about ten of their rounds. So such a batch is half as large, and so should the rounds be.
+    /// It holds both a flood and a modest stream. A flood keeps the lanes busy, and the others wait out about
+    /// ten of their rounds. So such a batch is half as large, and so should the rounds be.
     pub is_mixed: bool,
 }
 
 /// One stream's share of a batch.
 pub struct Part {
     pub stream: Arc<Stream>,
+    /// Lately its stream has asked for a third more than it was served, or worse.
+    pub is_flood: bool,
     pub arrived: Instant,
     pub questions: Vec<Asked>,
 }
@@ -122,7 +125,7 @@ impl Admission {
         });
         let is_moving = queue.admits(now, questions.len());
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
-        state.lately.count(now, questions.len(), fitting);
+        state.lately.offer(now, questions.len());
         self.refuse(questions.split_off(fitting), queue.retry(&state.lately), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
@@ -220,6 +223,7 @@ impl State {
             && self.clients.turn(|client| client.streams.turn(|queue| queue.serve(now, &mut taken))).is_some()
         {
         }
+        self.lately.serve(taken.parts.iter().map(|part| part.questions.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;
         self.next_batch = self.pace.next_round(now, taken.served_cost);
         Batch { is_mixed: taken.is_mixed(), parts: taken.parts }

@@ -4,8 +4,8 @@
 //! prompt. A stream that has had none lately is given time to ride out a burst or a stall. One that has is
 //! sending more than its share, and a long queue would only add delay.
 //!
-//! A stream also pays for what it was refused. Otherwise a flood would get as large a share as a client that
-//! needs nearly that much, who would fall behind at the first stall and never catch up.
+//! A stream also pays for what it offered and was not served. Otherwise a flood would get as large a share as
+//! a client that needs nearly that much, who would fall behind at the first stall and never catch up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,13 +25,15 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 const SUSPECT_SURCHARGE: u64 = 4;
 /// A stream is charged at most this many times the cost of what it is served, so that a backlog can drain.
 const MOST_SURCHARGE: u64 = 4;
-/// What a stream was refused and served counts half as much after each of these.
-const HALF_LIFE: Duration = Duration::from_millis(500);
+/// What a stream has offered and was served counts half as much after each of these.
+const HALF_LIFE: Duration = Duration::from_secs(1);
 
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
 const LONGEST_RETRY_MS: u64 = 1_500;
-/// A stream that has offered little is no flood, even if none of it was let in.
+/// A stream that has offered little is no flood, even if none of it has been served.
 const FEW_QUESTIONS: u64 = 500;
+/// However little a stream is served, a queue of this many is not long.
+const SHORT_QUEUE: u64 = 100;
 
 pub struct Queue {
     pub stream: Arc<Stream>,
@@ -44,7 +46,7 @@ pub struct Queue {
 /// Counts of questions, which fade.
 pub struct Lately {
     offered: u64,
-    admitted: u64,
+    served: u64,
     halved_at: Instant,
 }
 
@@ -72,7 +74,7 @@ impl Queue {
 
     /// Whether these newcomers may join. A no counts as a refusal.
     pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
-        self.lately.count(now, newcomers, 0);
+        self.lately.offer(now, newcomers);
         let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR);
         let patience = if was_refused { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience)
@@ -83,11 +85,11 @@ impl Queue {
         !is_behind
     }
 
-    /// Whether it holds about 100 ms of what it is served. A flood can bring far more within its patience, and
-    /// that would only be shed.
+    /// Whether it holds about 40 ms of what it is served. A flood can bring far more within its patience, and
+    /// that would only be turned away late.
     fn is_long(&self) -> bool {
         let waiting: usize = self.arrivals.iter().map(|(_, questions)| questions.len()).sum();
-        waiting as u64 > FEW_QUESTIONS.max(self.lately.admitted / 8)
+        waiting as u64 > SHORT_QUEUE.max(self.lately.served / 40)
     }
 
     /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
@@ -101,7 +103,6 @@ impl Queue {
 
     pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {
         self.last_arrival = now;
-        self.lately.count(now, 0, questions.len());
         self.arrivals.push_back((now, questions.into_iter()));
     }
 
@@ -110,21 +111,27 @@ impl Queue {
         taken.shed_cost += self.shed(now);
         let (arrived, questions) = self.arrivals.front_mut()?;
         let asked = questions.next().expect("an empty arrival is removed");
-        let cost = cost(&asked.1);
+        let (cost, is_flood) = (cost(&asked.1), self.lately.is_flood());
         match taken.parts.last_mut() {
             Some(part) if part.stream.number == self.stream.number => part.questions.push(asked),
             _ => {
                 let mut part = Vec::with_capacity(questions.len().min(64) + 1);
                 part.push(asked);
-                taken.parts.push(Part { stream: self.stream.clone(), arrived: *arrived, questions: part });
+                taken.parts.push(Part {
+                    stream: self.stream.clone(),
+                    is_flood,
+                    arrived: *arrived,
+                    questions: part,
+                });
             }
         }
         if questions.len() == 0 {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
-        taken.has_flood |= self.lately.is_flood();
-        taken.has_modest |= !self.lately.is_flood();
+        taken.has_flood |= is_flood;
+        taken.has_modest |= !is_flood;
+        self.lately.serve(1);
         Some(self.lately.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
     }
 
@@ -148,33 +155,36 @@ impl Queue {
 
 impl Lately {
     pub fn new(now: Instant) -> Self {
-        Self { offered: 0, admitted: 0, halved_at: now }
+        Self { offered: 0, served: 0, halved_at: now }
     }
 
-    pub fn count(&mut self, now: Instant, offered: usize, admitted: usize) {
+    pub fn offer(&mut self, now: Instant, questions: usize) {
         self.fade(now);
-        self.offered += offered as u64;
-        self.admitted += admitted as u64;
+        self.offered += questions as u64;
+    }
+
+    pub fn serve(&mut self, questions: usize) {
+        self.served += questions as u64;
     }
 
     fn excess(&self) -> u64 {
-        self.offered / self.admitted.max(FEW_QUESTIONS) / 2
+        self.offered / self.served.max(FEW_QUESTIONS) / 2
     }
 
     fn fade(&mut self, now: Instant) {
         let halvings = now.duration_since(self.halved_at).div_duration_f32(HALF_LIFE) as u32;
         if halvings > 0 {
-            let [offered, admitted] = [self.offered, self.admitted].map(|it| it.unbounded_shr(halvings));
-            *self = Self { offered, admitted, halved_at: now };
+            let [offered, served] = [self.offered, self.served].map(|it| it.unbounded_shr(halvings));
+            *self = Self { offered, served, halved_at: now };
         }
     }
 
     fn is_flood(&self) -> bool {
-        self.offered > 2 * self.admitted
+        3 * self.offered > 4 * (self.served + FEW_QUESTIONS)
     }
 
-    /// The cost of a question that was let in, and of its share of those that were not.
+    /// The cost of a question that is served, and of its share of those that were not.
     fn charge(&self, cost: u64) -> u64 {
-        (cost * self.offered / self.admitted.max(1)).clamp(cost, MOST_SURCHARGE * cost)
+        (cost * self.offered / (self.served + FEW_QUESTIONS)).clamp(cost, MOST_SURCHARGE * cost)
     }
 }

@@ -64,9 +64,9 @@ fn wide_payments_are_charged_for_their_width() {
     let (admission, now) = with_room_for(100_000);
     let (wide, narrow) = (Asker { bytes: vec![0; (64 << 10) - 256].into(), ..Asker::of(1) }, Asker::of(2));
     wide.ask(&admission, now, 100);
-    narrow.ask(&admission, now, 5000);
+    narrow.ask(&admission, now, 500);
 
-    let parts = take(&admission, now, 20);
+    let parts = take(&admission, now, 6);
     assert!(narrow.share_of(&parts).abs_diff(wide.share_of(&parts) * 128) <= 128);
 }
 
@@ -94,24 +94,36 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     };
     flood.ask(&admission, start, 1000);
     flood.ask(&admission, start + 110 * MS, 9000);
-    modest.ask(&admission, start + 110 * MS, 1000);
+    modest.ask(&admission, start + 110 * MS, 500);
     let [floods, modests] = shares_at(start + 110 * MS);
     assert!(floods > 0 && modests > 3 * floods, "{floods} and {modests}");
 
     assert!(floods + modests < 5 * 100, "batches that mix the two are smaller");
 
-    let later = start + 10_000 * MS;
+    let later = start + 20_000 * MS;
     take(&admission, later, 1);
-    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 1000));
+    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 500));
     assert_eq!(shares_at(later), [320, 320]);
+}
+
+#[test]
+fn a_flood_is_known_before_any_of_it_is_refused() {
+    let (admission, now) = with_room_for(100_000);
+    let (mut flood, modest) = (Asker::of(1), Asker::of(1));
+    flood.ask(&admission, now, 5000);
+    modest.ask(&admission, now, 500);
+    let parts = take(&admission, now, 2);
+    assert!(parts.iter().all(|part| part.is_flood == (part.stream.replier == flood.replier)));
+    assert!(flood.share_of(&parts) > 0 && flood.refused(RetryReason::Overloaded) == 0);
 }
 
 #[test]
 fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = Asker::of(1);
-    flood.ask(&admission, start, 1000);
-    let delays_ms = [1000, 2000, 2000, 50_000].map(|payments| {
+    flood.ask(&admission, start, 1100);
+    take(&admission, start, 8);
+    let delays_ms = [1000, 2000, 2500, 50_000].map(|payments| {
         flood.ask(&admission, start + 110 * MS, payments);
         match flood.replies.try_recv().unwrap()[0] {
             (_, Answer::Submit(Verdict::Retry(retry))) => retry.after_ms,
@@ -128,7 +140,7 @@ fn a_stream_that_was_refused_cannot_slip_a_burst_into_its_empty_queue() {
     [0, 110].into_iter().for_each(|ms| flood.ask(&admission, start + ms * MS, 10));
     take(&admission, start + 110 * MS, 1);
     (0..10).for_each(|_| flood.ask(&admission, start + 120 * MS, 300));
-    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 8 * 300);
+    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 9 * 300);
 }
 
 #[test]

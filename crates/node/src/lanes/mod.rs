@@ -23,6 +23,7 @@ use crate::admission::Stream;
 /// Questions of one stream, with their signatures checked.
 pub struct Asks {
     pub stream: Arc<Stream>,
+    pub is_flood: bool,
     /// When the first of them reached the node.
     pub arrived: Instant,
     /// When their turn came.

@@ -43,7 +43,8 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
     };
     let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now(), node.lanes.count()));
     loop {
-        node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        let is_strained = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        runner.lane.set_strained(is_strained);
         let now = Instant::now();
         let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
         inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
@@ -99,7 +100,7 @@ impl Runner<'_> {
         }
     }
 
-    fn ask(&mut self, now: Now, Asks { stream, arrived, started, asks }: Asks) {
+    fn ask(&mut self, now: Now, Asks { stream, arrived, started, asks, .. }: Asks) {
         let waited = (self.node.started + now).saturating_duration_since(started);
         self.node.meters.signatures.lock().record(waited, asks.len());
         let arrived = arrived.saturating_duration_since(self.node.started);
@@ -118,6 +119,9 @@ impl Runner<'_> {
         if !self.output.contested.is_empty() {
             let mut spent = self.node.spent.write();
             self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
+        }
+        for node in self.output.strained.drain(..) {
+            self.node.strained.write().hear(self.node.started + now, node);
         }
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
