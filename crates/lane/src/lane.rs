@@ -48,8 +48,8 @@ pub struct Output {
     pub answers: Vec<(u64, Answer)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
-    /// Nodes that have just said that they are strained.
-    pub strained: Vec<NodeId>,
+    /// Shards whose leaders have just said that they are strained.
+    pub strained: Vec<GroupId>,
     pub outcomes: Vec<(u64, Outcome)>,
     /// `None` if the node has no such replica, or a blank one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
@@ -72,13 +72,13 @@ pub struct Lane<D: Disk + History> {
     /// Shards with a follower that is full, and until when to believe it.
     full_elsewhere: BTreeMap<GroupId, Now>,
     is_strained: bool,
-    strained: Vec<NodeId>,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
     /// It has just told itself something, and has yet to act on it.
     again: bool,
     outbox: Vec<(NodeId, Message)>,
+    strained_shards: Vec<GroupId>,
     inspections: Vec<(u64, Option<Inspection>)>,
 }
 
@@ -125,12 +125,12 @@ impl<D: Disk + History + 'static> Lane<D> {
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
             is_strained: false,
-            strained: Vec::new(),
             stopping: false,
             tick,
             next_tick: now,
             again: false,
             outbox: Vec::new(),
+            strained_shards: Vec::new(),
             inspections: Vec::new(),
         })
     }
@@ -181,7 +181,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.traffic = traffic;
     }
 
-    /// It is only passed on to validators, with replies.
+    /// Whether questions wait too long for this lane. It is only passed on to validators, with replies.
     pub fn set_strained(&mut self, is_strained: bool) {
         self.is_strained = is_strained;
     }
@@ -193,7 +193,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
             Message::Replies { to, .. } if to.node != self.me.node => self.outbox.push((to.node, message)),
             Message::Replies { group, to, replies, is_strained } if to.validator == self.me.validator => {
-                self.strained.extend(is_strained.then_some(from));
+                self.strained_shards.extend(is_strained.then_some(group));
                 self.validator.take_replies(now, group, replies);
             }
             Message::Probe { group, term, lane } => {
@@ -270,7 +270,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.poll_validator(now, output);
         self.again |= self.deliver(now, output);
-        output.strained.append(&mut self.strained);
+        output.strained.append(&mut self.strained_shards);
         output.inspections.append(&mut self.inspections);
     }
 

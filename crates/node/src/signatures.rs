@@ -37,7 +37,7 @@ pub fn serve(node: &Node) {
         drop(spent);
         for flood in batch.iter_mut().filter(|part| part.is_flood) {
             let (view, strained) = (node.view.borrow().clone(), node.strained.read());
-            flood.turn_away(|question| strained.would_burden(started, &view.shards, question));
+            flood.turn_away(|question| strained.is_needed_by(started, &view.shards, question));
         }
         verify(&mut verifier, &mut batch);
         deal(node, batch, started, is_mixed);

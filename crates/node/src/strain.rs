@@ -1,38 +1,62 @@
-//! Nodes that floods must keep off for a moment.
+//! Shards that floods must keep off for a moment.
 //!
-//! A lane does its shards' work first and takes new questions with the time that is left. So the floods that
-//! quick nodes let in could leave a slower one no time for its own modest clients. Such a node is *strained*.
-//! It says so with its replies, and those who hear it turn away whatever a flood asks of that node's shards.
+//! A lane does its shards' work first, and takes new questions in the time that is left. So the floods that
+//! quick nodes let in could leave a slower one no time for its own clients. Such a lane is *strained*. Its shards
+//! say so with their replies, and whoever hears that turns away what a flood asks of them, before any signature
+//! is checked. The flood's other questions go on, and nobody else is touched.
 
 use std::time::{Duration, Instant};
 
-use tollgate_payment::{PaymentId, Question, SignedPayment};
-use tollgate_topology::{NodeId, RangeMap};
+use hashbrown::HashMap;
+use tollgate_payment::{CoinId, PaymentId, Question, SignedPayment};
+use tollgate_topology::{GroupId, RangeMap};
 
-/// A node is believed for this long after it last said so.
+/// A few rounds of a strained lane.
 const BELIEVED_FOR: Duration = Duration::from_millis(20);
 
+/// When each shard last said that it was strained.
 #[derive(Default)]
-pub struct Strained(Vec<(NodeId, Instant)>);
+pub struct Strained(HashMap<GroupId, Instant>);
 
 impl Strained {
-    pub fn hear(&mut self, now: Instant, node: NodeId) {
-        self.0.retain(|&(other, until)| other != node && now < until);
-        self.0.push((node, now + BELIEVED_FOR));
+    pub fn hear(&mut self, now: Instant, shard: GroupId) {
+        self.0.insert(shard, now);
     }
 
-    /// Whether a shard that the question needs has a replica on a strained node.
-    pub fn would_burden(&self, now: Instant, shards: &RangeMap, question: &Question<SignedPayment>) -> bool {
-        let burdens = |id: PaymentId| {
-            let membership = &shards.route(id.prefix()).membership;
-            self.0.iter().any(|&(node, until)| now < until && membership.on(node).is_some())
+    pub fn is_needed_by(&self, now: Instant, shards: &RangeMap, question: &Question<SignedPayment>) -> bool {
+        let is_strained = |id: PaymentId| {
+            self.0.get(&shards.route(id.prefix()).group).is_some_and(|&heard| now < heard + BELIEVED_FOR)
         };
         match question {
             Question::Submit(signed) => {
-                burdens(signed.id()) || signed.payment().inputs().any(|input| burdens(input.coin.payment))
+                is_strained(signed.id()) || signed.payment().inputs().any(|it| is_strained(it.coin.payment))
             }
-            Question::Status(id) => burdens(*id),
-            Question::Coin(coin) => burdens(coin.payment),
+            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => is_strained(*payment),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_topology::{IdRange, Membership, NodeId, Route};
+
+    use super::*;
+
+    #[test]
+    fn only_the_shard_that_spoke_is_spared_and_not_for_long() {
+        let routes = <[IdRange; 2]>::from(IdRange::ALL.split(1 << 31).unwrap()).map(|range| Route {
+            group: GroupId::shard(range.first, 0),
+            range,
+            membership: Membership::founding([NodeId(1)]),
+            term: 1,
+            leader: Some(NodeId(1)),
+        });
+        let (now, mut strained) = (Instant::now(), Strained::default());
+        strained.hear(now, routes[0].group);
+
+        let shards = RangeMap::new(routes);
+        let spared =
+            |now, byte| strained.is_needed_by(now, &shards, &Question::Status(PaymentId([byte; 32])));
+        assert_eq!([spared(now, 0), spared(now, 255), spared(now + BELIEVED_FOR, 0)], [true, false, false]);
     }
 }

@@ -9,7 +9,7 @@
 //! 3. Its stream's queue is moving (`queue`). Clients take turns by cost, as do a client's streams (`rota`).
 //!
 //! Turns come as fast as the signature threads ask for work, and those wait when a lane falls behind. So
-//! nothing here needs to know the node's capacity.
+//! nothing here needs to know the node's capacity. The lanes of other nodes have their say through `strain`.
 
 mod queue;
 mod rota;

@@ -120,8 +120,8 @@ impl Runner<'_> {
             let mut spent = self.node.spent.write();
             self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
         }
-        for node in self.output.strained.drain(..) {
-            self.node.strained.write().hear(self.node.started + now, node);
+        for shard in self.output.strained.drain(..) {
+            self.node.strained.write().hear(self.node.started + now, shard);
         }
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
