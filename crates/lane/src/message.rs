@@ -16,8 +16,7 @@ pub enum Message {
         group: GroupId,
         to: Requester,
         replies: Vec<(u64, Reply)>,
-        /// The work of shards is leaving the sender's lane no time for its own clients.
-        is_strained: bool,
+        strain: Option<Strain>,
     },
     /// Who leads the shard that has this group's first prefix?
     Probe {
@@ -49,6 +48,15 @@ pub enum Message {
         tag: u64,
         inspection: Option<Inspection>,
     },
+}
+
+/// The work of its shards is leaving a lane too little time for new questions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Strain {
+    /// It asks for less work as a leader.
+    Mild,
+    /// And as a follower too.
+    Severe,
 }
 
 /// One replica's books.
