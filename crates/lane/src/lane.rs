@@ -16,7 +16,7 @@ use tollgate_validator::{Dispatch, Validator};
 
 use crate::group::Group;
 use crate::report::{Reporter, replica_stats};
-use crate::{Inspection, LedgerTuning, Message, ReplicaTuning, Stats, Strain, ValidatorTuning};
+use crate::{Inspection, LedgerTuning, Message, ReplicaTuning, Stats, ValidatorTuning};
 
 /// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
 const FULL_AT_PERCENT: u64 = 90;
@@ -48,8 +48,8 @@ pub struct Output {
     pub answers: Vec<(u64, Answer)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
-    /// Leaders that have just said that they are strained, each with its shard.
-    pub strained: Vec<(NodeId, GroupId, Strain)>,
+    /// Shards whose leaders have just said that they are strained.
+    pub strained: Vec<GroupId>,
     pub outcomes: Vec<(u64, Outcome)>,
     /// `None` if the node has no such replica, or a blank one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
@@ -71,14 +71,14 @@ pub struct Lane<D: Disk + History> {
     traffic: Traffic,
     /// Shards with a follower that is full, and until when to believe it.
     full_elsewhere: BTreeMap<GroupId, Now>,
-    strain: Option<Strain>,
+    is_strained: bool,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
     /// It has just told itself something, and has yet to act on it.
     again: bool,
     outbox: Vec<(NodeId, Message)>,
-    strained: Vec<(NodeId, GroupId, Strain)>,
+    strained_shards: Vec<GroupId>,
     inspections: Vec<(u64, Option<Inspection>)>,
 }
 
@@ -124,13 +124,13 @@ impl<D: Disk + History + 'static> Lane<D> {
             memory: Memory::default(),
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
-            strain: None,
+            is_strained: false,
             stopping: false,
             tick,
             next_tick: now,
             again: false,
             outbox: Vec::new(),
-            strained: Vec::new(),
+            strained_shards: Vec::new(),
             inspections: Vec::new(),
         })
     }
@@ -181,9 +181,9 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.traffic = traffic;
     }
 
-    /// It is only passed on to validators, with replies.
-    pub fn set_strain(&mut self, strain: Option<Strain>) {
-        self.strain = strain;
+    /// Whether questions wait too long for this lane. It is only passed on to validators, with replies.
+    pub fn set_strained(&mut self, is_strained: bool) {
+        self.is_strained = is_strained;
     }
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
@@ -192,8 +192,8 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.take_requests(now, group, requester, requests);
             }
             Message::Replies { to, .. } if to.node != self.me.node => self.outbox.push((to.node, message)),
-            Message::Replies { group, to, replies, strain } if to.validator == self.me.validator => {
-                self.strained.extend(strain.map(|strain| (from, group, strain)));
+            Message::Replies { group, to, replies, is_strained } if to.validator == self.me.validator => {
+                self.strained_shards.extend(is_strained.then_some(group));
                 self.validator.take_replies(now, group, replies);
             }
             Message::Probe { group, term, lane } => {
@@ -253,7 +253,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
         let replies =
             requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
-        self.outbox.push(replies_to(from, group, replies.collect(), self.strain));
+        self.outbox.push(replies_to(from, group, replies.collect(), self.is_strained));
     }
 
     /// Does all that can be done now, and adds the effects to `output`.
@@ -270,7 +270,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.poll_validator(now, output);
         self.again |= self.deliver(now, output);
-        output.strained.append(&mut self.strained);
+        output.strained.append(&mut self.strained_shards);
         output.inspections.append(&mut self.inspections);
     }
 
@@ -382,7 +382,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             match machine {
                 Group::Shard(shard) => {
                     self.outbox.extend(
-                        shard.take_replies().map(|(to, replies)| replies_to(to, group, replies, self.strain)),
+                        shard
+                            .take_replies()
+                            .map(|(to, replies)| replies_to(to, group, replies, self.is_strained)),
                     );
                 }
                 Group::Directory(directory) => {
@@ -438,7 +440,7 @@ fn replies_to(
     to: Requester,
     group: GroupId,
     replies: Vec<(u64, Reply)>,
-    strain: Option<Strain>,
+    is_strained: bool,
 ) -> (NodeId, Message) {
-    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies, strain })
+    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies, is_strained })
 }

@@ -10,7 +10,7 @@ mod message;
 mod report;
 
 pub use lane::{Config, Lane, Output, Tuning};
-pub use message::{Inspection, Message, Strain};
+pub use message::{Inspection, Message};
 pub use report::{ReplicaStats, Stats};
 pub use tollgate_ledger::{Audit, Tuning as LedgerTuning};
 pub use tollgate_replica::{Phase, Status, Tuning as ReplicaTuning};

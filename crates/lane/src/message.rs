@@ -16,7 +16,8 @@ pub enum Message {
         group: GroupId,
         to: Requester,
         replies: Vec<(u64, Reply)>,
-        strain: Option<Strain>,
+        /// The work of shards is leaving the sender's lane no time for its own clients.
+        is_strained: bool,
     },
     /// Who leads the shard that has this group's first prefix?
     Probe {
@@ -48,15 +49,6 @@ pub enum Message {
         tag: u64,
         inspection: Option<Inspection>,
     },
-}
-
-/// The work of its shards is leaving a lane too little time for new questions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Strain {
-    /// It asks for less work as a leader.
-    Mild,
-    /// And as a follower too.
-    Severe,
 }
 
 /// One replica's books.

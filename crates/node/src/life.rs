@@ -114,7 +114,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
         view: watch::Sender::new(Arc::new(view)),
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, threads.lanes, meters.clone()),
         spent: RwLock::default(),
-        spared: RwLock::default(),
+        strained: RwLock::default(),
         mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(lanes.clone()))?,
         identity,
         lanes,

@@ -17,7 +17,7 @@ use tollgate_topology::{Incarnation, NodeId};
 
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, Asked};
-use crate::{config::Config, join, lanes::Lanes, meters::Meters, spent::SpentCoins, strain::Spared};
+use crate::{config::Config, join, lanes::Lanes, meters::Meters, spent::SpentCoins, strain::Strained};
 
 pub struct Node {
     pub config: Config,
@@ -33,7 +33,7 @@ pub struct Node {
     pub keyring: RwLock<Keyring>,
     pub admission: Admission,
     pub spent: RwLock<SpentCoins>,
-    pub spared: RwLock<Spared>,
+    pub strained: RwLock<Strained>,
     pub lanes: Lanes,
     pub mesh: Mesh,
     pub storage: Storage,

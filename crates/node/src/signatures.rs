@@ -36,8 +36,8 @@ pub fn serve(node: &Node) {
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
         for flood in batch.iter_mut().filter(|part| part.is_flood) {
-            let (view, spared) = (node.view.borrow().clone(), node.spared.read());
-            flood.turn_away(|question| spared.is_needed_by(started, &view.shards, question));
+            let (view, strained) = (node.view.borrow().clone(), node.strained.read());
+            flood.turn_away(|question| strained.is_needed_by(started, &view.shards, question));
         }
         verify(&mut verifier, &mut batch);
         deal(node, batch, started, is_mixed);

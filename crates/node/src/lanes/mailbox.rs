@@ -1,16 +1,18 @@
 //! A lane's way in.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tollgate_lane::Strain;
 
 use super::{Asks, Input};
-use crate::strain::Hold;
 
 /// New questions wait outside while the lane has yet to take this many. A lane that is busy finishing
 /// payments takes its mail less often, and so starts fewer: this is what paces an overloaded node.
 const MOST_QUESTIONS: usize = 128;
+/// The lane is [strained](crate::strain) if it keeps them outside for this long,
+const LONGEST_HOLD: Duration = Duration::from_millis(4);
+/// or until one that is not a flood's has been at the node for this long.
+const LONGEST_MODEST_WAIT: Duration = Duration::from_millis(10);
 
 /// Only questions need a bound here. The mesh bounds its messages, and replicas their disk jobs.
 #[derive(Default)]
@@ -25,8 +27,8 @@ pub struct Mailbox {
 struct Mail {
     inputs: Vec<Input>,
     questions: usize,
-    /// More questions wait outside.
-    hold: Option<Hold>,
+    /// More questions wait outside, and should be in by then.
+    awaited_by: Option<Instant>,
 }
 
 impl Mailbox {
@@ -40,8 +42,9 @@ impl Mailbox {
         let most = if short_rounds { MOST_QUESTIONS / 2 } else { MOST_QUESTIONS };
         let mut mail = self.mail.lock();
         while mail.questions >= most {
-            let hold = mail.hold.get_or_insert_with(|| Hold::new(Instant::now()));
-            questions.iter().filter(|it| !it.is_flood).for_each(|it| hold.include_modest(it.arrived));
+            let modest =
+                questions.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_MODEST_WAIT);
+            mail.awaited_by = modest.chain(mail.awaited_by).chain([Instant::now() + LONGEST_HOLD]).min();
             self.is_wanted.notify_one();
             self.has_room.wait(&mut mail);
         }
@@ -55,22 +58,26 @@ impl Mailbox {
     /// time to spare.
     pub fn gather(&self, deadline: Instant) {
         if Instant::now() < deadline {
-            self.is_wanted.wait_while_until(&mut self.mail.lock(), |mail| mail.hold.is_none(), deadline);
+            self.is_wanted.wait_while_until(
+                &mut self.mail.lock(),
+                |mail| mail.awaited_by.is_none(),
+                deadline,
+            );
         }
     }
 
-    /// Waits for mail until `deadline`, and exchanges all there is for the empty vector. Says how long that has kept
-    /// questions outside, if too long.
-    pub fn take(&self, deadline: Instant, empty: &mut Vec<Input>) -> Option<Strain> {
+    /// Waits for mail until `deadline`, and exchanges all there is for the empty vector. Returns whether the
+    /// lane is strained.
+    pub fn take(&self, deadline: Instant, empty: &mut Vec<Input>) -> bool {
         let mut mail = self.mail.lock();
         if mail.inputs.is_empty() && Instant::now() < deadline {
             self.has_mail.wait_until(&mut mail, deadline);
         }
         std::mem::swap(&mut mail.inputs, empty);
         mail.questions = 0;
-        let hold = mail.hold.take();
+        let awaited_by = mail.awaited_by.take();
         drop(mail);
         self.has_room.notify_all();
-        hold?.strain(Instant::now())
+        awaited_by.is_some_and(|time| time < Instant::now())
     }
 }

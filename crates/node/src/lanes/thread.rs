@@ -43,8 +43,8 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
     };
     let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now(), node.lanes.count()));
     loop {
-        let strain = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
-        runner.lane.set_strain(strain);
+        let is_strained = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        runner.lane.set_strained(is_strained);
         let now = Instant::now();
         let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
         inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
@@ -120,8 +120,8 @@ impl Runner<'_> {
             let mut spent = self.node.spent.write();
             self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
         }
-        for (leader, shard, strain) in self.output.strained.drain(..) {
-            self.node.spared.write().hear(self.node.started + now, leader, shard, strain);
+        for shard in self.output.strained.drain(..) {
+            self.node.strained.write().hear(self.node.started + now, shard);
         }
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
