@@ -140,7 +140,20 @@ fn a_stream_that_was_refused_cannot_slip_a_burst_into_its_empty_queue() {
     [0, 110].into_iter().for_each(|ms| flood.ask(&admission, start + ms * MS, 10));
     take(&admission, start + 110 * MS, 1);
     (0..10).for_each(|_| flood.ask(&admission, start + 120 * MS, 300));
-    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 9 * 300);
+    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 10 * 300 - 100);
+}
+
+#[test]
+fn a_stream_that_asks_in_large_batches_gets_clear_once_it_is_served_promptly() {
+    let (admission, start) = with_room_for(100_000);
+    let mut asker = Asker::of(1);
+    asker.ask(&admission, start, 10);
+    let refusals = [110, 210, 310, 410].map(|ms| {
+        asker.ask(&admission, start + ms * MS, 1000);
+        take(&admission, start + ms * MS, 10);
+        asker.refused(RetryReason::Overloaded)
+    });
+    assert_eq!(refusals, [1000, 900, 900, 0]);
 }
 
 #[test]
