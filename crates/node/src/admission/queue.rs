@@ -16,10 +16,12 @@ use tollgate_payment::{Retry, RetryReason};
 use super::{Asked, Part, Stream, cost, defer};
 
 const PATIENCE: Duration = Duration::from_millis(100);
-const PATIENCE_ONCE_BEHIND: Duration = Duration::from_millis(20);
-const BEHIND_COUNTS_FOR: Duration = Duration::from_millis(250);
+const PATIENCE_AFTER_REFUSAL: Duration = Duration::from_millis(20);
+const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
 /// Even a question that was let in is turned away after this long.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// A flood brings far more within its patience than it will be served, and should soon be told.
+const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// A suspect's signatures are checked one by one, at up to this many times the cost.
 const SUSPECT_SURCHARGE: u64 = 4;
@@ -32,13 +34,11 @@ pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms:
 const LONGEST_RETRY_MS: u64 = 1_500;
 /// A stream that has offered little is no flood, even if none of it has been served.
 const FEW_QUESTIONS: u64 = 500;
-/// However little a stream is served, this many of its questions may wait.
-const FEWEST_PLACES: usize = 100;
 
 pub struct Queue {
     pub stream: Arc<Stream>,
     arrivals: VecDeque<(Instant, std::vec::IntoIter<Asked>)>,
-    behind_at: Option<Instant>,
+    refused_at: Option<Instant>,
     last_arrival: Instant,
     lately: Lately,
 }
@@ -69,27 +69,22 @@ impl Taken {
 impl Queue {
     pub fn new(stream: Stream, now: Instant) -> Self {
         let (stream, lately) = (Arc::new(stream), Lately::new(now));
-        Self { stream, arrivals: VecDeque::new(), behind_at: None, last_arrival: now, lately }
+        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
     }
 
-    /// How many of these newcomers may join.
-    pub fn admits(&mut self, now: Instant, newcomers: usize) -> usize {
+    /// Whether these newcomers may join. A no counts as a refusal.
+    pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
         self.lately.offer(now, newcomers);
-        let was_behind = self.behind_at.is_some_and(|at| now < at + BEHIND_COUNTS_FOR);
-        let patience = if was_behind { PATIENCE_ONCE_BEHIND } else { PATIENCE };
-        if self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience) {
-            self.behind_at = Some(now);
-            return 0;
+        let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
+        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
+        if is_behind {
+            self.refused_at = Some(now);
         }
-        // Lack of places is not being behind, or a client that asks in large batches would never get clear.
-        if was_behind { newcomers.min(self.places()) } else { newcomers }
+        !is_behind
     }
 
-    /// How many more make about 40 ms of what it is served. A flood can bring far more within its patience, and
-    /// that would only be turned away late.
-    fn places(&self) -> usize {
-        let waiting = self.arrivals.iter().map(|(_, questions)| questions.len()).sum();
-        FEWEST_PLACES.max(self.lately.served as usize / 40).saturating_sub(waiting)
+    fn was_refused(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR)
     }
 
     /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
@@ -137,10 +132,9 @@ impl Queue {
 
     /// Turns away what has waited too long, and returns its cost.
     pub fn shed(&mut self, now: Instant) -> u64 {
-        let mut shed = 0;
-        while let Some((_, questions)) =
-            self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + LONGEST_WAIT)
-        {
+        let is_excess = self.lately.is_flood() && self.was_refused(now);
+        let (longest, mut shed) = (if is_excess { LONGEST_FLOOD_WAIT } else { LONGEST_WAIT }, 0);
+        while let Some((_, questions)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
             let cost = questions.as_slice().iter().map(|(_, question)| cost(question)).sum();
             self.stream.answer(defer(questions, OVERLOADED), cost);
             shed += cost;

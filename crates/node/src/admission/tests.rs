@@ -94,6 +94,7 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     };
     flood.ask(&admission, start, 1000);
     flood.ask(&admission, start + 110 * MS, 9000);
+    flood.ask(&admission, start + 110 * MS, 1000);
     modest.ask(&admission, start + 110 * MS, 500);
     let [floods, modests] = shares_at(start + 110 * MS);
     assert!(floods > 0 && modests > 3 * floods, "{floods} and {modests}");
@@ -123,9 +124,10 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
     let mut flood = Asker::of(1);
     flood.ask(&admission, start, 1100);
     take(&admission, start, 8);
+    flood.ask(&admission, start + 80 * MS, 1);
     let delays_ms = [1000, 2000, 2500, 50_000].map(|payments| {
         flood.ask(&admission, start + 110 * MS, payments);
-        match flood.replies.try_recv().unwrap()[0] {
+        match std::iter::from_fn(|| flood.replies.try_recv().ok()).last().unwrap()[0] {
             (_, Answer::Submit(Verdict::Retry(retry))) => retry.after_ms,
             (_, answer) => panic!("{answer:?}"),
         }
@@ -134,26 +136,15 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
 }
 
 #[test]
-fn a_stream_that_was_refused_cannot_slip_a_burst_into_its_empty_queue() {
+fn what_a_flood_slips_into_its_empty_queue_is_soon_turned_away() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = Asker::of(1);
-    [0, 110].into_iter().for_each(|ms| flood.ask(&admission, start + ms * MS, 10));
-    take(&admission, start + 110 * MS, 1);
-    (0..10).for_each(|_| flood.ask(&admission, start + 120 * MS, 300));
-    assert_eq!(flood.refused(RetryReason::Overloaded), 10 + 10 * 300 - 100);
-}
-
-#[test]
-fn a_stream_that_asks_in_large_batches_gets_clear_once_it_is_served_promptly() {
-    let (admission, start) = with_room_for(100_000);
-    let mut asker = Asker::of(1);
-    asker.ask(&admission, start, 10);
-    let refusals = [110, 210, 310, 410].map(|ms| {
-        asker.ask(&admission, start + ms * MS, 1000);
-        take(&admission, start + ms * MS, 10);
-        asker.refused(RetryReason::Overloaded)
-    });
-    assert_eq!(refusals, [1000, 900, 900, 0]);
+    let mut refused_at = |ms, payments| {
+        flood.ask(&admission, start + ms * MS, payments);
+        flood.refused(RetryReason::Overloaded)
+    };
+    assert_eq!([refused_at(0, 3000), refused_at(90, 10), refused_at(110, 10)], [0, 0, 3010]);
+    assert_eq!([refused_at(150, 10), refused_at(160, 3000), refused_at(220, 10)], [20, 0, 3010]);
 }
 
 #[test]
