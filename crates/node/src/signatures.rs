@@ -108,10 +108,12 @@ impl Checking {
     }
 
     fn turn_away(&mut self, is_unwelcome: impl Fn(&Question<SignedPayment>) -> bool) {
+        let before = self.passed.len();
         for (tag, cost, question) in self.passed.extract_if(.., |(_, _, question)| is_unwelcome(question)) {
             self.refused.push((tag, question.deferred(OVERLOADED)));
             self.refused_cost += cost;
         }
+        self.stream.count_turned_away(before - self.passed.len());
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {

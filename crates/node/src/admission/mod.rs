@@ -194,6 +194,7 @@ impl Admission {
             party: if client == ANYONE { ClientId(rand::random()) } else { client },
             replier: replier.clone(),
             own: Account::default(),
+            turned_away: 0.into(),
             client: account.clone(),
             node: self.account.clone(),
             meters: self.meters.clone(),

@@ -8,7 +8,7 @@
 //! a client that needs nearly that much, who would fall behind at the first stall and never catch up.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tollgate_payment::{Retry, RetryReason};
@@ -74,6 +74,7 @@ impl Queue {
 
     /// Whether these newcomers may join. A no counts as a refusal.
     pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
+        self.lately.served = self.lately.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
         self.lately.offer(now, newcomers);
         let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);

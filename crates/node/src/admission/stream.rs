@@ -41,6 +41,8 @@ pub struct Stream {
     pub party: ClientId,
     pub(super) replier: Replier,
     pub(super) own: Account,
+    /// Questions that had their turn in vain, and that its queue still counts as served.
+    pub(super) turned_away: AtomicU64,
     pub(super) client: Arc<Account>,
     pub(super) node: Arc<Account>,
     pub(super) meters: Arc<Meters>,
@@ -54,6 +56,11 @@ impl Stream {
             self.meters.count(&answers);
             self.replier.send(answers);
         }
+    }
+
+    /// Otherwise a flood that is turned away quickly enough would pass for a stream that is served in full.
+    pub fn count_turned_away(&self, questions: usize) {
+        self.turned_away.fetch_add(questions as u64, Relaxed);
     }
 
     /// Whether it has lately sent more forgeries than accidents explain.

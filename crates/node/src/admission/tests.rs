@@ -119,6 +119,19 @@ fn a_flood_is_known_before_any_of_it_is_refused() {
 }
 
 #[test]
+fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
+    let (admission, now) = with_room_for(100_000);
+    let asker = Asker::of(1);
+    let next_part = || {
+        asker.ask(&admission, now, 100);
+        take(&admission, now, 1).remove(0)
+    };
+    assert!((0..20).all(|_| !next_part().is_flood));
+    next_part().stream.count_turned_away(1500);
+    assert!(next_part().is_flood);
+}
+
+#[test]
 fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = Asker::of(1);

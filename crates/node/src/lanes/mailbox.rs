@@ -58,11 +58,8 @@ impl Mailbox {
     /// time to spare.
     pub fn gather(&self, deadline: Instant) {
         if Instant::now() < deadline {
-            self.is_wanted.wait_while_until(
-                &mut self.mail.lock(),
-                |mail| mail.awaited_by.is_none(),
-                deadline,
-            );
+            let mut mail = self.mail.lock();
+            self.is_wanted.wait_while_until(&mut mail, |mail| mail.awaited_by.is_none(), deadline);
         }
     }
 
