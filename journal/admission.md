@@ -98,6 +98,6 @@ the door in 20 ms than it was served in 500, and that was shed. So a refused str
 In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were
 as busy as before, so we blame the machine, but we did not show it.
 
-**Still open:** on 8 cores with IFMA the load process takes over two of them, offers 2.7 to 2.9 times capacity, and less than 0.9 is accepted.
-And the surge's p99 is mostly over 100 ms. Our guess is that a node paces itself only by its own lanes, so quick nodes let in more than
-the slowest replica can apply promptly, and the validators' window acts only from 150 ms. We have not tried a tighter window for floods.
+On 8 cores with IFMA the load process took over two of them, offered 2.7 to 2.9 times capacity, and less than 0.9 was accepted.
+And the surge's p99 was mostly over 100 ms. Our guess was that a node paces itself only by its own lanes, so quick nodes let in more than
+the slowest replica can apply promptly, and the validators' window acts only from 150 ms. [The first half was right](strain.md).

@@ -26,6 +26,23 @@ a time (a895358).
 Overwriting an old log file rather than growing a new one took the median sync from 0.57 to 0.36 ms. We left
 recycling off: that is little, and `raft-engine` holds on to recycled files until the next start.
 
+## Purged log files
+
+We had forgotten the log's own files, which `raft-engine` deletes. In every long run, one or two seconds had a p99 of 100 to 200 ms on all nodes at once,
+while their lanes were idle. The disk's counters showed why: six nodes that share it had purged 2.3 GB within a second. It was discarding 350 MB in each
+100 ms, and finished 20 to 50 flushes in that time, not 200.
+
+Pausing between deletions would have been simplest, but a write that replaces entries waits for the purge, and so would a change of leader. So the purge
+holds the files open, and another thread closes them at 128 MB a second (b07b06a). The room comes back a few seconds later.
+
+`tollgate bench --nodes 6 --coins 2000000 --seconds 40 --rate 170000` on an EPYC with 32 cores, three alternating runs. The second row has
+the other changes up to c16c09a too, none of which should matter at this load.
+
+| | p99, ms | p99 of the worst 10 s | p99.9 | CPU for a payment, µs |
+| --- | --- | --- | --- | --- |
+| 55e990c | 61, 64, 68 | 73, 132, 115 | 87, 173, 144 | 85, 81, 89 |
+| c16c09a | 57, 60, 58 | 59, 70, 61 | 67, 82, 69 | 82, 83, 86 |
+
 ## How often to sync
 
 At first the log's thread synced whenever a job waited. `--example log -- --seconds 10 --checkpoint-mib 0

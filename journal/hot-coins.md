@@ -143,12 +143,34 @@ One run each with seed 1 and the defaults, alone on 32 cores. No violation. A qu
 | `overload` | 60,412/s | **2.54** times offered, **0.82** accepted; p99 of a `retry` **506 ms**; **258 ms** afterwards; no leader lost | **946** |
 | beside a greedy client, status flood, slow reader, forgeries, slow shard | | | 39, 73, 53, 34, 94 |
 
-In the chain and the surge, the bad seconds mostly have a p99 of 230 to 390 ms, and the others 45 to 100. That is about one `retry` of 200 ms, which is what a validator
-says when it takes a shard for congested, to flood and bystander alike. We have not confirmed it. If so, a flood must be held back before a shard's queue reaches 150 ms.
+The bad seconds had a p99 of about one `retry` of 200 ms, which is what a validator says when it takes a shard for congested. So we blamed that, wrongly.
+There were four causes. The surge's has [a page of its own](strain.md).
+
+**The storm's bystanders had waited for our witness again.** No node kept a question for over 45 ms, but in each storm the load's threads stood still
+for 82 to 95 ms. Thirty threads took one lock for each of 20,000 answers. With one lock for a batch (77c606d), and the same nodes, p99 was 45 and 84 ms, not 124 and 132.
+
+**A chain filled its leader's lane.** That was 79% busy, against 37% without the chain, and saturated whenever the machine slowed. Then the client's
+8,192 links stood in a queue in front of everybody. Two fifths of the chain's cost was parking: claims are granted in any order, so most Commits came
+before their parents', and were judged twice with three looks into the history. Now the validator sends them in order (e41d0fe), and that lane is 55 to 63% busy.
+Runs of 15 s beside 130,000 payments a second, alternated within each group:
+
+| Commits | the client's window | links a second | bystanders' p99, ms |
+| --- | --- | --- | --- |
+| as they come | 8,192 | 48,650, 49,866, 49,877 | 132, 230, 244 |
+| | 3,000 | 48,842, 49,243, 49,693 | 69, 97, 136 |
+| | 2,048 | 41,130, 45,558, 48,786 | 59, 90, 105 |
+| as they come | halved when a link takes 40 ms longer than the quickest | 48,755, 49,568 | 91, 121 |
+| in order | 8,192 | 49,849, 49,876 | 78, 236 |
+| **in order** | **halved in that way** (8eb4e36) | 49,884, 49,885 | 60, 86 |
+
+Neither was enough alone. We thought of a budget for each client in each round at the shard, which would also hold against a client that is not polite. It is not built.
+
+**Purging the log stalled the disk,** about 12 s into every run: see [disk-io](disk-io.md#purged-log-files). Without that, three runs of 20 s had 48 to 51 ms.
 
 ## What is still open
 
-- **The storm's spread is the worst of 13 releases,** and one that is preempted misses: 5.4 to 17 ms in each of three runs.
+- **The storm's spread is the worst of 13 releases,** so one that is preempted makes it a miss.
+- **A chain is kept from queueing only by its client.** One that keeps far more links out can still delay its shard's other users, until validators find the shard congested.
 - **A chain needs CPU to spare.** Eight cores that carry half of their capacity have too little left for 50,000 links a second.
   Beside 40,000 payments they made 44,230 (shared).
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran

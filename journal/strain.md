@@ -1,0 +1,59 @@
+# Floods and the slowest node
+
+At three times capacity, bystanders had a p99 of 946 ms on a Xeon with 32 cores, against an aim of 100 (d7bae7c). We blamed the validators'
+window for a congested shard, which refuses flood and bystander alike. **That was wrong.** We counted refusals where they are made, second by
+second, and that window made none.
+
+All figures are from `tollgate chaos --scenario overload` on that machine, cut short after the surge, with `--capacity` at 115,000 or 120,000 and
+12 s unless we say otherwise. Settings were alternated. The machine is noisy: at a steady load a lane was busy for 45 to 72% of the time.
+So we also made one node's lane spin for a fixed share longer, with a throw-away patch. **The runs are few, and only large differences count.**
+
+## What happened
+
+| one bad second | its lane is busy | questions of its own clients that it answers |
+| --- | --- | --- |
+| the slow node | 99% | 19,000, where bystanders alone ask 30,000 |
+| the others | 80 and 85% | 87,000 and 70,000 |
+
+A lane does all of its shards' work in each round, and then takes a bounded number of new questions. That paces a node by itself, but
+three quarters of a lane's work comes from all nodes' clients. So the floods that two quick nodes let in used up the third, which then
+turned away its own bystanders. Which node was slow changed every few seconds. Its profile was the same as the others', only longer.
+
+## Options
+
+On paper we dropped three. *A window for floods, steered by latency,* needs a target, and a cluster with distant zones or slow disks would always
+miss it. *Refusing at the leader* wastes the signature checks and the payment's other claims. *Pacing every node to the slowest* lets one
+machine of a thousand hold back all. So a lane that keeps questions waiting says that it is *strained*, and validators turn away what floods ask of it.
+That leaves what "of it" means.
+
+| floods are kept off | accepted of capacity | bystanders' p99, ms | accepted, one node 25% slower | p99 then |
+| --- | --- | --- | --- | --- |
+| nothing | 0.87, 0.96, 1.10 | 136, 157, 268 | 0.67, 0.80, 0.99 (35% slower) | 98, 254, 276 |
+| every shard with a replica there (87f6945) | 0.94, 1.02, 1.02 | 50, 69, 93 | 0.67, 0.82, 0.87, 0.89 | 63, 119, 193, 201 |
+| **the shards that it leads** (4df5448) | 1.02, 1.05, 1.05 | 59, 68, 103 | 0.73, 0.86, 0.95, 1.00 | 54, 66, 69, 114 |
+
+These ran as settings of one build, shortly before those commits. The last lets a flood go on wherever there is room, and is the simplest.
+
+It leaves the slow node its work as a follower, and we saw that alone swamp one. So we built a second level: a lane that holds questions twice as
+long is spared as a follower too (7a052ba). It accepted 0.85 to 1.00 against 1.01 to 1.18, and with a slower node 0.86 to 1.06 against 0.96 to 1.18.
+Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
+
+## What else it took
+
+- **The signal vanished when it was most needed.** At first only a modest stream's wait made a lane strained. But on a node that is far behind,
+  bystanders are refused too, and pass for floods. One run then collapsed to a p99 of 6.8 s. Now holding back anybody for 4 ms counts as well.
+- **A flood was known too late, and then not for long.** It was a stream of which half had been refused, and that took a third of a second to show.
+  A quick node that served just over half never saw it. Now it is one that has offered a third more than it was *served*.
+- **What is turned away was not served.** We left that out of the count, fearing that a bystander who once passed for a flood would never get clear.
+  But then real floods got clear within two seconds. With one node 50% slower and `--capacity 100000`, p99 was 60, 142, 222 and 243 ms without
+  the correction, and 59, 70, 73 and 131 ms with it (c16c09a). It cost about 0.04 of capacity.
+- **These refusals come after the queue, so it must be short.** We first limited its length to 40 ms of what the stream is served. A limit like that
+  can trap a client that asks in large batches, and once it could not (3bb3a9f), floods slipped past it: the p99 of a `retry` was 80 to 122 ms.
+  Simply turning away what has waited 50 ms gave 57 to 82 ms, in less code (0c50091).
+- Without the halved batches of [admission](admission.md#a-surge-that-did-not-end), p99 was 95 to 330 ms against 68 to 112. They stay.
+
+## What it costs
+
+A `retry` used to take 5 to 7 ms at p99, when all went well, and now takes about 60. And the cluster accepts only what its slowest lane leaves room
+for. Capacity is the best that a search has seen, so on a machine whose speed wanders, the surge accepts under 0.9 of it in about one run of three.
+When a node cannot carry even the bystanders' half, nothing here helps.
