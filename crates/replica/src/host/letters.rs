@@ -29,7 +29,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 }
             }
             Body::HelloBack { nonce } => {
-                if self.io.greetings.hello_back(now, from, sender, nonce) {
+                // A node may come to greet itself. A leader that forgot its own log could not commit.
+                if self.io.greetings.hello_back(now, from, sender, nonce) && sender != self.io.incarnation {
                     self.replicas.values_mut().for_each(|replica| replica.forget(&self.io, from));
                 }
             }
