@@ -140,6 +140,7 @@ struct Chain<'a, L, A> {
     width: usize,
     /// Where the window ended when it was last halved. Trouble with earlier links is no news.
     narrowed_at: Tag,
+    /// On the present stream.
     quickest: Duration,
     /// Those of the window to send, or to send again, once it is `resume_at`.
     unsent: BTreeSet<Tag>,
@@ -172,7 +173,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
     async fn run_stream(&mut self, turn: usize) -> Result<(), Setback> {
         let patience = self.client.timeouts.patience;
         let (_, questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
-        self.unsent = (self.swept.links..self.end()).collect();
+        (self.unsent, self.quickest) = ((self.swept.links..self.end()).collect(), Duration::MAX);
         let opened_at = Instant::now();
         let mut last_retry = None;
         while self.ending.is_none() || !self.window.is_empty() {
