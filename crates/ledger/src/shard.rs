@@ -69,7 +69,7 @@ impl<H: History> Shard<H> {
     /// Gives the requests back if this replica does not lead.
     pub fn take(&mut self, now: Now, from: Requester, requests: Vec<Request>) -> Result<(), Vec<Request>> {
         let Some(desk) = &mut self.desk else { return Err(requests) };
-        self.book.warm(requests.iter().filter_map(|request| match &request.op {
+        self.book.warm_inputs(requests.iter().filter_map(|request| match &request.op {
             Op::Write(write) => Some(write),
             Op::Read(_) => None,
         }));

@@ -103,15 +103,24 @@ impl<H: History> Book<H> {
         Reply::Granted
     }
 
-    /// Makes judging or applying these writes faster, and changes nothing.
+    /// Makes applying these writes faster, and changes nothing.
     pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
+        self.warm_coins(writes, Payment::output_count);
+    }
+
+    /// The same for judging them, which does not touch outputs. An orphan may never get further.
+    pub fn warm_inputs<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
+        self.warm_coins(writes, |_| 0);
+    }
+
+    fn warm_coins<'a>(&self, writes: impl IntoIterator<Item = &'a Write>, outputs: impl Fn(&Payment) -> u16) {
         let mut coins = Vec::with_capacity(256);
         for write in writes {
             match write {
                 Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => coins.push(*coin),
                 Write::Commit { payment, .. } => {
                     coins.extend(payment.inputs().map(|input| input.coin));
-                    coins.extend((0..payment.output_count()).map(|index| payment.id().coin(index)));
+                    coins.extend((0..outputs(payment)).map(|index| payment.id().coin(index)));
                 }
                 _ => {}
             }
