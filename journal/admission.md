@@ -94,7 +94,7 @@ twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s,
 
 That was measured only on the shared Xeon, without the closing questions. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
 and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more through
-the door in 20 ms than it was served in 500, and that was shed. So a refused stream may now queue only about 100 ms of what it is served.
+the door in 20 ms than it was served in 500, and that was shed. So a refused stream could then queue only about 100 ms of what it was served ([since replaced](strain.md#what-else-it-took)).
 In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were
 as busy as before, so we blame the machine, but we did not show it.
 

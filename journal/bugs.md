@@ -148,6 +148,13 @@ only the nodes in that view. Each run was cured by switching the fix on at the e
   at version zero. If the parent had moved since and the child never had, the truth was at version zero too, and the validator sent the child nothing.
   Members that include the leader now replace a guess that does not, which cured that run when switched on late.
 
+At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s. Neither has to do with what had changed, which only dealt the dice anew.
+
+- **A leader forgot its own log** (11792). A node may come to greet itself, took the reply for a restart, and forgot what "that node" had acknowledged. The next
+  write usually mends that. But this leader had yet to commit its first entry, so there was no next write, and it needed itself for a majority. Fixed in 580ad4f.
+- **Not fixed: a child waited for its parent's majority** (14979, which still fails). Three of the child's five voters were there, but one had not applied the split,
+  and only a leader of the parent could bring it that far. The parent had three voters of six. Followers would have to lend checkpoints without a leader.
+
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 

@@ -51,9 +51,25 @@ Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
   can trap a client that asks in large batches, and once it could not (3bb3a9f), floods slipped past it: the p99 of a `retry` was 80 to 122 ms.
   Simply turning away what has waited 50 ms gave 57 to 82 ms, in less code (0c50091).
 - Without the halved batches of [admission](admission.md#a-surge-that-did-not-end), p99 was 95 to 330 ms against 68 to 112. They stay.
+- **Orphans are served as fast as they come,** so their stream was no flood, though 50,000 a second filled their shard's lane. In `early-children`, 1,239 honest
+  payments were told to retry. Now what a shard evicts or refuses counts as not served (d239ef8). Alternated, p99 amid orphans was 194 and 253 ms without
+  that, and 65 and 145 ms with it; the bad seconds came at the start, before the first evictions could show. Warming the orphans' outputs had also taken about
+  7% of the lane, for nothing (4b79b1b). One full run after both had 59 ms, and no retry.
 
 ## What it costs
 
-A `retry` used to take 5 to 7 ms at p99, when all went well, and now takes about 60. And the cluster accepts only what its slowest lane leaves room
+**On a steady machine it gains little.** An EPYC with 32 cores, the whole scenario with `--seconds 15`, three alternating runs:
+
+| | accepted of capacity | bystanders' p99, ms | the same beside a slow shard | p99 of a `retry`, ms |
+| --- | --- | --- | --- | --- |
+| without (77c606d) | 0.94, 0.99, 0.95 | 65, 52, 57 | 117, 52, 73 | 11, 8, 8 |
+| with (c16c09a) | 0.93, 0.92, 0.93 | 51, 54, 51 | 70, 69, 65 | 58, 58, 58 |
+
+We keep it, because three hundredths of throughput in an overload are a fair price for not collapsing when one node is slow.
+
+The cluster accepts only what its slowest lane leaves room
 for. Capacity is the best that a search has seen, so on a machine whose speed wanders, the surge accepts under 0.9 of it in about one run of three.
 When a node cannot carry even the bystanders' half, nothing here helps.
+
+A review by somebody else found what we had not thought of. Each single call is a stream of its own, so a flood of those passes for modest and can keep a lane strained.
+An honest burst of 667 questions counts as a flood, and is then promised no share of that lane's shards. That is not yet reproduced or mended. The simulator does not strain lanes.
