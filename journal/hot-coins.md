@@ -167,6 +167,29 @@ Neither was enough alone. We thought of a budget for each client in each round a
 
 **Purging the log stalled the disk,** about 12 s into every run: see [disk-io](disk-io.md#purged-log-files). Without that, three runs of 20 s had 48 to 51 ms.
 
+## Across leader changes and splits
+
+The simulator's random runs have rivals, children and chains, but nothing showed that one was waiting when its leader went. Now `crowded-crash`,
+`crowded-step-down` and `crowded-split` hold up a shard's log until 7 rivals wait behind a screened one, 4 children are parked and 6 links are
+unacked, and then strike. They read that from the wire: a new `reached` mark would have dealt every random seed's dice anew.
+Each passed seeds 0 to 19,999, so they found no bug. To see that they can fail, we broke the system:
+
+| what we broke | caught by, in 100 seeds | by 300 random seeds |
+| --- | --- | --- |
+| a leader that steps down drops what is parked | step-down: 100 | no |
+| it says "accepted" to what is queued | step-down: 100 | yes |
+| a split drops what is parked | split: 84 | no |
+| a split tells it to retry | split: 100 | no |
+| rivals are not screened | each: 100 | no |
+| children are not parked | each: 100 | yes |
+| a parent does not wake its children | split: 91 | no |
+| no lineup | each: 100 | no |
+| a validator never sends a parked request again | split: 58, crash: 100 | no |
+| it never learns of the next leader | crash, step-down: 100 | yes |
+
+The random runs miss seven because some retry hides them, and they cost only time. So the scripts also demand that a living leader answers all that it
+parked, and that those who waited through a crash or a split need not ask again. At first we asked that only of a split, and the crash missed the ninth.
+
 ## What is still open
 
 - **The storm's spread is the worst of 13 releases,** so one that is preempted makes it a miss.

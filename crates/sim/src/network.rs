@@ -76,11 +76,11 @@ pub struct Tap {
 
 #[derive(Debug, Clone)]
 pub struct Packet {
-    from: NodeId,
+    pub from: NodeId,
     to: NodeId,
     /// A relay that it has yet to pass.
     via: Option<NodeId>,
-    message: Message,
+    pub message: Message,
 }
 
 impl World {

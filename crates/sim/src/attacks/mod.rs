@@ -3,6 +3,7 @@
 //! Every attack stays within what is assumed, and the usual judges watch it. It ends as any run does, so all must
 //! come right afterwards. Planted bugs show that the attacks can succeed.
 
+mod crowd;
 mod stage;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tollgate_directory::Settings;
 use tollgate_payment::Question;
 use tollgate_topology::{NodeId, Step};
 
+use self::crowd::Blow;
 use self::stage::{MOMENT, SHARD, Stage};
 use crate::{dice::Dice, mix::Mix, network::Weather, world::World};
 
@@ -22,6 +24,14 @@ pub enum Attack {
     HiddenPromotion,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
+    /// A leader's node greets itself, while the leader needs its own log for a majority
+    SelfGreeting,
+    /// A leader crashes while rivals, early children and a chain wait on it
+    CrowdedCrash,
+    /// It is cut off from its followers instead, and steps down
+    CrowdedStepDown,
+    /// Its shard splits instead
+    CrowdedSplit,
     /// A shard and the directory move away, and all their former members come back on old disks
     Revival,
     /// Much the same, but they are cut off, and only the saved view of one tells of the move
@@ -34,10 +44,14 @@ impl Attack {
     pub(crate) fn mix(self, dice: &mut Dice) -> Mix {
         let (replication, founders) = match self {
             Self::SecondVote | Self::StrandedTail => (5, 5),
-            Self::ReplayedRead => (3, 3),
+            Self::ReplayedRead | Self::SelfGreeting => (3, 3),
+            Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark => (3, 6),
         };
-        let drawn = Mix::draw(dice);
+        let mut drawn = Mix::draw(dice);
+        if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
+            crowd::make_room(&mut drawn);
+        }
         Mix {
             replication,
             founders,
@@ -63,6 +77,10 @@ impl Attack {
             Self::SecondVote => second_vote(&mut stage),
             Self::HiddenPromotion => hidden_promotion(&mut stage),
             Self::ReplayedRead => replayed_read(&mut stage),
+            Self::SelfGreeting => self_greeting(&mut stage),
+            Self::CrowdedCrash => crowd::play(&mut stage, Blow::Crash),
+            Self::CrowdedStepDown => crowd::play(&mut stage, Blow::StepDown),
+            Self::CrowdedSplit => crowd::play(&mut stage, Blow::Split),
             Self::Revival => revival(&mut stage),
             Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
             Self::StrandedTail => stranded_tail(&mut stage),
@@ -135,6 +153,26 @@ fn replayed_read(stage: &mut Stage) {
     stage.wait(MOMENT);
     stage.deliver(replies);
     stage.wait(MOMENT);
+}
+
+/// Another write would remind the leader of its log, so the payment must be accepted before it is sent again.
+fn self_greeting(stage: &mut Stage) {
+    let [leader, follower, _] = stage.members();
+    stage.link_only(&[(leader, follower)]);
+    stage.cut_one_way(follower, leader);
+    stage.tap(&[follower], leader);
+    let mint = stage.new_mint();
+    stage.ask(leader, Question::Submit(mint.clone()));
+    stage.wait(MOMENT);
+
+    // A node greets whoever writes from a start that it does not know, even if that is itself.
+    let mut letters = stage.untap();
+    letters.iter_mut().for_each(|letter| letter.from = leader);
+    stage.deliver(letters);
+    stage.link_only(&[(leader, follower)]);
+    stage.wait(3 * MOMENT);
+    let books = &stage.world.books;
+    assert!(books.was_accepted(mint.id(), books.moment()), "the leader forgot its own log");
 }
 
 /// They revive the directory too, so no news comes from there.

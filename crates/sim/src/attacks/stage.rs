@@ -46,7 +46,7 @@ impl<'a> Stage<'a> {
     }
 
     /// Acts once a second, and stops at the very event that brings `what` about.
-    fn repeat(&mut self, what: &str, act: impl Fn(&mut Self), is_so: impl Fn(&Self) -> bool) {
+    pub fn repeat(&mut self, what: &str, act: impl Fn(&mut Self), is_so: impl Fn(&Self) -> bool) {
         for _ in 0..PATIENCE.as_secs() {
             act(self);
             let again = self.world.agenda.now() + Duration::from_secs(1);

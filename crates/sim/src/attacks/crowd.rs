@@ -1,0 +1,217 @@
+//! Rivals, early children and a chain, all waiting on one slot as its shard loses its leader or splits.
+//!
+//! The script holds up the shard's log, sends the crowd, and reads from the wire that each part waits where it
+//! should. Only then does it strike. The books see to it that accepted links form a prefix, since they refuse a
+//! payment whose parent they lack, and that no two rivals win.
+
+use std::{iter::repeat_with, ops::RangeInclusive, time::Duration};
+
+use tollgate_lane::{LedgerTuning, Message};
+use tollgate_ledger::{Op, Reply, Write};
+use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey, Question};
+use tollgate_topology::{NodeId, Step};
+
+use super::stage::{MOMENT, SHARD, Stage};
+use crate::mix::Mix;
+use crate::network::{Cut, Tap};
+
+const RIVALS: usize = 8;
+const CHILDREN: usize = 4;
+/// The chain is sent in three stretches of this many links: before the log is held up, meanwhile, and at the blow.
+const STRETCH: usize = 6;
+const SLOT_WIDTH: u32 = 1 << 16;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Blow {
+    Crash,
+    StepDown,
+    Split,
+}
+
+/// Nobody in the crowd is to be turned away, and a chain is to meet one validator at its node.
+pub fn make_room(mix: &mut Mix) {
+    mix.tuning.ledger = LedgerTuning::default();
+    mix.most_lanes = 1;
+}
+
+pub fn play(stage: &mut Stage, blow: Blow) {
+    let ([leader, followers @ ..], validators) = (stage.members::<3>(), stage.outsiders::<3>());
+    // Clients ask again only when the script does, or once it is over.
+    stage.world.clients.hushed = true;
+    let Crowd { rivals, family, chain } = Crowd::gather(stage);
+    let (parent, children) = family.split_at(1);
+    let [before, meanwhile, after] = [0, 1, 2].map(|n| &chain[n * STRETCH..][..STRETCH]);
+    submit(stage, &validators[..1], before);
+    wait_for_answers(stage);
+
+    // Either the followers never get the crowd's entries, or the leader never hears that they did.
+    let ways = [(vec![leader], followers.to_vec()), (followers.to_vec(), vec![leader])];
+    let (from, to) = stage.world.dice.pick(&ways);
+    stage.world.cuts.push(Cut { from, to, only: Some(SHARD) });
+    if blow == Blow::Split {
+        // The slot goes with the child, is torn in two, or stays.
+        let offset = stage.world.dice.pick(&[0, SLOT_WIDTH / 2, SLOT_WIDTH]);
+        stage.world.order(SHARD, Step::Split(u32::from(chain[0].id().slot()) * SLOT_WIDTH + offset));
+    }
+    let ends = [&validators[..], &[leader]].concat();
+    stage.world.tap = Some(Tap { way: Cut { from: ends.clone(), to: ends, only: None }, copies: Vec::new() });
+    submit(stage, &validators, &rivals);
+    submit(stage, &validators, children);
+    submit(stage, &validators[..1], meanwhile);
+    stage.wait(MOMENT);
+
+    let parked = |payments, for_parent| {
+        requests(stage, payments).iter().filter(|it| it.reply == Some(Reply::Parked { for_parent })).count()
+    };
+    assert_eq!(parked(&rivals, false), RIVALS - 1, "all rivals but one must wait behind it");
+    assert_eq!(parked(children, true), CHILDREN, "the children must wait for their parents");
+    let sent = requests(stage, meanwhile).into_iter().map(|request| request.payment);
+    assert!(sent.eq(meanwhile.iter().map(Payment::id)), "the links must have gone in order");
+    assert_eq!(unaccepted(stage, meanwhile), meanwhile, "the log must be held up");
+
+    strike(stage, blow, leader);
+    submit(stage, &validators[..1], after);
+    submit(stage, &followers, parent);
+    wait_for_answers(stage);
+    // A leader that still sends heartbeats is replaced only after two timeouts, which is close to a call's deadline.
+    if blow != Blow::StepDown {
+        let left = [&rivals, &family, meanwhile].map(|payments| unaccepted(stage, payments).len());
+        assert_eq!(left, [RIVALS - 1, 0, 0], "those who waited must not have to ask again");
+    }
+
+    let everyone = [rivals.clone(), family, chain].concat();
+    stage.repeat(
+        "one winner, all children and the whole chain",
+        |stage| submit(stage, &validators[..1], &unaccepted(stage, &everyone)),
+        |stage| unaccepted(stage, &everyone).len() == RIVALS - 1,
+    );
+    stage.wait(stage.world.mix.tuning.ledger.patience + Duration::from_secs(1));
+    let is_forgotten = |request: &Request| matches!(request.reply, Some(Reply::Parked { .. }));
+    let forgotten = requests(stage, &everyone).into_iter().filter(is_forgotten).count();
+    assert!(forgotten == 0 || blow == Blow::Crash, "{forgotten} parked requests were never answered");
+    stage.untap();
+}
+
+/// Returns at the very event.
+fn strike(stage: &mut Stage, blow: Blow, leader: NodeId) {
+    match blow {
+        Blow::Crash => stage.world.crash(stage.world.server_of(leader).expect("it exists")),
+        Blow::StepDown => stage.wait_for("the leader to step down", |stage| {
+            stage.has_reached("desk: parked requests sent on to the next leader")
+        }),
+        Blow::Split => {
+            stage.world.cuts.clear();
+            stage.wait_for("the split", |stage| stage.has_reached("split: applied"));
+        }
+    }
+}
+
+struct Crowd {
+    /// Each has a coin of its own on the other shard. Half have their home there, and so must claim the prize.
+    rivals: Vec<Payment>,
+    /// A parent that comes late, and its line of children.
+    family: Vec<Payment>,
+    chain: Vec<Payment>,
+}
+
+impl Crowd {
+    fn gather(stage: &mut Stage) -> Self {
+        let last = stage.world.chronicle.groups[&SHARD].range.last;
+        // Not in the shard's first or last slot, so that it can split on either side.
+        let hot = mint(stage, SLOT_WIDTH..=last - SLOT_WIDTH, 3);
+        let far = mint(stage, last + 1..=u32::MAX, RIVALS + CHILDREN + 3 * STRETCH);
+        let mut far_coins = (0..).map(|index| far.spend(index));
+        let rival = |(number, own)| {
+            let mut inputs = vec![hot.spend(0), own];
+            inputs.rotate_left(number % 2);
+            merge(inputs)
+        };
+        let mut rivals: Vec<_> = (0..RIVALS).zip(&mut far_coins).map(rival).collect();
+        stage.world.dice.shuffle(&mut rivals);
+        let family = chain(hot.spend(1), 1 + CHILDREN, &mut far_coins);
+        Self { rivals, family, chain: chain(hot.spend(2), 3 * STRETCH, &mut far_coins) }
+    }
+}
+
+fn mint(stage: &mut Stage, prefixes: RangeInclusive<u32>, coins: usize) -> Payment {
+    let draft = || Draft::mint(stage.world.dice.bits(), vec![output(1); coins]);
+    let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
+    let mint = mints.find(|mint| prefixes.contains(&mint.id().prefix())).expect("there is no end to them");
+    stage.ask(stage.members::<3>()[0], Question::Submit(mint.clone()));
+    wait_for_answers(stage);
+    mint
+}
+
+/// Every other link must claim a receipt. Only the validator's lineup keeps the next from overtaking it.
+fn chain(mut tip: Input, links: usize, receipts: &mut impl Iterator<Item = Input>) -> Vec<Payment> {
+    let link = |number: usize| {
+        let link = merge([tip].into_iter().chain(receipts.take(number % 2)).collect());
+        tip = link.spend(0);
+        link
+    };
+    (0..links).map(link).collect()
+}
+
+/// It follows its first input.
+fn merge(inputs: Vec<Input>) -> Payment {
+    let sum = output(inputs.iter().map(|input| input.amount.get()).sum());
+    Draft::transfer(inputs, vec![sum]).seal().expect("the sums agree")
+}
+
+fn output(amount: u64) -> Output {
+    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).expect("it is positive") }
+}
+
+/// All at once, dealt out among the nodes.
+fn submit(stage: &mut Stage, nodes: &[NodeId], payments: &[Payment]) {
+    for (payment, &node) in payments.iter().zip(nodes.iter().cycle()) {
+        stage.ask(node, Question::Submit(payment.clone()));
+    }
+}
+
+fn wait_for_answers(stage: &mut Stage) {
+    stage.wait_for("the answers", |stage| stage.world.clients.calls.is_empty());
+}
+
+fn unaccepted(stage: &Stage, payments: &[Payment]) -> Vec<Payment> {
+    let books = &stage.world.books;
+    payments.iter().filter(|payment| !books.was_accepted(payment.id(), books.moment())).cloned().collect()
+}
+
+/// A Claim or a Commit that the tap saw go to the shard's first leader, with the last reply from there.
+struct Request {
+    call: (NodeId, u64),
+    payment: PaymentId,
+    reply: Option<Reply>,
+}
+
+/// Those for these payments, in the order in which they were first sent.
+fn requests(stage: &Stage, payments: &[Payment]) -> Vec<Request> {
+    let mut seen: Vec<Request> = Vec::new();
+    for packet in &stage.world.tap.as_ref().expect("a tap was set").copies {
+        match &packet.message {
+            Message::Requests { group: SHARD, from, requests } => {
+                for request in requests {
+                    let payment = match &request.op {
+                        Op::Write(Write::Claim { payment, .. }) => *payment,
+                        Op::Write(Write::Commit { payment, .. }) => payment.id(),
+                        _ => continue,
+                    };
+                    let call = (from.node, request.call);
+                    if payments.iter().any(|it| it.id() == payment) && seen.iter().all(|it| it.call != call) {
+                        seen.push(Request { call, payment, reply: None });
+                    }
+                }
+            }
+            Message::Replies { group: SHARD, to, replies, .. } => {
+                for &(call, reply) in replies {
+                    if let Some(request) = seen.iter_mut().find(|it| it.call == (to.node, call)) {
+                        request.reply = Some(reply);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    seen
+}
