@@ -49,7 +49,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 reached("greeting: a letter of another start dropped");
                 self.io.greet(from, group);
             }
-            Body::Letter(letter) if self.is_unborn(group) => {
+            Body::Letter(letter) if self.awaits_birth(group) => {
                 if let Content::Question { round, .. } = letter.content {
                     let testimony = self.testimony(group);
                     self.io.reply(group, &letter, Content::Answer { round, testimony });
@@ -64,12 +64,17 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
-    /// Whether a replica here has yet to apply the split that creates `group`.
-    fn is_unborn(&self, group: GroupId) -> bool {
-        group != GroupId::DIRECTORY
-            && !self.replicas.contains_key(&group)
-            && !self.tombstones.contains_key(&group)
-            && self.shard_covering(group.first()).is_some()
+    /// The replica here that has yet to apply the split that creates `group`.
+    fn expecting(&mut self, group: GroupId) -> Option<&mut Replica<M, D>> {
+        let is_known = self.replicas.contains_key(&group) || self.tombstones.contains_key(&group);
+        let parent = self.shard_covering(group.first()).filter(|_| group != GroupId::DIRECTORY && !is_known)?;
+        self.replicas.get_mut(&parent)
+    }
+
+    /// A child that is overdue starts blank, since it may have a majority while its parent has none.
+    fn awaits_birth(&mut self, group: GroupId) -> bool {
+        let now = self.io.now;
+        self.expecting(group).is_some_and(|parent| !parent.is_child_overdue(now))
     }
 
     fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
@@ -166,14 +171,15 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
-    /// For a new learner, or a child whose birth this node missed. It takes the place of an older replica.
+    /// For a new learner, or a child whose birth this node has missed. It takes the place of an older replica.
     fn create_blank(&mut self, group: GroupId, letter: &Letter) {
+        let is_first = self.expecting(group).is_some_and(|parent| parent.has_applied_all_old_entries());
         self.delete(group);
         self.tombstones.remove(&group);
         let log = Log::new(group, self.io.disk.clone(), Position::default());
         let mut replica =
             Replica::new(&mut self.io, group, &Vitals::at(letter.to, Position::default()), log, None);
-        if letter.newborn {
+        if letter.newborn || is_first {
             replica.skip_rejoin();
         } else {
             reached("rejoin: a blank replica");

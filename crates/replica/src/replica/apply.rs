@@ -1,14 +1,19 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChange, ConfChangeType};
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
 
 use super::{Replica, State};
 use crate::Machine;
 use crate::disk::{Disk, Entry, Position};
 use crate::io::{Io, decode, encode};
+
+/// Longer than two elections. A child that starts blank needs a snapshot, which takes longer than a birth.
+const OVERDUE_AFTER: Duration = Duration::from_millis(2500);
 
 /// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -77,6 +82,17 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             self.raft.on_persist_ready(number);
             self.apply(io, &committed);
         }
+    }
+
+    /// Notes that others have a child that this replica has yet to split off. Returns whether it has had no leader
+    /// since it first heard so, and that is too long ago.
+    pub fn is_child_overdue(&mut self, now: Now) -> bool {
+        now > *self.child_awaited_since.get_or_insert(now) + OVERDUE_AFTER
+    }
+
+    /// If so, no earlier start of this node can have known a child that it has yet to split off.
+    pub fn has_applied_all_old_entries(&self) -> bool {
+        self.standing.is_news(self.raft.raft.raft_log.applied + 1)
     }
 
     fn split(&mut self, io: &mut Io<D>, at: u32) {

@@ -46,6 +46,8 @@ pub(crate) struct Replica<M, D: Disk> {
     pub parent: Option<GroupId>,
     /// Children that the host has yet to take in.
     pub births: Vec<Birth<M>>,
+    /// Since when a child has had letters here, with no leader to tell this replica of the split.
+    child_awaited_since: Option<Now>,
     /// The log job that first recorded this replica.
     created: u64,
     unsynced: VecDeque<Unsynced>,
@@ -134,6 +136,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             removed: None,
             parent: None,
             births: Vec::new(),
+            child_awaited_since: None,
             created: io.sequence,
             unsynced: VecDeque::new(),
             election_ticks: draw_election_ticks(io),
@@ -160,7 +163,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// Every message from the leader puts off an election, so a trickle of old ones would hide its death.
     pub fn is_overtaken(&mut self, message: &eraftpb::Message, sent_ms: u64) -> bool {
         const BY_MS: u64 = 200;
-        if !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+        if !is_from_leader(message) {
             return false;
         }
         self.last_led = self.last_led.max((message.term, sent_ms));
@@ -179,6 +182,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let from = ReplicaId::from_raft(message.from);
         if let Some(serving) = &mut self.serving {
             serving.heard.insert(from, io.now);
+        }
+        if is_from_leader(&message) {
+            self.child_awaited_since = None;
         }
         match message.msg_type {
             MessageType::MsgAppend => self.leaders_commit = message.commit,
@@ -419,6 +425,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     fn matched(&self, member: ReplicaId) -> u64 {
         self.raft.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
     }
+}
+
+fn is_from_leader(message: &eraftpb::Message) -> bool {
+    matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)
 }
 
 fn draw_election_ticks<D>(io: &mut Io<D>) -> usize {

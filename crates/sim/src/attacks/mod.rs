@@ -38,6 +38,8 @@ pub enum Attack {
     RevivalInTheDark,
     /// The longest log is on a disk that cannot be vouched for, and a voter is dead
     StrandedTail,
+    /// A child needs the vote of one that missed the split, and the parent has no majority to tell it
+    MissedSplit,
 }
 
 impl Attack {
@@ -46,7 +48,7 @@ impl Attack {
             Self::SecondVote | Self::StrandedTail => (5, 5),
             Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
-            Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark => (3, 6),
+            Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
         };
         let mut drawn = Mix::draw(dice);
         if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
@@ -84,6 +86,7 @@ impl Attack {
             Self::Revival => revival(&mut stage),
             Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
             Self::StrandedTail => stranded_tail(&mut stage),
+            Self::MissedSplit => missed_split(&mut stage),
         }
         stage.clear();
     }
@@ -221,4 +224,19 @@ fn stranded_tail(stage: &mut Stage) {
     let took = stage.world.agenda.now() - began;
     assert!(took <= Duration::from_millis(3200), "the election took {took:?}");
     assert!(!stage.has_reached("rejoin: asked afresh"), "the tail held up the election");
+}
+
+/// Midway through a move the parent has four voters, so two nodes are a majority of the child alone.
+fn missed_split(stage: &mut Stage) {
+    let ([leader, follower, laggard], [fourth, ..]) = (stage.members(), stage.outsiders::<3>());
+    stage.silence_directory();
+    stage.link_only(&[(leader, follower), (leader, fourth), (follower, fourth)]);
+    let child = stage.split();
+    stage.order(SHARD, Step::Move { from: Some(follower), to: fourth }, |it| it.voters().count() == 4);
+
+    stage.link_only(&[(follower, laggard)]);
+    let (began, applied) = (stage.world.agenda.now(), stage.applied(child));
+    stage.wait_for("the child to commit", |stage| stage.applied(child) > applied);
+    let took = stage.world.agenda.now() - began;
+    assert!(took <= Duration::from_secs(6), "the child stood still for {took:?}");
 }

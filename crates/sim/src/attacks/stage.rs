@@ -62,6 +62,10 @@ impl<'a> Stage<'a> {
         &self.world.chronicle.groups[&group].membership
     }
 
+    pub fn applied(&self, group: GroupId) -> u64 {
+        self.world.chronicle.groups[&group].applied
+    }
+
     pub fn members<const N: usize>(&self) -> [NodeId; N] {
         Vec::from_iter(self.membership(SHARD).nodes()).try_into().expect("the mix fits the script")
     }
@@ -130,6 +134,17 @@ impl<'a> Stage<'a> {
             |stage| stage.world.order(group, step),
             |stage| is_done(stage.membership(group)),
         );
+    }
+
+    /// Halves the shard, and returns the child once it has a leader.
+    pub fn split(&mut self) -> GroupId {
+        let at = self.world.chronicle.groups[&SHARD].range.last / 2;
+        let child = SHARD.child(at);
+        let is_led = |Self { world }: &Self| {
+            world.replicas().any(|(_, it)| it.status.group == child && it.status.phase == Phase::Leading)
+        };
+        self.repeat("a split", |stage| stage.world.order(SHARD, Step::Split(at)), is_led);
+        child
     }
 
     /// Moves a node's replicas of the shard and of the directory.
