@@ -67,7 +67,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
     /// The replica here that has yet to apply the split that creates `group`.
     fn expecting(&mut self, group: GroupId) -> Option<&mut Replica<M, D>> {
         let is_known = self.replicas.contains_key(&group) || self.tombstones.contains_key(&group);
-        let parent = self.shard_covering(group.first()).filter(|_| group != GroupId::DIRECTORY && !is_known)?;
+        let parent =
+            self.shard_covering(group.first()).filter(|_| group != GroupId::DIRECTORY && !is_known)?;
         self.replicas.get_mut(&parent)
     }
 

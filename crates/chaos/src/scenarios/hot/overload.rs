@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::join;
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tollgate_lab::{Load, Observer, Plan, Second, Tally};
-use tollgate_payment::{Answer, PaymentId, Question, Verdict};
+use tollgate_payment::{Answer, Input, PaymentId, Question, Verdict};
 
 use super::bystanders::{Bystanders, Figures};
-use super::coins::HotSlot;
-use super::crowd::Crowd;
+use super::coins::{HotSlot, scattered};
+use super::crowd::{Crowd, Heard};
 use super::vitals::Vitals;
 use super::{HELD, Pace, Scenario, scenario, shard_of};
 use crate::check::Promise;
@@ -29,6 +31,7 @@ pub const SCENARIO: Scenario = Scenario {
 
 const SURGE: Figures = [Some("bystanders_p99_ms"), None];
 const GREEDY: Figures = [Some("greedy_client_bystanders_p99_ms"), None];
+const FULL_WINDOW: Figures = [Some("full_window_bystanders_p99_ms"), None];
 const SLOW_READER: Figures = [Some("slow_reader_bystanders_p99_ms"), None];
 const STATUSES: Figures = [Some("status_flood_bystanders_p99_ms"), None];
 const FORGERIES: Figures = [Some("forgery_flood_bystanders_p99_ms"), None];
@@ -38,6 +41,8 @@ const SLOW_SHARD: Figures = [None, Some("slow_shard_bystanders_p99_ms")];
 const NORMAL_WITHIN_S: usize = 2;
 /// A flood repeats this many questions.
 const REPERTOIRE: usize = 4096;
+/// A client that keeps its window full has this many batches open at each endpoint, of so many questions each.
+const WINDOW: (usize, usize) = (32, 256);
 /// A slow node is stopped for this long at a time, which is too short for an election.
 const STOPPED: Duration = Duration::from_millis(350);
 const RUNNING: Duration = Duration::from_millis(150);
@@ -70,6 +75,13 @@ async fn play(stage: &mut Stage) -> Result<()> {
     let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| Question::Status(PaymentId(rand::random()))));
     stage.fault("a flood of status queries");
     bystanders.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
+
+    let payer = Crowd::gather(stage).await?;
+    let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
+    stage.fault("a client that keeps its window full, beside one that pays in bursts");
+    let both = join(keep_asking(&crowd, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
+    let ((), slowest) = bystanders.during(FULL_WINDOW, both).await;
+    stage.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
     stage.fault("a client that does not read");
     bystanders.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
@@ -138,6 +150,34 @@ async fn flood(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
         async move { _ = crowd.ask(turn, batch).await }
     };
     pace.spread(pace.batches(), ask).await;
+}
+
+/// Asks again as soon as it is answered, so it is greedy without ever being refused.
+async fn keep_asking(crowd: &Crowd, repertoire: &[Question<Bytes>], seconds: u64) {
+    let (began, mut askers) = (Instant::now(), JoinSet::new());
+    for endpoint in 0..crowd.endpoints() {
+        for batch in repertoire.chunks(WINDOW.1).cycle().take(WINDOW.0) {
+            let (crowd, batch) = (crowd.clone(), batch.to_vec());
+            askers.spawn(async move {
+                while began.elapsed().as_secs() < seconds {
+                    crowd.ask(endpoint, batch.clone()).await;
+                }
+            });
+        }
+    }
+    askers.join_all().await;
+}
+
+/// Spends all the coins at once, every second. Returns how long the slowest payment took, with all its retries.
+async fn pay_in_bursts(crowd: &Crowd, mut coins: Vec<Input>, seconds: u64) -> Duration {
+    let (began, mut slowest) = (Instant::now(), Duration::ZERO);
+    while began.elapsed().as_secs() < seconds {
+        let payments = Vec::from_iter(coins.iter().map(|&coin| crowd.witness.take([coin])));
+        coins = payments.iter().map(|payment| payment.payment().spend(0)).collect();
+        let (heard, ()) = join(crowd.insist(&payments), tokio::time::sleep(Duration::from_secs(1))).await;
+        slowest = heard.iter().map(Heard::latency).fold(slowest, Duration::max);
+    }
+    slowest
 }
 
 async fn flood_unread(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
