@@ -167,11 +167,10 @@ impl Client {
         question: Question<Bytes>,
         read: fn(Answer) -> Option<T>,
     ) -> Result<T, Setback> {
-        match self.link(turn).ask(question).await? {
-            Answer::Submit(Verdict::Retry(retry))
-            | Answer::Status(Status::Unavailable(retry))
-            | Answer::Coin(CoinStatus::Unavailable(retry)) => Err(Setback::Retry(retry)),
-            answer => read(answer)
+        let answer = self.link(turn).ask(question).await?;
+        match answer.retry() {
+            Some(retry) => Err(Setback::Retry(retry)),
+            None => read(answer)
                 .ok_or_else(|| ConnectionError::Broken("an answer fits no question".into()).into()),
         }
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use slab::Slab;
 use tollgate_client::Endpoint;
-use tollgate_payment::{Answer, CoinStatus, Question, RetryReason, Status, Verdict};
+use tollgate_payment::{Answer, Question, RetryReason};
 
 use crate::link::Link;
 
@@ -202,10 +202,7 @@ impl<P: Purpose> Courier<P> {
             return None;
         };
         let asked = errand.out.take().map_or(at, |(_, asked)| asked);
-        if let Answer::Submit(Verdict::Retry(retry))
-        | Answer::Status(Status::Unavailable(retry))
-        | Answer::Coin(CoinStatus::Unavailable(retry)) = answer
-        {
+        if let Some(retry) = answer.retry() {
             if matches!(retry.reason, RetryReason::NotValidating | RetryReason::ShuttingDown) {
                 self.shunned_until[link] = at + SHUN_FOR;
             }

@@ -70,6 +70,12 @@ pub struct Payment {
     body: Bytes,
 }
 
+impl AsRef<Self> for Payment {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 impl Payment {
     /// Reads the payment at the front of `bytes` and checks every rule. Also returns its digest.
     pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {

@@ -32,6 +32,12 @@ pub struct SignedPayment {
     bytes: Bytes,
 }
 
+impl AsRef<Payment> for SignedPayment {
+    fn as_ref(&self) -> &Payment {
+        &self.payment
+    }
+}
+
 impl SignedPayment {
     pub fn decode(bytes: Bytes) -> Result<Self, InvalidPayment> {
         let (payment, digest) = Payment::read(&bytes)?;

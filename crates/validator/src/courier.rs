@@ -50,6 +50,14 @@ pub(crate) struct Courier<T> {
     news: bool,
 }
 
+/// A request to make, and what its reply is for.
+pub struct Errand<T> {
+    pub purpose: T,
+    pub client: ClientId,
+    pub empty_handed: bool,
+    pub op: Op,
+}
+
 struct Outstanding<T> {
     purpose: T,
     request: Request,
@@ -104,7 +112,7 @@ impl<T> Courier<T> {
         self.contacts.get(&self.map.route(prefix).group).is_some_and(|contact| contact.is_down(now))
     }
 
-    pub fn ask(&mut self, now: Now, purpose: T, client: ClientId, empty_handed: bool, op: Op) {
+    pub fn ask(&mut self, now: Now, Errand { purpose, client, empty_handed, op }: Errand<T>) {
         self.issued += 1;
         let place = self.calls.vacant_key();
         let request = Request { call: self.issued << PLACE_BITS | place as u64, client, empty_handed, op };
@@ -327,7 +335,7 @@ mod tests {
     fn admits_after_slow_writes(were_parked: bool) -> bool {
         let (mut courier, group) = to_one_shard();
         let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
-        (0..100).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, Op::Write(write.clone())));
+        (0..100).for_each(|_| courier.ask(Now::ZERO, errand(Op::Write(write.clone()))));
         let calls: Vec<u64> = courier.outbox[&group].iter().map(|request| request.call).collect();
         for &call in calls.iter().filter(|_| were_parked) {
             assert_eq!(courier.take_reply(Now::ZERO, call, &Reply::Parked { for_parent: true }), None);
@@ -342,13 +350,17 @@ mod tests {
         courier.admit([0].into_iter()).is_ok()
     }
 
+    fn errand(op: Op) -> Errand<()> {
+        Errand { purpose: (), client: ClientId(1), empty_handed: true, op }
+    }
+
     #[test]
     fn a_shard_that_is_down_comes_back_by_the_second_detour() {
         let (group, nodes) = (GroupId::shard(0, 0), [1, 2, 3].map(NodeId));
         let membership = Membership::founding(nodes);
         let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(nodes[0]) };
         let mut courier = Courier::new(RangeMap::new([route.clone()]));
-        courier.ask(Now::ZERO, (), ClientId(1), true, Op::Read(Read::Status(PaymentId([0; 32]))));
+        courier.ask(Now::ZERO, errand(Op::Read(Read::Status(PaymentId([0; 32])))));
         courier.review(Now::ZERO, true, |()| true);
         courier.review(Duration::from_secs(5), true, |()| false);
         assert_eq!(courier.admit([0].into_iter()), Err(RetryReason::NoMajority));
@@ -373,7 +385,7 @@ mod tests {
 
     fn ask_to_abort(courier: &mut Courier<()>, at_ms: u64) -> u64 {
         let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
-        courier.ask(Duration::from_millis(at_ms), (), ClientId(1), true, Op::Write(write));
+        courier.ask(Duration::from_millis(at_ms), errand(Op::Write(write)));
         calls_sent(courier)[0]
     }
 
@@ -410,7 +422,7 @@ mod tests {
         let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
         let bytes = payment.body().len();
         let commit = Op::Write(Write::Commit { payment, ticket: Ticket::default(), claimed: Vec::new() });
-        (0..120).for_each(|_| courier.ask(Now::ZERO, (), ClientId(1), true, commit.clone()));
+        (0..120).for_each(|_| courier.ask(Now::ZERO, errand(commit.clone())));
 
         let mut calls = Vec::new();
         for (_, dispatch) in courier.dispatch() {

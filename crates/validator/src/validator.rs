@@ -13,7 +13,7 @@ use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
 
 use crate::attempt::retry_later;
 use crate::contact::restraint;
-use crate::courier::{Courier, shrink_after_burst};
+use crate::courier::{Courier, Errand, shrink_after_burst};
 use crate::lineup::Lineup;
 use crate::tickets::Tickets;
 use crate::{Attempt, Call, Dispatch, Effect, World};
@@ -49,7 +49,7 @@ pub struct Validator {
     started: u64,
     resolving: BTreeSet<Stale>,
     courier: Courier<Purpose>,
-    lineup: Lineup<Errand>,
+    lineup: Lineup<Errand<Purpose>>,
     tickets: Tickets,
     pub output: Output,
 }
@@ -79,26 +79,13 @@ struct Purpose {
     call: Call,
 }
 
-struct Errand {
-    purpose: Purpose,
-    client: ClientId,
-    empty_handed: bool,
-    op: Op,
-}
-
-impl Errand {
-    fn send(self, now: Now, courier: &mut Courier<Purpose>) {
-        courier.ask(now, self.purpose, self.client, self.empty_handed, self.op);
-    }
-}
-
 /// The world as one task sees it.
 struct Surroundings<'a> {
     now: Now,
     task: (usize, u64),
     client: ClientId,
     courier: &'a mut Courier<Purpose>,
-    lineup: &'a mut Lineup<Errand>,
+    lineup: &'a mut Lineup<Errand<Purpose>>,
     tickets: &'a mut Tickets,
     contested: &'a mut Vec<(CoinId, PaymentId)>,
     answer: Option<Answer>,
@@ -125,17 +112,10 @@ impl Validator {
     }
 
     fn admit(&mut self, question: &Question<Payment>) -> Result<(), RetryReason> {
-        match question {
-            _ if self.tasks.len() >= self.tuning.max_tasks => Err(RetryReason::Overloaded),
-            Question::Submit(payment) => {
-                let elsewhere =
-                    payment.inputs().map(|it| it.coin.payment).filter(|it| it.slot() != payment.id().slot());
-                self.courier.admit(elsewhere.chain([payment.id()]).map(|id| id.prefix()))
-            }
-            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => {
-                self.courier.admit([payment.prefix()].into_iter())
-            }
+        if self.tasks.len() >= self.tuning.max_tasks {
+            return Err(RetryReason::Overloaded);
         }
+        self.courier.admit(question.prefixes())
     }
 
     /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
@@ -198,7 +178,7 @@ impl Validator {
         answers.extend(world.answer.map(|answer| (*tag, answer)));
         if over {
             match self.tasks.remove(place).work {
-                Work::Submit(attempt) => lineup.step_aside(attempt.payment(), |it| it.send(now, courier)),
+                Work::Submit(attempt) => lineup.step_aside(attempt.payment(), |it| courier.ask(now, it)),
                 Work::Resolve(stale) => _ = self.resolving.remove(&stale),
                 _ => {}
             }
@@ -235,10 +215,10 @@ impl Validator {
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
         shrink_after_burst(&mut self.tasks);
-        let mut late = Vec::new();
-        for (place, task) in self.tasks.iter().filter(|(_, task)| task.began + LONGEST_LINEUP <= now) {
+        let (mut late, slow_after) = (Vec::new(), LONGEST_LINEUP.min(self.tuning.deadline));
+        for (place, task) in self.tasks.iter().filter(|(_, task)| task.began + slow_after <= now) {
             if let Work::Submit(attempt) = &task.work {
-                self.lineup.step_aside(attempt.payment(), |it| it.send(now, &mut self.courier));
+                self.lineup.step_aside(attempt.payment(), |it| self.courier.ask(now, it));
             }
             late.extend((task.began + self.tuning.deadline <= now).then_some(place));
         }
@@ -336,7 +316,7 @@ impl World for Surroundings<'_> {
             Effect::Ask { call, op, empty_handed } => {
                 let purpose = Purpose { place: self.task.0, number: self.task.1, call };
                 let errand = Errand { purpose, client: self.client, empty_handed, op };
-                let mut send = |errand: Errand| errand.send(self.now, self.courier);
+                let mut send = |errand| self.courier.ask(self.now, errand);
                 match &errand.op {
                     Op::Write(Write::Claim { payment, .. }) => {
                         self.lineup.expect(*payment);
