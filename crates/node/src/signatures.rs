@@ -16,6 +16,7 @@ struct Checking {
     arrived: Instant,
     is_suspect: bool,
     is_flood: bool,
+    gives_way: bool,
     passed: Vec<(Tag, u64, Question<SignedPayment>)>,
     refused: Vec<(Tag, Answer)>,
     refused_cost: u64,
@@ -35,7 +36,7 @@ pub fn serve(node: &Node) {
         let spent = node.spent.read();
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
-        for flood in batch.iter_mut().filter(|part| part.is_flood) {
+        for flood in batch.iter_mut().filter(|part| part.gives_way) {
             let (view, strained) = (node.view.borrow().clone(), node.strained.read());
             flood.turn_away(|question| strained.is_needed_by(started, &view.shards, question));
         }
@@ -90,10 +91,18 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
 }
 
 impl Checking {
-    fn decode(Part { stream, is_flood, arrived, questions }: Part, spent: &SpentCoins) -> Self {
+    fn decode(Part { stream, is_flood, gives_way, arrived, questions }: Part, spent: &SpentCoins) -> Self {
         let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(questions.len()));
-        let mut part =
-            Self { stream, arrived, is_suspect, is_flood, passed, refused: Vec::new(), refused_cost: 0 };
+        let mut part = Self {
+            stream,
+            arrived,
+            is_suspect,
+            is_flood,
+            gives_way,
+            passed,
+            refused: Vec::new(),
+            refused_cost: 0,
+        };
         for (tag, question) in questions {
             let cost = cost(&question);
             match decode(question, spent) {
@@ -108,12 +117,10 @@ impl Checking {
     }
 
     fn turn_away(&mut self, is_unwelcome: impl Fn(&Question<SignedPayment>) -> bool) {
-        let before = self.passed.len();
         for (tag, cost, question) in self.passed.extract_if(.., |(_, _, question)| is_unwelcome(question)) {
             self.refused.push((tag, question.deferred(OVERLOADED)));
             self.refused_cost += cost;
         }
-        self.stream.count_turned_away(before - self.passed.len());
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {

@@ -3,12 +3,13 @@
 //! A lane does its shards' work first, and takes new questions in the time that is left. So the floods that
 //! quick nodes let in could leave a slower one no time for its own clients. Such a lane is *strained*. Its shards
 //! say so with their replies, and whoever hears that turns away what a flood asks of them, before any signature
-//! is checked. The flood's other questions go on, and nobody else is touched.
+//! is checked. The flood's other questions go on, and nobody else is touched. Nor is a flood that has had under a quarter
+//! of an equal share: it may be only a burst, beside a greedy client that is never refused and so is no flood.
 
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use tollgate_payment::{CoinId, PaymentId, Question, SignedPayment};
+use tollgate_payment::{Question, SignedPayment};
 use tollgate_topology::{GroupId, RangeMap};
 
 /// A few rounds of a strained lane.
@@ -24,20 +25,14 @@ impl Strained {
     }
 
     pub fn is_needed_by(&self, now: Instant, shards: &RangeMap, question: &Question<SignedPayment>) -> bool {
-        let is_strained = |id: PaymentId| {
-            self.0.get(&shards.route(id.prefix()).group).is_some_and(|&heard| now < heard + BELIEVED_FOR)
-        };
-        match question {
-            Question::Submit(signed) => {
-                is_strained(signed.id()) || signed.payment().inputs().any(|it| is_strained(it.coin.payment))
-            }
-            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => is_strained(*payment),
-        }
+        let mut heard = question.prefixes().filter_map(|prefix| self.0.get(&shards.route(prefix).group));
+        heard.any(|&heard| now < heard + BELIEVED_FOR)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tollgate_payment::PaymentId;
     use tollgate_topology::{IdRange, Membership, NodeId, Route};
 
     use super::*;

@@ -60,6 +60,8 @@ pub struct Part {
     pub stream: Arc<Stream>,
     /// Lately its stream has asked for a third more than it was served, or worse.
     pub is_flood: bool,
+    /// It is a flood's, and that has had enough to be kept off [strained](crate::strain) shards.
+    pub gives_way: bool,
     pub arrived: Instant,
     pub questions: Vec<Asked>,
 }
@@ -123,10 +125,9 @@ impl Admission {
             state.streams_opened += 1;
             Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
         });
-        let is_moving = queue.admits(now, questions.len());
+        let is_moving = queue.admits(now, questions.len(), &mut state.lately);
         state.queued -= queue.shed(now);
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
-        state.lately.offer(now, questions.len());
         self.refuse(questions.split_off(fitting), queue.retry(&state.lately), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
@@ -220,10 +221,15 @@ impl Admission {
 
 impl State {
     fn take_batch(&mut self, now: Instant) -> Batch {
-        let mut taken = Taken::default();
-        while taken.served_cost < if taken.is_mixed() { BATCH_COST / 2 } else { BATCH_COST }
-            && self.clients.turn(|client| client.streams.turn(|queue| queue.serve(now, &mut taken))).is_some()
-        {
+        let (mut taken, clients) = (Taken::default(), self.clients.len());
+        while taken.served_cost < if taken.is_mixed() { BATCH_COST / 2 } else { BATCH_COST } {
+            let serve = |Client { streams, .. }: &mut Client| {
+                let least_share = self.lately.least_share(clients * streams.len());
+                streams.turn(|queue| queue.serve(now, least_share, &mut taken))
+            };
+            if self.clients.turn(serve).is_none() {
+                break;
+            }
         }
         self.lately.serve(taken.parts.iter().map(|part| part.questions.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;

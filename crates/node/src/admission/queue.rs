@@ -72,10 +72,14 @@ impl Queue {
         Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
     }
 
-    /// Whether these newcomers may join. A no counts as a refusal.
-    pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
-        self.lately.served = self.lately.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
-        self.lately.offer(now, newcomers);
+    /// Whether these newcomers may join. They count here and for the whole `node`, and a no counts as a refusal.
+    pub fn admits(&mut self, now: Instant, newcomers: usize, node: &mut Lately) -> bool {
+        let in_vain = self.stream.turned_away.swap(0, Relaxed);
+        for lately in [&mut self.lately, node] {
+            lately.served = lately.served.saturating_sub(in_vain);
+            lately.fade(now);
+            lately.offered += newcomers as u64;
+        }
         let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
         if is_behind {
@@ -103,7 +107,7 @@ impl Queue {
     }
 
     /// Moves the oldest question that is still worth answering, and returns what to charge for it.
-    pub fn serve(&mut self, now: Instant, taken: &mut Taken) -> Option<u64> {
+    pub fn serve(&mut self, now: Instant, least_share: u64, taken: &mut Taken) -> Option<u64> {
         taken.shed_cost += self.shed(now);
         let (arrived, questions) = self.arrivals.front_mut()?;
         let asked = questions.next().expect("an empty arrival is removed");
@@ -116,6 +120,7 @@ impl Queue {
                 taken.parts.push(Part {
                     stream: self.stream.clone(),
                     is_flood,
+                    gives_way: is_flood && self.lately.served >= least_share,
                     arrived: *arrived,
                     questions: part,
                 });
@@ -137,7 +142,7 @@ impl Queue {
         let (longest, mut shed) = (if is_excess { LONGEST_FLOOD_WAIT } else { LONGEST_WAIT }, 0);
         while let Some((_, questions)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
             let cost = questions.as_slice().iter().map(|(_, question)| cost(question)).sum();
-            self.stream.answer(defer(questions, OVERLOADED), cost);
+            self.stream.dismiss(defer(questions, OVERLOADED), cost);
             shed += cost;
         }
         shed
@@ -153,13 +158,13 @@ impl Lately {
         Self { offered: 0, served: 0, halved_at: now }
     }
 
-    pub fn offer(&mut self, now: Instant, questions: usize) {
-        self.fade(now);
-        self.offered += questions as u64;
-    }
-
     pub fn serve(&mut self, questions: usize) {
         self.served += questions as u64;
+    }
+
+    /// What one of so many `streams` may have, however much it asks for.
+    pub fn least_share(&self, streams: usize) -> u64 {
+        self.served / streams as u64 / MOST_SURCHARGE
     }
 
     fn excess(&self) -> u64 {

@@ -64,6 +64,10 @@ impl<K: Clone + Eq + Hash, V> Rota<K, V> {
         self.turns.retain(|key| self.seats.contains_key(key));
     }
 
+    pub fn len(&self) -> usize {
+        self.seats.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.seats.is_empty()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tollgate_api::{Replier, Tag};
-use tollgate_payment::Answer;
+use tollgate_payment::{Answer, RetryReason};
 use tollgate_topology::ClientId;
 
 use crate::meters::Meters;
@@ -49,18 +49,22 @@ pub struct Stream {
 }
 
 impl Stream {
-    /// Answers questions that were let in at this cost in all.
+    /// Answers questions that have had their turn, at this cost in all. Those that were then turned away were not
+    /// served, or a flood that is refused quickly enough would pass for a stream that is served in full.
     pub fn answer(&self, answers: Vec<(Tag, Answer)>, cost: u64) {
+        let retries = answers.iter().filter_map(|(_, answer)| answer.retry());
+        let turned_away = retries.filter(|retry| retry.reason == RetryReason::Overloaded).count();
+        self.turned_away.fetch_add(turned_away as u64, Relaxed);
+        self.dismiss(answers, cost);
+    }
+
+    /// Answers questions that were let in, whether or not they have had their turn.
+    pub(super) fn dismiss(&self, answers: Vec<(Tag, Answer)>, cost: u64) {
         if !answers.is_empty() {
             self.accounts().for_each(|account| _ = account.held.fetch_sub(cost, Relaxed));
             self.meters.count(&answers);
             self.replier.send(answers);
         }
-    }
-
-    /// Otherwise a flood that is turned away quickly enough would pass for a stream that is served in full.
-    pub fn count_turned_away(&self, questions: usize) {
-        self.turned_away.fetch_add(questions as u64, Relaxed);
     }
 
     /// Whether it has lately sent more forgeries than accidents explain.

@@ -48,6 +48,11 @@ fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {
     (0..batches).flat_map(|_| admission.state.lock().take_batch(now).parts).collect()
 }
 
+fn turn_away(Part { stream, questions, .. }: Part) {
+    let cost = questions.len() as u64 * PAYMENT_COST;
+    stream.answer(defer(questions, OVERLOADED), cost);
+}
+
 #[test]
 fn clients_share_equally_however_many_streams_they_open() {
     let (admission, now) = with_room_for(100_000);
@@ -64,9 +69,13 @@ fn wide_payments_are_charged_for_their_width() {
     let (admission, now) = with_room_for(100_000);
     let (wide, narrow) = (Asker { bytes: vec![0; (64 << 10) - 256].into(), ..Asker::of(1) }, Asker::of(2));
     wide.ask(&admission, now, 100);
-    narrow.ask(&admission, now, 500);
+    narrow.ask(&admission, now, 200);
 
-    let parts = take(&admission, now, 6);
+    let next_batch = |_| {
+        narrow.ask(&admission, now, 64);
+        take(&admission, now, 1)
+    };
+    let parts = Vec::from_iter((0..20).flat_map(next_batch));
     assert!(narrow.share_of(&parts).abs_diff(wide.share_of(&parts) * 128) <= 128);
 }
 
@@ -101,9 +110,9 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
 
     assert!(floods + modests < 5 * 100, "batches that mix the two are smaller");
 
-    let later = start + 20_000 * MS;
+    let later = start + 10_000 * MS;
     take(&admission, later, 1);
-    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 500));
+    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 400));
     assert_eq!(shares_at(later), [320, 320]);
 }
 
@@ -126,9 +135,26 @@ fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
         asker.ask(&admission, now, 100);
         take(&admission, now, 1).remove(0)
     };
-    assert!((0..20).all(|_| !next_part().is_flood));
-    next_part().stream.count_turned_away(1500);
+    let parts = Vec::from_iter((0..20).map(|_| next_part()));
+    assert!(parts.iter().all(|part| !part.is_flood));
+    parts.into_iter().for_each(turn_away);
     assert!(next_part().is_flood);
+}
+
+#[test]
+fn a_burst_gives_way_only_once_it_has_had_some_share() {
+    let (admission, now) = with_room_for(100_000);
+    let (greedy, bursty) = (Asker::of(1), Asker::of(2));
+    for _ in 0..80 {
+        greedy.ask(&admission, now, 100);
+        assert!(!take(&admission, now, 1)[0].is_flood);
+    }
+    bursty.ask(&admission, now, 5000);
+    let parts = take(&admission, now, 20);
+    assert!(parts.iter().all(|part| part.is_flood));
+    let kept = parts.iter().position(|part| part.gives_way).unwrap();
+    let share = bursty.share_of(&parts[..kept]);
+    assert!(share.abs_diff((8000 + share) / 8) < 128, "{share} is not an eighth of all that was served");
 }
 
 #[test]
@@ -193,10 +219,7 @@ fn work_that_stays_unanswered_always_leaves_room_for_others() {
     other.ask(&admission, now, 100);
     assert_eq!(other.refused(RetryReason::Overloaded), 0);
 
-    for Part { stream, questions, .. } in parked.into_iter().chain(take(&admission, now, 1)) {
-        let cost = questions.len() as u64 * PAYMENT_COST;
-        stream.answer(defer(questions, OVERLOADED), cost);
-    }
+    parked.into_iter().chain(take(&admission, now, 1)).for_each(turn_away);
     admission.sweep(now + 2000 * MS);
     assert_eq!(admission.held(), 0);
     assert!(admission.state.lock().clients.is_empty());

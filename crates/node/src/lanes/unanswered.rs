@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use slab::Slab;
 use tollgate_api::Tag;
-use tollgate_payment::{Answer, RetryReason, Verdict};
+use tollgate_payment::{Answer, Verdict};
 use tollgate_topology::Now;
 
 use crate::{admission::Stream, meters::Meters};
@@ -61,11 +61,6 @@ impl Unanswered {
                 accepted.record(now.saturating_sub(asked.arrived), 1);
             }
             let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has questions");
-            // A flood of orphans is served as fast as it comes, only to be evicted by its shard.
-            if matches!(answer, Answer::Submit(Verdict::Retry(retry)) if retry.reason == RetryReason::Overloaded)
-            {
-                waiting.stream.count_turned_away(1);
-            }
             if waiting.answers.is_empty() {
                 self.answered.push(asked.stream);
             }
