@@ -125,9 +125,10 @@ impl Admission {
             state.streams_opened += 1;
             Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
         });
-        let is_moving = queue.admits(now, questions.len(), &mut state.lately);
+        let is_moving = queue.admits(now, questions.len());
         state.queued -= queue.shed(now);
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
+        state.lately.offer(now, questions.len());
         self.refuse(questions.split_off(fitting), queue.retry(&state.lately), replier);
         if fitting > 0 {
             queue.stream.hold(cost);

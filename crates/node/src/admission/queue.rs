@@ -72,14 +72,10 @@ impl Queue {
         Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
     }
 
-    /// Whether these newcomers may join. They count here and for the whole `node`, and a no counts as a refusal.
-    pub fn admits(&mut self, now: Instant, newcomers: usize, node: &mut Lately) -> bool {
-        let in_vain = self.stream.turned_away.swap(0, Relaxed);
-        for lately in [&mut self.lately, node] {
-            lately.served = lately.served.saturating_sub(in_vain);
-            lately.fade(now);
-            lately.offered += newcomers as u64;
-        }
+    /// Whether these newcomers may join. A no counts as a refusal.
+    pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
+        self.lately.served = self.lately.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
+        self.lately.offer(now, newcomers);
         let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
         if is_behind {
@@ -156,6 +152,11 @@ impl Queue {
 impl Lately {
     pub fn new(now: Instant) -> Self {
         Self { offered: 0, served: 0, halved_at: now }
+    }
+
+    pub fn offer(&mut self, now: Instant, questions: usize) {
+        self.fade(now);
+        self.offered += questions as u64;
     }
 
     pub fn serve(&mut self, questions: usize) {
