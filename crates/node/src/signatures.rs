@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_api::Tag;
 use tollgate_payment::{Answer, PaymentId, Question, Rejection, SignedPayment, Verdict, Verifier};
 
-use crate::admission::{Batch, OVERLOADED, Part, Stream, cost};
+use crate::admission::{OVERLOADED, Part, Stream, cost};
 use crate::lanes::{Ask, Asks};
 use crate::{node::Node, process, spent::SpentCoins};
 
@@ -27,7 +27,7 @@ pub fn serve(node: &Node) {
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
     loop {
-        let Batch { parts, is_mixed } = node.admission.next_batch();
+        let parts = node.admission.next_batch();
         let started = Instant::now();
         let mut waits = node.meters.queue.lock();
         parts.iter().for_each(|part| waits.record(started - part.arrived, part.questions.len()));
@@ -41,7 +41,7 @@ pub fn serve(node: &Node) {
             flood.turn_away(|question| strained.is_needed_by(started, &view.shards, question));
         }
         verify(&mut verifier, &mut batch);
-        deal(node, batch, started, is_mixed);
+        deal(node, batch, started);
     }
 }
 
@@ -60,7 +60,7 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
 
 /// All questions for one home shard go to one lane. So each lane makes batches for only some shards, and a
 /// chain of payments stays in order. It is the lane after the shard's own, so that a hot shard has two threads.
-fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
+fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
     let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
@@ -87,7 +87,7 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant, is_mixed: bool) {
             hand.last_mut().expect("it was just made").asks.push(Ask { tag, cost, question });
         }
     }
-    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand, is_mixed));
+    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand));
 }
 
 impl Checking {

@@ -48,13 +48,6 @@ pub fn cost(question: &Question<Bytes>) -> u64 {
     }
 }
 
-pub struct Batch {
-    pub parts: Vec<Part>,
-    /// It holds both a flood and a modest stream. A flood keeps the lanes busy, and the others wait out about
-    /// ten of their rounds. So such a batch is half as large, and so should the rounds be.
-    pub is_mixed: bool,
-}
-
 /// One stream's share of a batch.
 pub struct Part {
     pub stream: Arc<Stream>,
@@ -150,7 +143,7 @@ impl Admission {
     }
 
     /// Waits for the next batch.
-    pub fn next_batch(&self) -> Batch {
+    pub fn next_batch(&self) -> Vec<Part> {
         let mut state = self.state.lock();
         loop {
             let (now, next_batch) = (Instant::now(), state.next_batch);
@@ -221,9 +214,9 @@ impl Admission {
 }
 
 impl State {
-    fn take_batch(&mut self, now: Instant) -> Batch {
+    fn take_batch(&mut self, now: Instant) -> Vec<Part> {
         let (mut taken, clients) = (Taken::default(), self.clients.len());
-        while taken.served_cost < if taken.is_mixed() { BATCH_COST / 2 } else { BATCH_COST } {
+        while taken.served_cost < BATCH_COST {
             let serve = |Client { streams, .. }: &mut Client| {
                 let least_share = self.lately.least_share(clients * streams.len());
                 streams.turn(|queue| queue.serve(now, least_share, &mut taken))
@@ -235,7 +228,7 @@ impl State {
         self.lately.serve(taken.parts.iter().map(|part| part.questions.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;
         self.next_batch = self.pace.next_round(now, taken.served_cost);
-        Batch { is_mixed: taken.is_mixed(), parts: taken.parts }
+        taken.parts
     }
 }
 

@@ -56,14 +56,6 @@ pub struct Taken {
     pub parts: Vec<Part>,
     pub served_cost: u64,
     pub shed_cost: u64,
-    has_flood: bool,
-    has_modest: bool,
-}
-
-impl Taken {
-    pub fn is_mixed(&self) -> bool {
-        self.has_flood && self.has_modest
-    }
 }
 
 impl Queue {
@@ -126,8 +118,6 @@ impl Queue {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
-        taken.has_flood |= is_flood;
-        taken.has_modest |= !is_flood;
         self.lately.serve(1);
         Some(self.lately.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
     }

@@ -45,7 +45,7 @@ fn with_room_for(payments: u64) -> (Admission, Instant) {
 }
 
 fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {
-    (0..batches).flat_map(|_| admission.state.lock().take_batch(now).parts).collect()
+    (0..batches).flat_map(|_| admission.state.lock().take_batch(now)).collect()
 }
 
 fn turn_away(Part { stream, questions, .. }: Part) {
@@ -98,7 +98,7 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     let (admission, start) = with_room_for(100_000);
     let (flood, modest) = (Asker::of(1), Asker::of(1));
     let shares_at = |now| {
-        let parts = take(&admission, now, 5);
+        let parts = take(&admission, now, 4);
         [&flood, &modest].map(|asker| asker.share_of(&parts))
     };
     flood.ask(&admission, start, 1000);
@@ -108,12 +108,10 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     let [floods, modests] = shares_at(start + 110 * MS);
     assert!(floods > 0 && modests > 3 * floods, "{floods} and {modests}");
 
-    assert!(floods + modests < 5 * 100, "batches that mix the two are smaller");
-
     let later = start + 10_000 * MS;
     take(&admission, later, 1);
     [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 400));
-    assert_eq!(shares_at(later), [320, 320]);
+    assert_eq!(shares_at(later), [256, 256]);
 }
 
 #[test]
@@ -162,7 +160,7 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = Asker::of(1);
     flood.ask(&admission, start, 1100);
-    take(&admission, start, 8);
+    take(&admission, start, 7);
     flood.ask(&admission, start + 80 * MS, 1);
     let delays_ms = [1000, 2000, 2500, 50_000].map(|payments| {
         flood.ask(&admission, start + 110 * MS, payments);

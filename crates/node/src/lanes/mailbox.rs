@@ -38,10 +38,9 @@ impl Mailbox {
     }
 
     /// Blocks while the lane is behind.
-    pub fn post_questions(&self, questions: Vec<Asks>, short_rounds: bool) {
-        let most = if short_rounds { MOST_QUESTIONS / 2 } else { MOST_QUESTIONS };
+    pub fn post_questions(&self, questions: Vec<Asks>) {
         let mut mail = self.mail.lock();
-        while mail.questions >= most {
+        while mail.questions >= MOST_QUESTIONS {
             let modest =
                 questions.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_MODEST_WAIT);
             mail.awaited_by = modest.chain(mail.awaited_by).chain([Instant::now() + LONGEST_HOLD]).min();

@@ -80,10 +80,10 @@ impl Lanes {
         usize::from(lane_key) % self.count()
     }
 
-    /// Blocks while the lane is behind. For `short_rounds` it counts as behind sooner.
-    pub fn ask(&self, lane: usize, questions: Vec<Asks>, short_rounds: bool) {
+    /// Blocks while the lane is behind.
+    pub fn ask(&self, lane: usize, questions: Vec<Asks>) {
         if !questions.is_empty() {
-            self.0[lane].post_questions(questions, short_rounds);
+            self.0[lane].post_questions(questions);
         }
     }
 
