@@ -78,7 +78,8 @@ What remained was the length of a saturated lane's rounds. A surge of 20 s on an
 | 32 KiB, 64 | 8 | 84,000 | 0.98 | 132 ms |
 
 Short rounds cost 4 to 11% of the throughput. So we halve both only for a batch that holds a flood *and* a modest stream
-(59af31c). When everybody is behind there is nobody to protect, and the node works at its most efficient.
+(59af31c). When everybody is behind there is nobody to protect, and the node works at its most efficient. We have since
+[taken that out](strain.md#full-batches-after-all).
 
 At full length on that machine (59af31c, no violation; misses in bold):
 

@@ -153,8 +153,8 @@ At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s.
 - **A leader forgot its own log** (11792). A node may come to greet itself, took the reply for a restart, and forgot what "that node" had acknowledged. The next
   write usually mends that. But this leader had yet to commit its first entry, so there was no next write, and it needed itself for a majority. Fixed in 580ad4f.
   Without that, the attack `self-greeting` fails in 100 seeds of 100.
-- **Not fixed: a child waited for its parent's majority** (14979, which still fails). Three of the child's five voters were there, but one had not applied the split,
-  and only a leader of the parent could bring it that far. The parent had three voters of six. Followers would have to lend checkpoints without a leader.
+- **A child waited for its parent's majority** (14979). One of its voters had not applied the split, and only a leader of the parent could bring it that far.
+  Such a child now [starts blank](overdue-children.md) (f3ecf82).
 
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.

@@ -32,7 +32,7 @@ That leaves what "of it" means.
 | every shard with a replica there (87f6945) | 0.94, 1.02, 1.02 | 50, 69, 93 | 0.67, 0.82, 0.87, 0.89 | 63, 119, 193, 201 |
 | **the shards that it leads** (4df5448) | 1.02, 1.05, 1.05 | 59, 68, 103 | 0.73, 0.86, 0.95, 1.00 | 54, 66, 69, 114 |
 
-These ran as settings of one build, shortly before those commits. The last lets a flood go on wherever there is room, and is the simplest.
+These come from several successive builds, shortly before those commits. The last lets a flood go on wherever there is room, and is the simplest.
 
 It leaves the slow node its work as a follower, and we saw that alone swamp one. So we built a second level: a lane that holds questions twice as
 long is spared as a follower too (7a052ba). It accepted 0.85 to 1.00 against 1.01 to 1.18, and with a slower node 0.86 to 1.06 against 0.96 to 1.18.
@@ -50,7 +50,7 @@ Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
 - **These refusals come after the queue, so it must be short.** We first limited its length to 40 ms of what the stream is served. A limit like that
   can trap a client that asks in large batches, and once it could not (3bb3a9f), floods slipped past it: the p99 of a `retry` was 80 to 122 ms.
   Simply turning away what has waited 50 ms gave 57 to 82 ms, in less code (0c50091).
-- Without the halved batches of [admission](admission.md#a-surge-that-did-not-end), p99 was 95 to 330 ms against 68 to 112. They stay.
+- Without the halved batches of [admission](admission.md#a-surge-that-did-not-end), p99 was 95 to 330 ms against 68 to 112. They stayed, [for a while](#full-batches-after-all).
 - **Orphans are served as fast as they come,** so their stream was no flood, though 50,000 a second filled their shard's lane. In `early-children`, 1,239 honest
   payments were told to retry. Now what a shard evicts or refuses counts as not served (d239ef8). Alternated, p99 amid orphans was 194 and 253 ms without
   that, and 65 and 145 ms with it; the bad seconds came at the start, before the first evictions could show. Warming the orphans' outputs had also taken about
@@ -67,9 +67,43 @@ Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
 
 We keep it, because three hundredths of throughput in an overload are a fair price for not collapsing when one node is slow.
 
-The cluster accepts only what its slowest lane leaves room
-for. Capacity is the best that a search has seen, so on a machine whose speed wanders, the surge accepts under 0.9 of it in about one run of three.
-When a node cannot carry even the bystanders' half, nothing here helps.
+The cluster accepts only what its slowest lane leaves room for, and capacity is the best that a search has seen. So the share varies from run to run.
+When a node cannot carry even the bystanders' half, nothing here helps. The simulator does not strain lanes.
 
-A review by somebody else found what we had not thought of. Each single call is a stream of its own, so a flood of those passes for modest and can keep a lane strained.
-An honest burst of 667 questions counts as a flood, and is then promised no share of that lane's shards. That is not yet reproduced or mended. The simulator does not strain lanes.
+## Greed that is no flood
+
+A review by somebody else found what we had not thought of. A client that makes many single calls, or that asks again only when it is answered, is served nearly all
+that it offers. So it is no flood, yet can keep a lane strained. An honest burst beside it *is* a flood for a moment, and was promised no share at all.
+
+`overload` now has that case (7d70a5c): 8,192 status queries always open at each endpoint, and a burst of payments every second. We expected starvation and
+did not get it, since a retry tries another endpoint. But a quarter of each burst of 4,000 was turned away, and nothing of the greedy client's.
+Now a flood is kept off only once it has had a quarter of an equal share (48b716a).
+
+| | slowest payment of a burst, ms | bystanders' p99 in a surge, ms | the same, one node 40% slower |
+| --- | --- | --- | --- |
+| no least share | 430, 435, 438 | 42, 44, 45 | 58, 60, 60, 119 |
+| **a quarter** | 232, 288 | 50, 52, 60 | 59, 61, 70, 119 |
+| a sixteenth | | | 63, 158, 164, 244 |
+
+A sixteenth lies between the other two, so we take its bad runs for a measure of the noise. We did not catch one of them second by second.
+
+**A wrong turn.** At first we also stopped counting what was turned away as served by the *node*. That raised the delay in its refusals, so more retries were waiting when a
+surge ended, and with a slow node the surge went on for up to five seconds more, in seven runs of twelve. Put back (471c4f6), it did not in eight.
+
+## Full batches after all
+
+The surge still accepted only 0.83 to 0.87 of capacity in three full runs of four. A profile showed no waste to speak of, but even the slowest lane was idle for
+several percent of the time, and its rounds were short. We had halved them before strain existed, and kept that on the strength of runs made before floods were recognised in time.
+
+| offered three times | halved: accepted of it | bystanders' p99, ms | **full** (c320691): accepted | p99 |
+| --- | --- | --- | --- | --- |
+| 140,000, Xeon | 0.88, 0.91, 0.95, 0.99 | 53, 54, 55, 249 | 0.96, 1.05, 1.10, 1.13 | 62, 66, 74, 74 |
+| 130,000, Xeon, one node 30% slower | 0.94, 0.95, 0.96, 0.97, 1.17 | 46 to 107 | 0.99, 1.00, 1.15, 1.15, 1.22 | 59 to 106 |
+| 140,000, EPYC | 0.89, 0.89, 0.98 | 48, 51, 83 | 0.92, 0.94, 0.99 | 56, 58, 59 |
+| the capacity found, Xeon, 30 s | 0.83, 0.87, 1.04 | 48, 57, 63 | 1.01, 1.05, 1.07 | 65, 71, 81 |
+| the capacity found, EPYC, 15 s | 0.86, 0.87, 0.89 | 52, 54, 57 | 0.94, 0.97, 0.97 | 62, 65, 68 |
+
+**The last two rows flatter the change.** In all six pairs the search found a lower capacity with full batches, and on the EPYC the surge accepted no more payments (118,000 to 122,000 a second,
+against 117,000 to 130,000). So we looked for a loss of capacity, and found none. `bench --capacity` on the same three nodes gave 131, 165, 173 and 180 thousand against 131, 146, 180
+and 180. At 145,000 a second on the EPYC, p99 was 44, 46 and 50 ms against 57, 57 and 404. We cannot explain the six. By the first three rows the gain is 3 to 13%, for about
+10 ms of the bystanders' p99, and it is less code. Three quarters of a batch lay in between. Believing a strain for 8 ms instead of 20 changed nothing.

@@ -1,0 +1,30 @@
+# A child that cannot wait for its parent
+
+Seed 14979 kept a claim for over 10 s although both of its shards had a majority. One was a child with three of five voters there. But one of the three had
+not applied the split, so it had no replica of the child, and letters for it waited for a birth. Only a leader of the parent could bring that about, and the
+parent was midway through a move and had three voters of six. Promise 3 excuses no such wait.
+
+## Options
+
+| | |
+| --- | --- |
+| Count that voter as away, in the test | The promise speaks of the shards that a claim needs. The test was right. |
+| Let a follower lend the parent's checkpoint without a leader | Our first plan, and it would have passed the seed. But the nodes that the child can reach need not have a replica of the parent any more. |
+| Always start a child blank at its first letter, and let the birth fill it | It would do away with letters that wait. But an ordinary split would then race with a snapshot, since the child's leader takes a blank replica to need one. |
+| **Start it blank once it is overdue** (f3ecf82) | A child that has had letters for 2.5 s, while its parent here heard no leader, starts blank and gets a snapshot of its own. |
+
+Only the last was built. The 2.5 s cover two elections: a birth takes no time, and a large shard's snapshot takes many seconds.
+
+## Why it is safe
+
+- **The node now holds a range twice,** in the child and in a parent that is behind. A restart has always passed through that state. Rows of history are facts, and a shard
+  ignores those that it has not counted up to. The parent cannot serve before it has applied the split, and then drops the half that is already there.
+- **The blank child need not always rejoin.** If the parent has applied every entry that an earlier start could have known of, the split is later than all of them, and
+  no earlier start had the child. That is the rule for a birth, without knowing the split's index. Otherwise it asks every voter, like any other replica.
+
+## How we know
+
+Seed 14979 goes through the same storm, and the child has a leader 7.2 s sooner. The attack `missed-split` failed in 100 seeds of 100 before, and passes 1,000 of 1,000.
+20,000 random seeds passed too.
+
+**What is left.** A node that has restarted and not caught up since must hear from every voter of the child, or be vouched for. So must one whose parent leapt over the split by a snapshot.
