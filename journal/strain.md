@@ -85,15 +85,15 @@ Now a flood is kept off only once it has had a quarter of an equal share (48b716
 | **a quarter** | 232, 288 | 50, 52, 60 | 59, 61, 70, 119 |
 | a sixteenth | | | 63, 158, 164, 244 |
 
-A sixteenth lies between the other two, so we take its bad runs for a measure of the noise. We did not catch one of them second by second.
+The last column is from after the wrong turn below. A sixteenth lies between the other two, so we take its bad runs for a measure of the noise. We did not catch one of them second by second.
 
 **A wrong turn.** At first we also stopped counting what was turned away as served by the *node*. That raised the delay in its refusals, so more retries were waiting when a
-surge ended, and with a slow node the surge went on for up to five seconds more, in seven runs of twelve. Put back (471c4f6), it did not in eight.
+surge ended, and with a slow node the surge went on for up to five seconds more, in seven runs of twelve. Put back (471c4f6), it was over within a second in all eight.
 
 ## Full batches after all
 
 The surge still accepted only 0.83 to 0.87 of capacity in three full runs of four. A profile showed no waste to speak of, but even the slowest lane was idle for
-several percent of the time, and its rounds were short. We had halved them before strain existed, and kept that on the strength of runs made before floods were recognised in time.
+several percent of the time, and its rounds were short. We had halved them before strain existed, so we tried again without.
 
 | offered three times | halved: accepted of it | bystanders' p99, ms | **full** (c320691): accepted | p99 |
 | --- | --- | --- | --- | --- |
@@ -105,5 +105,5 @@ several percent of the time, and its rounds were short. We had halved them befor
 
 **The last two rows flatter the change.** In all six pairs the search found a lower capacity with full batches, and on the EPYC the surge accepted no more payments (118,000 to 122,000 a second,
 against 117,000 to 130,000). So we looked for a loss of capacity, and found none. `bench --capacity` on the same three nodes gave 131, 165, 173 and 180 thousand against 131, 146, 180
-and 180. At 145,000 a second on the EPYC, p99 was 44, 46 and 50 ms against 57, 57 and 404. We cannot explain the six. By the first three rows the gain is 3 to 13%, for about
+and 180. At 145,000 a second on the EPYC, p99 was 44, 46 and 50 ms against 57, 57 and 404. We cannot explain the six. By the first three rows the gain is 3 to 14%, for about
 10 ms of the bystanders' p99, and it is less code. Three quarters of a batch lay in between. Believing a strain for 8 ms instead of 20 changed nothing.
