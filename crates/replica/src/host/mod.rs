@@ -3,7 +3,8 @@
 //! Invariants:
 //! 1. A lane holds at most one replica or tombstone of a group.
 //! 2. A child without a checkpoint comes back by replay of its parent's log. So until it has one, the parent
-//!    is *pinned*: it keeps its old checkpoint and its log.
+//!    is *pinned*: it keeps its old checkpoint and its log. It also stays so until the child has committed an
+//!    entry. A snapshot from after the split could otherwise replace the child's state on most of its nodes.
 //! 3. History stays while any replica here needs it, now or after a restart.
 
 mod letters;
@@ -203,7 +204,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     fn is_pinned(&self, group: GroupId) -> bool {
-        self.replicas.values().any(|replica| replica.parent == Some(group))
+        self.replicas.values().any(|replica| replica.pins(group))
     }
 
     /// One checkpoint at a time, the most urgent first.
@@ -230,6 +231,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
     fn give_birth(&mut self, birth: Birth<M>) {
         let group = birth.group;
         if self.replicas.contains_key(&group) || self.tombstones.contains_key(&group) {
+            if let Some(replica) = self.replicas.get_mut(&group) {
+                replica.take_birth(&mut self.io, birth);
+            }
             return reached("split: the child was already here");
         }
         let id = birth.state.membership.on(self.io.node).expect("a child has its parent's members").id;

@@ -105,6 +105,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
         }
 
+        let mut overdue = Vec::new();
         while let Some(birth) = births.pop() {
             let born_before =
                 stateless.get(&birth.group).is_some_and(|it| it.vitals.base == birth.state.applied);
@@ -114,7 +115,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 let replica = self.revive(birth.group, log, birth.state, None)?;
                 replica.parent = birth.parent;
                 births.append(&mut replica.births);
-            } else if !stateless.contains_key(&birth.group) {
+            } else if stateless.contains_key(&birth.group) {
+                overdue.push(birth);
+            } else {
                 self.give_birth(birth);
             }
         }
@@ -128,6 +131,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             replica.save(&mut self.io);
             self.replicas.insert(group, replica);
         }
+        overdue.into_iter().for_each(|birth| self.give_birth(birth));
         Ok(())
     }
 

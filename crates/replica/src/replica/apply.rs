@@ -33,7 +33,7 @@ impl Change {
 /// A group that comes into being with its state whole: a founding one, or the child of a split.
 pub(crate) struct Birth<M> {
     pub group: GroupId,
-    pub parent: Option<GroupId>,
+    pub parent: Option<(GroupId, u64)>,
     pub state: State<M>,
     /// No earlier start of this node can have known the group, so there is nothing to rejoin.
     pub is_first: bool,
@@ -95,6 +95,26 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.standing.is_news(self.raft.raft.raft_log.applied + 1)
     }
 
+    /// For a child that was here before its birth. If it is still blank, this may be the last copy of its state.
+    pub fn take_birth(&mut self, io: &mut Io<D>, birth: Birth<M>) {
+        self.parent = birth.parent;
+        let is_blank = self.state.is_none() && self.removed.is_none() && !self.is_installing();
+        if is_blank && birth.state.membership.includes(self.id) {
+            self.abandon_fetch(io);
+            self.created = io.sequence;
+            self.begin_anew(io, birth.state, None);
+        }
+    }
+
+    /// Whether `parent` must stay able to give birth to this shard: here, until it has a checkpoint, and on
+    /// other nodes, until an entry of its own shows that a majority holds it.
+    pub fn pins(&self, parent: GroupId) -> bool {
+        self.parent.is_some_and(|(group, born_at)| {
+            group == parent
+                && (self.raft.store().checkpoint.is_none() || self.raft.raft.raft_log.applied <= born_at)
+        })
+    }
+
     fn split(&mut self, io: &mut Io<D>, at: u32) {
         let state = self.state.as_ref().expect("it applies entries");
         let Some((lower, upper)) = state.range.split(at).filter(|_| !state.membership.is_moving()) else {
@@ -106,7 +126,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         state.range = lower;
         self.births.push(Birth {
             group: self.group.child(at),
-            parent: Some(self.group),
+            parent: Some((self.group, state.applied.index)),
             state: State::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
             is_first: self.standing.is_news(state.applied.index),
             should_lead: self.serving.is_some(),

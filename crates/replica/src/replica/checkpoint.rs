@@ -118,7 +118,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let state = self.state.as_mut().expect("it was captured");
         state.restart_range = header.range;
         let outdated = header.range != state.range;
-        self.parent = None;
 
         // A live follower keeps the entries that it lacks, though not for longer than one more checkpoint.
         let needed = self.slowest_live_follower(io).unwrap_or(u64::MAX);

@@ -42,8 +42,8 @@ pub(crate) struct Replica<M, D: Disk> {
     heard: Membership,
     /// Proof that this replica was removed. It does nothing more, and the host will bury it.
     pub removed: Option<Membership>,
-    /// The shard whose log must be replayed to bring this one back, until it has a checkpoint of its own.
-    pub parent: Option<GroupId>,
+    /// The shard here whose log holds this one's birth, and at which index.
+    pub parent: Option<(GroupId, u64)>,
     /// Children that the host has yet to take in.
     pub births: Vec<Birth<M>>,
     /// Since when a child has had letters here, with no leader to tell this replica of the split.

@@ -173,11 +173,16 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         reached(if self.state.is_some() { "snapshot: replaced a state" } else { "snapshot: filled a blank" });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
         let state = State::new(machine, header.range, header.membership.clone(), header.position);
-        let vitals = Vitals { base: header.position, commit: header.position.index, ..self.vitals() };
-        let mut log = Log::new(self.group, io.disk.clone(), header.position);
-        log.checkpoint = Some(header);
+        self.begin_anew(io, state, Some(header));
+    }
+
+    /// Starts Raft on committed state, with an empty log. The term and the vote stay.
+    pub(super) fn begin_anew(&mut self, io: &mut Io<D>, state: State<M>, checkpoint: Option<Header>) {
+        let vitals = Vitals { base: state.applied, commit: state.applied.index, ..self.vitals() };
+        let mut log = Log::new(self.group, io.disk.clone(), state.applied);
+        log.checkpoint = checkpoint;
         self.raft = start_raft(&io.tuning, &vitals, log, Some(&state));
-        (self.state, self.parent) = (Some(state), None);
+        self.state = Some(state);
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
         self.unsynced = [Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() }].into();

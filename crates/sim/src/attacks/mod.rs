@@ -40,6 +40,10 @@ pub enum Attack {
     StrandedTail,
     /// A child needs the vote of one that missed the split, and the parent has no majority to tell it
     MissedSplit,
+    /// A voter that stored the split starts the child blank, and then the leader's disk is lost
+    DiscardedBirth,
+    /// The parent goes on after a split, but the child reaches nobody, and then its one disk is lost
+    OnlyChild,
 }
 
 impl Attack {
@@ -47,6 +51,7 @@ impl Attack {
         let (replication, founders) = match self {
             Self::SecondVote | Self::StrandedTail => (5, 5),
             Self::ReplayedRead | Self::SelfGreeting => (3, 3),
+            Self::DiscardedBirth | Self::OnlyChild => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
         };
@@ -87,6 +92,8 @@ impl Attack {
             Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
             Self::StrandedTail => stranded_tail(&mut stage),
             Self::MissedSplit => missed_split(&mut stage),
+            Self::DiscardedBirth => discarded_birth(&mut stage),
+            Self::OnlyChild => only_child(&mut stage),
         }
         stage.clear();
     }
@@ -239,4 +246,44 @@ fn missed_split(stage: &mut Stage) {
     stage.wait_for("the child to commit", |stage| stage.applied(child) > applied);
     let took = stage.world.agenda.now() - began;
     assert!(took <= Duration::from_secs(6), "the child stood still for {took:?}");
+}
+
+/// Only one disk is lost, and the one that is vouched for is current.
+fn discarded_birth(stage: &mut Stage) {
+    let [leader, holder, _laggard] = stage.members();
+    stage.silence_directory();
+    stage.link_only(&[(leader, holder)]);
+    (0..8).for_each(|_| _ = stage.pay(leader));
+
+    stage.split_in_secret(leader, holder);
+    let server = stage.world.server_of(holder).expect("it exists");
+    stage.world.crash(server);
+    stage.world.start(server);
+
+    // Its rejoin waits for the laggard, while the child's letters come.
+    stage.link_only(&[(leader, holder)]);
+    stage.wait(Duration::from_secs(5));
+
+    stage.destroy(leader);
+    stage.restart_vouched_for(holder);
+    stage.wait(Duration::from_secs(5));
+}
+
+/// Both followers would get past the split by snapshots of the parent, and so never have the child's state.
+fn only_child(stage: &mut Stage) {
+    let [leader, holder, laggard] = stage.members();
+    stage.silence_directory();
+    stage.link_only(&[(leader, holder)]);
+    stage.wait(Duration::from_secs(2));
+    let child = stage.split_in_secret(leader, holder);
+    stage.world.cuts.push(stage.world.silence(child));
+    stage.wait(Duration::from_secs(3));
+
+    stage.link_only(&[(leader, laggard)]);
+    (0..40).for_each(|_| _ = stage.pay(leader));
+    // The next checkpoint comes once the first is no longer lent.
+    stage.wait(Duration::from_secs(7));
+    stage.link_only(&[(leader, laggard), (leader, holder)]);
+    stage.wait(Duration::from_secs(5));
+    stage.destroy(leader);
 }

@@ -147,6 +147,20 @@ impl<'a> Stage<'a> {
         child
     }
 
+    /// Halves the shard with the help of `holder`, and cuts all links before that hears of the commit.
+    pub fn split_in_secret(&mut self, leader: NodeId, holder: NodeId) -> GroupId {
+        self.cut_one_way(holder, leader);
+        self.tap(&[holder], leader);
+        let at = self.world.chronicle.groups[&SHARD].range.last / 2;
+        self.world.order(SHARD, Step::Split(at));
+        self.wait(MOMENT);
+        let acks = self.untap();
+        self.link_only(&[]);
+        self.deliver(acks);
+        self.wait_for("the split", |stage| stage.has_reached("split: applied"));
+        SHARD.child(at)
+    }
+
     /// Moves a node's replicas of the shard and of the directory.
     pub fn hand_on(&mut self, from: NodeId, to: NodeId) {
         for group in [SHARD, GroupId::DIRECTORY] {
