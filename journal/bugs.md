@@ -156,6 +156,12 @@ At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s.
 - **A child waited for its parent's majority** (14979). One of its voters had not applied the split, and only a leader of the parent could bring it that far.
   Such a child now [starts blank](overdue-children.md) (f3ecf82).
 
+At c320691, 222,000 seeds failed twice, and a review found a third case.
+
+- **One lost disk could destroy a new shard,** in [two ways](overdue-children.md#one-lost-disk-could-destroy-a-child) (607470, and the review). Fixed in 3af94c1.
+- **Slow, not stuck** (803460, which still fails). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
+  run had over 500 payments of twelve inputs to make. They were accepted at a steady 15 a second or so, and 67 were left. No promise names that time. We left the limit alone.
+
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 

@@ -18,7 +18,7 @@ Only the last was built. The 2.5 s cover two elections: a birth takes no time, a
 ## Why it is safe
 
 - **The node now holds a range twice,** in the child and in a parent that is behind. A restart has always passed through that state. Rows of history are facts, and a shard
-  ignores those that it has not counted up to. The parent cannot serve before it has applied the split, and then drops the half that is already there.
+  ignores those that it has not counted up to. The parent cannot serve before it has applied the split, and then drops the half that is already there (which was wrong: see below).
 - **The blank child need not always rejoin.** If the parent has applied every entry that an earlier start could have known of, the split is later than all of them, and
   no earlier start had the child. That is the rule for a birth, without knowing the split's index. Otherwise it asks every voter, like any other replica.
 
@@ -26,5 +26,19 @@ Only the last was built. The 2.5 s cover two elections: a birth takes no time, a
 
 Seed 14979 goes through the same storm, and the child has a leader 7.2 s sooner. The attack `missed-split` failed in 100 seeds of 100 before, and passes 1,000 of 1,000.
 20,000 random seeds passed too.
+
+## One lost disk could destroy a child
+
+Those seeds were not enough. An independent check found two ways in which the loss of one disk, just after a split, took the child's only copy. No answer was wrong,
+since the shard then refused for ever, but accepted payments were gone.
+
+- **We had just made the first.** A voter had stored the split, restarted, and started the child blank. When it applied the split after all, it dropped the state, because
+  the child "was already here". We had seen that a birth could fill a blank, and left it out as a mere saving of time. Now it does, and the term and vote stay.
+- **The second was old** (seed 607470, one of 222,000). Both followers got past the split by snapshots of the parent, so neither ever had the child. The parent's log was kept only
+  until the child had a checkpoint *on that node*. Now it is kept until the child has also committed an entry, which shows that a majority holds it. The other way, to have a
+  follower refuse such a snapshot, would leave it waiting for a child that may have removed it.
+
+Both are mended in 3af94c1. The attacks `discarded-birth` and `only-child` failed in 16 and 48 seeds of 100 before it. The price is that a parent neither cuts its log nor
+gains a member while its newborn child has no majority.
 
 **What is left.** A node that has restarted and not caught up since must hear from every voter of the child, or be vouched for. So must one whose parent leapt over the split by a snapshot.

@@ -87,6 +87,8 @@ Now a flood is kept off only once it has had a quarter of an equal share (48b716
 
 The last column is from after the wrong turn below. A sixteenth lies between the other two, so we take its bad runs for a measure of the noise. We did not catch one of them second by second.
 
+Shares are equal between clients, and then between a client's streams. So a flood of single calls still leaves next to nothing to a burst under the same key.
+
 **A wrong turn.** At first we also stopped counting what was turned away as served by the *node*. That raised the delay in its refusals, so more retries were waiting when a
 surge ended, and with a slow node the surge went on for up to five seconds more, in seven runs of twelve. Put back (471c4f6), it was over within a second in all eight.
 
