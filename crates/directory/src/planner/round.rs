@@ -132,15 +132,16 @@ impl<'a> Round<'a> {
         if !self.is_healthy(group) {
             return None;
         }
-        // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows.
+        // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows. But repair
+        // comes first: each leader of the directory plans afresh, and may hand it straight back.
+        let short = group.voters().count() < hosts.replication;
         let heirs = group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(heir) =
-            heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader))
+            heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader) && !short)
         {
             return Some(Step::Lead(heir));
         }
 
-        let short = group.voters().count() < hosts.replication;
         let arriving = goal.iter().copied().filter(|&node| group.route.membership.on(node).is_none());
         let moves = arriving.filter(|&to| hosts[to].wanted && hosts[to].steady).map(|to| {
             let rank =

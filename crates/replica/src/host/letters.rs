@@ -98,7 +98,10 @@ impl<M: Machine, D: Disk> Host<M, D> {
             self.create_blank(group, &letter);
         }
 
-        let fetches = self.replicas.values().filter(|replica| replica.fetch.is_some()).count();
+        // A pinned replica can install nothing until its child has caught up, and must leave it room to fetch.
+        let fetches =
+            self.replicas.values().filter(|it| it.fetch.is_some() && !self.is_pinned(it.group)).count();
+        let has_room = fetches < MAX_FETCHES && !self.is_pinned(group);
         let io = &mut self.io;
         let Some(replica) =
             self.replicas.get_mut(&group).filter(|it| it.id == letter.to && it.removed.is_none())
@@ -120,7 +123,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 reached("a leader's late message dropped");
             }
             Content::Raft(Raft(message)) => {
-                let may_fetch = |range| (fetches < MAX_FETCHES).then(|| (self.blank)(group, range));
+                let may_fetch = |range| has_room.then(|| (self.blank)(group, range));
                 replica.step(io, *message, &may_fetch);
             }
             Content::Question { round, committed } => {

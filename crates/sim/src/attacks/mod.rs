@@ -14,7 +14,12 @@ use tollgate_topology::{NodeId, Step};
 
 use self::crowd::Blow;
 use self::stage::{MOMENT, SHARD, Stage};
-use crate::{dice::Dice, mix::Mix, network::Weather, world::World};
+use crate::{
+    dice::Dice,
+    mix::Mix,
+    network::{Cut, Weather},
+    world::World,
+};
 
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
 pub enum Attack {
@@ -44,6 +49,8 @@ pub enum Attack {
     DiscardedBirth,
     /// The parent goes on after a split, but the child reaches nobody, and then its one disk is lost
     OnlyChild,
+    /// A node is cut off just after two splits, and then needs snapshots of both parents and both children
+    PinnedFetches,
 }
 
 impl Attack {
@@ -51,13 +58,17 @@ impl Attack {
         let (replication, founders) = match self {
             Self::SecondVote | Self::StrandedTail => (5, 5),
             Self::ReplayedRead | Self::SelfGreeting => (3, 3),
-            Self::DiscardedBirth | Self::OnlyChild => (3, 6),
+            Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
         };
         let mut drawn = Mix::draw(dice);
         if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
             crowd::make_room(&mut drawn);
+        }
+        if matches!(self, Self::PinnedFetches) {
+            drawn.most_lanes = 1;
+            drawn.tuning.replica.min_checkpoint_log_bytes = 1_000;
         }
         Mix {
             replication,
@@ -94,6 +105,7 @@ impl Attack {
             Self::MissedSplit => missed_split(&mut stage),
             Self::DiscardedBirth => discarded_birth(&mut stage),
             Self::OnlyChild => only_child(&mut stage),
+            Self::PinnedFetches => pinned_fetches(&mut stage),
         }
         stage.clear();
     }
@@ -286,4 +298,39 @@ fn only_child(stage: &mut Stage) {
     stage.link_only(&[(leader, laggard), (leader, holder)]);
     stage.wait(Duration::from_secs(5));
     stage.destroy(leader);
+}
+
+/// The parents' snapshots may take both of the lane's places for fetches, and wait there for the children's.
+fn pinned_fetches(stage: &mut Stage) {
+    let [leader, holder, laggard] = stage.members();
+    stage.silence_directory();
+    let parents = [SHARD, stage.split()];
+    stage.wait(Duration::from_secs(3));
+    let mut shards = parents.to_vec();
+    for parent in parents {
+        let range = stage.world.chronicle.groups[&parent].range;
+        let at = range.first + (range.last - range.first) / 2;
+        let (child, from) = (parent.child(at), stage.world.nodes());
+        stage.world.cuts.push(Cut { from, to: vec![laggard], only: Some(child) });
+        stage.world.order(parent, Step::Split(at));
+        shards.push(child);
+    }
+    stage.wait(MOMENT * 2);
+    stage.link_only(&[(leader, holder)]);
+    stage.wait(Duration::from_secs(3));
+    for _ in 0..200 {
+        let mint = stage.world.workload.new_mint();
+        stage.ask(leader, Question::Submit(mint));
+        stage.wait(Duration::from_millis(50));
+    }
+    stage.world.cuts.clear();
+    stage.silence_directory();
+    stage.wait(Duration::from_secs(60));
+    let server = stage.world.server_of(laggard).expect("it exists");
+    let statuses = stage.world.servers[server].lanes().flat_map(|lane| lane.statuses());
+    let behind: Vec<_> = statuses
+        .filter(|it| shards.contains(&it.group) && it.applied + 5 < stage.applied(it.group))
+        .map(|it| (it.group.to_string(), it.phase, it.applied, stage.applied(it.group)))
+        .collect();
+    assert!(behind.is_empty(), "still behind after 60 s: {behind:?}");
 }
