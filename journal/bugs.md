@@ -162,6 +162,11 @@ At c320691, 222,000 seeds failed twice, and a review found a third case.
 - **Slow, not stuck** (803460, which still fails). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
   run had over 500 payments of twelve inputs to make. They were accepted at a steady 15 a second or so, and 67 were left. No promise names that time. We left the limit alone.
 
+At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix could deadlock](overdue-children.md#one-lost-disk-could-destroy-a-child).
+
+- **The directory was never repaired** (1003454). It had two voters, both in one zone. Each in turn led, handed over to the other before repairing anything, and so
+  put a new planner in charge. A group that is short of voters is now repaired first (6e3daf3). That changes the seed's course, so its passing proves little.
+
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 

@@ -41,4 +41,7 @@ since the shard then refused for ever, but accepted payments were gone.
 Both are mended in 3af94c1. The attacks `discarded-birth` and `only-child` failed in 16 and 48 seeds of 100 before it. The price is that a parent neither cuts its log nor
 gains a member while its newborn child has no majority.
 
+**That fix could deadlock,** as the next check found. A lane fetches two snapshots at a time. Two pinned parents could take both places, and wait there for children that needed
+a place themselves. A pinned replica now neither starts a fetch nor counts as one (6e3daf3). The attack `pinned-fetches` failed in 9 seeds of 100 before.
+
 **What is left.** A node that has restarted and not caught up since must hear from every voter of the child, or be vouched for. So must one whose parent leapt over the split by a snapshot.
