@@ -14,7 +14,7 @@ mod snapshot;
 use std::{collections::VecDeque, time::Duration};
 
 use raft::eraftpb::{self, HardState, MessageType};
-use raft::{RawNode, SnapshotStatus, StateRole};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 use rand::RngExt;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, ReplicaId, Route};
@@ -188,6 +188,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         match message.msg_type {
             MessageType::MsgAppend => self.leaders_commit = message.commit,
+            MessageType::MsgHeartbeatResponse => self.skip_committed(&message),
             MessageType::MsgTimeoutNow if io.stopping => return,
             // Our leader has stepped down. Its last messages were not overtaken, and each that comes late would keep
             // us loyal to it, and deaf to every candidate, for another timeout.
@@ -209,6 +210,17 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
         let _ = self.raft.step(message);
+    }
+
+    /// A follower that refused our entries while it was blank may since have been born, and need no snapshot.
+    fn skip_committed(&mut self, reply: &eraftpb::Message) {
+        let raft = &mut self.raft.raft;
+        let stored = reply.commit.min(raft.raft_log.last_index());
+        if let Some(progress) = raft.mut_prs().get_mut(reply.from)
+            && progress.state == ProgressState::Probe
+        {
+            progress.next_idx = progress.next_idx.max(stored + 1);
+        }
     }
 
     /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
