@@ -167,6 +167,8 @@ At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix cou
 - **The directory was never repaired** (1003454). It had two voters, both in one zone. Each in turn led, handed over to the other before repairing anything, and so
   put a new planner in charge. A group that is short of voters is now repaired first (6e3daf3). That changes the seed's course, so its passing proves little.
 
+At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-child), fixed in 4b0d03b).
+
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 

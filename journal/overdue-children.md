@@ -44,4 +44,7 @@ gains a member while its newborn child has no majority.
 **That fix could deadlock,** as the next check found. A lane fetches two snapshots at a time. Two pinned parents could take both places, and wait there for children that needed
 a place themselves. A pinned replica now neither starts a fetch nor counts as one (6e3daf3). The attack `pinned-fetches` failed in 9 seeds of 100 before.
 
+**And in a second way** (seed 2078166, one of 221,000). A child split again before its first checkpoint, and so could make none. Its only live follower had refused entries while
+blank, and was then born. But the leader went on waiting for a snapshot to send it. A leader now goes by the commit index in a heartbeat's reply (4b0d03b). There is no attack for this.
+
 **What is left.** A node that has restarted and not caught up since must hear from every voter of the child, or be vouched for. So must one whose parent leapt over the split by a snapshot.
