@@ -169,6 +169,9 @@ At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix cou
 
 At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-child), fixed in 4b0d03b).
 
+At 4b0d03b, 226,000 seeds failed once. **Not fixed: a replica finished its own checkpoint before it fetched a snapshot** (3148029). Two voters of five were dead, so the shard needed it,
+and the checkpoint took over 9 s. An offer should abandon that checkpoint. We have not tried it.
+
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 
