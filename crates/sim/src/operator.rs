@@ -181,7 +181,7 @@ impl World {
         (0..self.servers.len()).for_each(|server| self.feed(server, group.lane_key(), Input::Order(order)));
     }
 
-    fn command(&mut self, tag: u64, command: Command) {
+    pub fn command(&mut self, tag: u64, command: Command) {
         if let Some(server) = self.any_running() {
             self.feed(server, 0, Input::Command(tag, command));
         }
