@@ -75,7 +75,7 @@ pub struct Lane<D: Disk + History> {
     stopping: bool,
     tick: Duration,
     next_tick: Now,
-    /// It has just told itself something, and has yet to act on it.
+    /// It has just told itself something and has yet to act on it, or a shard has work left over.
     again: bool,
     outbox: Vec<(NodeId, Message)>,
     strained_shards: Vec<GroupId>,
@@ -256,7 +256,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.outbox.push(replies_to(from, group, replies.collect(), self.is_strained));
     }
 
-    /// Does all that can be done now, and adds the effects to `output`.
+    /// Takes one turn, whose work is bounded, and adds the effects to `output`.
     pub fn poll(&mut self, now: Now, output: &mut Output) {
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
@@ -265,11 +265,14 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.poll_agent(now, output);
         self.poll_validator(now, output);
         self.deliver(now, output);
+        self.shards_mut().for_each(Shard::begin_turn);
         self.poll_host(now);
         self.again = self.deliver(now, output);
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.poll_validator(now, output);
         self.again |= self.deliver(now, output);
+        let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
+        self.again |= has_backlog;
         output.strained.append(&mut self.strained_shards);
         output.inspections.append(&mut self.inspections);
     }
@@ -283,6 +286,13 @@ impl<D: Disk + History + 'static> Lane<D> {
         let unsent = (self.again || !self.outbox.is_empty()).then_some(Now::ZERO);
         let others = [directory, unsent, Some(self.host.deadline()), Some(self.agent.deadline())];
         others.into_iter().flatten().fold(self.next_tick, Now::min)
+    }
+
+    fn shards_mut(&mut self) -> impl Iterator<Item = &mut Shard<D>> {
+        self.host.machines_mut().filter_map(|(_, machine)| match machine {
+            Group::Shard(shard) => Some(&mut **shard),
+            Group::Directory(_) => None,
+        })
     }
 
     fn tick(&mut self, now: Now) {

@@ -87,6 +87,16 @@ impl<H: History> Shard<H> {
         Ok(())
     }
 
+    /// Call it once in each turn of the lane. Between two calls a leader screens only so much.
+    pub fn begin_turn(&mut self) {
+        self.desk.iter_mut().for_each(|desk| desk.begin_turn(&self.book));
+    }
+
+    /// Whether it has work left for the next turn, which should then come at once.
+    pub fn has_backlog(&self) -> bool {
+        self.desk.as_ref().is_some_and(Desk::has_backlog)
+    }
+
     pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, Reply)>)> + use<H> {
         let from_desk = self.desk.as_mut().map(|desk| std::mem::take(&mut desk.replies));
         std::mem::take(&mut self.redirects).into_iter().chain(from_desk.into_iter().flatten())

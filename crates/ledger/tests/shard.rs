@@ -1,6 +1,8 @@
 //! One shard's rules, told as short stories. The simulator tells the long ones.
 
 mod support;
+#[path = "shard/work.rs"]
+mod work;
 
 use std::time::Duration;
 

@@ -11,6 +11,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "attempt: the ticket was dead",
     "checkpoint: abandoned",
     "checkpoint: finished",
+    "desk: a write waited for the next turn",
     "desk: parked requests evicted",
     "desk: parked requests sent on to the next leader",
     "desk: the log overruled the screening",

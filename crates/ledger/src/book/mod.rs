@@ -149,6 +149,22 @@ impl<H: History> Book<H> {
         }
     }
 
+    /// The first input from position `from` on whose parent belongs here and is neither seen nor `expected`.
+    /// `None` also if only [judging](Book::judge) the payment can say what it waits for.
+    pub(crate) fn unseen_parent(
+        &self,
+        payment: &Payment,
+        from: u16,
+        expected: impl Fn(&PaymentId) -> bool,
+    ) -> Option<u16> {
+        let id = Some(payment.id()).filter(|id| self.range.contains(id))?;
+        let inputs = (from..payment.input_count()).map(|position| (position, payment.input(position)));
+        let (position, obstacle) = inputs
+            .filter(|(_, input)| self.range.contains(&input.coin.payment))
+            .find_map(|(position, input)| Some((position, self.examine(&input, &id, &expected).err()?)))?;
+        (obstacle == Obstacle::ParentUnseen).then_some(position)
+    }
+
     pub fn read(&self, read: &Read) -> Reply {
         match read {
             _ if !self.range.contains(&read.address()) => Reply::Elsewhere,
@@ -193,10 +209,14 @@ impl<H: History> Book<H> {
                 false => Err(Obstacle::Stray),
             };
             surely_new |= matches!(examined, Ok(true) | Err(Obstacle::Held { .. }));
-            if let Err(obstacle) = examined
-                && fault.is_none_or(|(_, first)| obstacle.is_final() && !first.is_final())
-            {
-                fault = Some((position, obstacle));
+            match examined {
+                // No later input can change the answer, and each that is spent may cost a read from disk.
+                Err(obstacle) if obstacle.is_final() => {
+                    fault = Some((position, obstacle));
+                    break;
+                }
+                Err(obstacle) => fault = fault.or(Some((position, obstacle))),
+                Ok(_) => {}
             }
         }
         if !surely_new && self.record(&id).is_some() {

@@ -5,8 +5,10 @@
 //! one enters the log and the rest wait for it. A child waits for its parent, and enters right behind it.
 //! Screening is only a hint: every write is judged again when it is applied.
 
+mod backlog;
 mod parking;
 mod spenders;
+mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,8 +19,10 @@ use tollgate_probe::reached;
 use tollgate_replica::disk::History;
 use tollgate_topology::{ClientId, IdRange, Now};
 
+use self::backlog::Backlog;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
+use self::turn::Progress;
 use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write, entry};
 
 /// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
@@ -104,6 +108,7 @@ struct Pending {
     client: ClientId,
     empty_handed: bool,
     arrived: Now,
+    progress: Progress,
     write: Write,
 }
 
@@ -128,7 +133,9 @@ pub(crate) struct Desk {
     taking: HashMap<CoinId, PaymentId>,
     accepting: HashSet<PaymentId>,
     parking: Parking,
-    woken: VecDeque<Pending>,
+    backlog: Backlog,
+    /// Inputs screened in this turn.
+    screened: usize,
     open_reads: Vec<Waiter>,
     closed_reads: Vec<Waiter>,
     spenders: Spenders,
@@ -150,7 +157,8 @@ impl Desk {
             taking: HashMap::new(),
             accepting: HashSet::new(),
             parking: Parking::default(),
-            woken: VecDeque::new(),
+            backlog: Backlog::default(),
+            screened: 0,
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
             full: false,
@@ -171,17 +179,21 @@ impl Desk {
             },
             Op::Write(write) => {
                 let Request { client, empty_handed, .. } = request;
-                self.screen(book, Pending { caller, client, empty_handed, arrived: now, write }, true);
-                self.screen_woken(book);
+                let progress = Progress::New;
+                self.take_write(
+                    book,
+                    Pending { caller, client, empty_handed, arrived: now, progress, write },
+                );
             }
         }
     }
 
     /// Queues a write of the leader's own.
     pub fn write<H: History>(&mut self, now: Now, book: &Book<H>, write: Write) {
+        let (caller, client, progress) = (Caller(None), ClientId(0), Progress::New);
         self.enqueue(
             book.range(),
-            Pending { caller: Caller(None), client: ClientId(0), empty_handed: true, arrived: now, write },
+            Pending { caller, client, empty_handed: true, arrived: now, progress, write },
         );
     }
 
@@ -225,6 +237,13 @@ impl Desk {
         if is_new {
             let for_parent = matches!(awaited, Awaited::Parent(_));
             pending.caller.reply(&mut self.replies, Reply::Parked { for_parent });
+        }
+        self.park(pending, awaited, wait, reply);
+    }
+
+    fn park(&mut self, mut pending: Pending, awaited: Awaited, wait: Duration, reply: Reply) {
+        if let Reply::Refused { input, obstacle: Obstacle::ParentUnseen } = reply {
+            pending.progress = Progress::WaitedForParent(input);
         }
         self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
         if self.parking.bytes() > self.tuning.max_parked_bytes {
@@ -270,20 +289,13 @@ impl Desk {
         }
         if let Write::Commit { payment, .. } = &pending.write {
             self.accepting.insert(payment.id());
-            self.parking.wake(Awaited::Parent(payment.id()), &mut self.woken);
+            self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
         if let Write::Claim { ticket, .. } = pending.write {
             self.last_claim = Some(ticket);
         }
         self.queued_bytes += pending.write.size_bytes();
         self.queue.push_back(pending);
-    }
-
-    /// A loop, since each link of a chain wakes the next.
-    fn screen_woken<H: History>(&mut self, book: &Book<H>) {
-        while let Some(pending) = self.woken.pop_front() {
-            self.screen(book, pending, false);
-        }
     }
 
     pub fn has_proposal(&self) -> bool {
@@ -317,12 +329,12 @@ impl Desk {
             match self.apply_write(book, &pending.write) {
                 Reply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
                     reached("desk: the log overruled the screening");
-                    self.woken.push_back(pending);
+                    self.backlog.push(pending);
                 }
                 reply => pending.caller.reply(&mut self.replies, reply),
             }
         }
-        self.screen_woken(book);
+        self.screen_backlog(book);
     }
 
     fn apply_write<H: History>(&mut self, book: &mut Book<H>, write: &Write) -> Reply {
@@ -333,12 +345,12 @@ impl Desk {
         }
         let reply = book.apply(write);
         if let Write::Settle { coin } | Write::Release { coin, .. } = write {
-            self.parking.wake(Awaited::Coin(*coin), &mut self.woken);
+            self.parking.wake(Awaited::Coin(*coin), &mut self.backlog);
         }
         // The whole range of IDs, since a split may have come between queueing and applying.
         for (_, coin) in coins_taken(IdRange::ALL, write) {
             if self.taking.remove(&coin).is_some() {
-                self.parking.wake(Awaited::Coin(coin), &mut self.woken);
+                self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
             if let (Write::Commit { payment, .. }, Reply::Accepted) = (write, reply) {
                 self.spenders.remember(coin, payment.id());
@@ -352,15 +364,15 @@ impl Desk {
 
     /// After a split, some of those who wait belong elsewhere.
     pub fn screen_parked<H: History>(&mut self, book: &Book<H>) {
-        self.woken.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
+        self.backlog.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
         if self
-            .woken
+            .backlog
             .iter()
             .any(|pending| pending.write.address().is_some_and(|id| !book.range().contains(&id)))
         {
             reached("split: parked requests followed their range");
         }
-        self.screen_woken(book);
+        self.screen_backlog(book);
     }
 
     /// Tables that a burst has left far too large miss the cache at every use.
@@ -393,13 +405,12 @@ impl Desk {
         for waiter in std::mem::take(&mut self.closed_reads) {
             match waiter {
                 Waiter::Read(caller, read) => caller.reply(&mut self.replies, book.read(&read)),
-                Waiter::LastLook(pending) => match book.judge(&pending.write, |_| false) {
-                    Ok(()) => self.woken.push_back(pending),
-                    Err(reply) => pending.caller.reply(&mut self.replies, reply),
-                },
+                Waiter::LastLook(pending) => {
+                    self.backlog.push(Pending { progress: Progress::LastLook, ..pending })
+                }
             }
         }
-        self.screen_woken(book);
+        self.screen_backlog(book);
     }
 
     /// Sends everyone on to the next leader.
@@ -409,6 +420,7 @@ impl Desk {
         }
         let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
         let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
+        let writers = writers.chain(self.backlog.iter().map(|pending| pending.caller));
         let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
             Waiter::Read(caller, _) | Waiter::LastLook(Pending { caller, .. }) => caller,
         });
@@ -437,7 +449,7 @@ impl Desk {
     }
 
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
-        (self.queued_bytes, self.parking.bytes())
+        (self.queued_bytes, self.parking.bytes() + self.backlog.bytes())
     }
 }
 

@@ -1,6 +1,7 @@
 //! A leader with the clock and the log in the test's hands.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use tollgate_ledger::{Op, Reply, Request, Requester, Shard, Stale, Ticket, Tuning, Write};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
@@ -9,10 +10,18 @@ use tollgate_replica::disk::{History, Record};
 use tollgate_topology::{ClientId, IdRange, NodeId};
 
 #[derive(Clone, Default)]
-pub struct Rows(Rc<RefCell<BTreeMap<PaymentId, Record>>>);
+pub struct Rows(Rc<RefCell<BTreeMap<PaymentId, Record>>>, Rc<Cell<usize>>);
+
+impl Rows {
+    /// The look-ups since this was last asked. Judging an input whose coin is absent takes one.
+    pub fn take_lookups(&self) -> usize {
+        self.1.take()
+    }
+}
 
 impl History for Rows {
     fn get(&self, payment: &PaymentId) -> Option<Record> {
+        self.1.update(|lookups| lookups + 1);
         self.0.borrow().get(payment).copied()
     }
 
@@ -67,8 +76,9 @@ impl Leader {
         self.replies[call]
     }
 
-    /// One round of Raft: an entry is committed, and a batch of reads confirmed.
+    /// One turn of the lane and one round of Raft: an entry is committed, and a batch of reads confirmed.
     pub fn round(&mut self) {
+        self.shard.begin_turn();
         if self.shard.has_proposal() {
             self.log.push(self.shard.take_proposal());
             self.shard.apply(self.now, self.log.last().unwrap(), true);
