@@ -87,10 +87,15 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             reached("snapshot: turned to another lender");
             self.abandon_fetch(io);
         }
-        if self.fetch.is_some() || self.capture.is_some() || self.created > io.logged {
+        if self.fetch.is_some() || self.created > io.logged {
             return;
         }
         let Some(machine) = may_fetch(header.range) else { return };
+        // Our own checkpoint is of a state that the snapshot will replace, and may be paced to take minutes.
+        self.abandon_capture(io);
+        if self.capture.is_some() {
+            return;
+        }
         tracing::info!(group = %self.group, from = %lender.node, "fetching a snapshot");
         io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
         let stage = Stage::Asking { cursor: Cursor::State(0), due: io.now };
