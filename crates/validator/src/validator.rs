@@ -1,6 +1,6 @@
 //! Many tasks at once: attempts, look-ups, and the resolving of claims that others left behind.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
@@ -47,7 +47,8 @@ pub struct Validator {
     tuning: Tuning,
     tasks: Slab<Task>,
     started: u64,
-    resolving: BTreeSet<Stale>,
+    /// The place of the task that resolves each ticket.
+    resolving: BTreeMap<(PaymentId, Ticket), usize>,
     courier: Courier<Purpose>,
     lineup: Lineup<Errand<Purpose>>,
     tickets: Tickets,
@@ -69,7 +70,12 @@ enum Work {
     Coin,
     /// The coin is claimed, so it is spent if and only if its holder is accepted.
     Holder(payment::Output),
-    Resolve(Stale),
+    /// One question to the home does for all the coins that the ticket has claimed.
+    Resolve {
+        payment: PaymentId,
+        ticket: Ticket,
+        coins: BTreeSet<CoinId>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -120,15 +126,18 @@ impl Validator {
 
     /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
     /// it never gives the answer.
-    pub fn resolve(&mut self, now: Now, stale: Stale) {
-        if self.courier.is_down(now, stale.payment.prefix()) || !self.resolving.insert(stale) {
-            return;
+    pub fn resolve(&mut self, now: Now, Stale { coin, payment, ticket }: Stale) {
+        let task = self.resolving.get(&(payment, ticket)).map(|&place| &mut self.tasks[place].work);
+        if let Some(Work::Resolve { coins, .. }) = task {
+            coins.insert(coin);
+        } else if !self.courier.is_down(now, payment.prefix()) {
+            self.resolving.insert((payment, ticket), self.tasks.vacant_key());
+            self.start(now, 0, ClientId(0), |world| {
+                let op = Op::Write(Write::Abort { payment, ticket });
+                world.emit(Effect::Ask { call: Call::Abort(ticket), op, empty_handed: true });
+                Work::Resolve { payment, ticket, coins: [coin].into() }
+            });
         }
-        self.start(now, 0, ClientId(0), |world| {
-            let op = Op::Write(Write::Abort { payment: stale.payment, ticket: stale.ticket });
-            world.emit(Effect::Ask { call: Call::Abort(stale.ticket), op, empty_handed: true });
-            Work::Resolve(stale)
-        });
     }
 
     fn start(&mut self, now: Now, tag: u64, client: ClientId, begin: impl FnOnce(&mut Surroundings) -> Work) {
@@ -179,7 +188,7 @@ impl Validator {
         if over {
             match self.tasks.remove(place).work {
                 Work::Submit(attempt) => lineup.step_aside(attempt.payment(), |it| courier.ask(now, it)),
-                Work::Resolve(stale) => _ = self.resolving.remove(&stale),
+                Work::Resolve { payment, ticket, .. } => _ = self.resolving.remove(&(payment, ticket)),
                 _ => {}
             }
         }
@@ -266,14 +275,14 @@ impl Work {
                 *self = world.read(Read::Status(holder), Self::Holder(output));
                 return false;
             }
-            (&mut Self::Resolve(Stale { coin, .. }), Reply::Accepted) => {
+            (Self::Resolve { coins, .. }, Reply::Accepted) => {
                 reached("resolver: settled");
-                world.emit(Effect::Tell(Write::Settle { coin }));
+                coins.iter().for_each(|&coin| world.emit(Effect::Tell(Write::Settle { coin })));
                 return true;
             }
-            (&mut Self::Resolve(Stale { coin, ticket, .. }), Reply::Dead { .. }) => {
+            (&mut Self::Resolve { ticket, ref coins, .. }, Reply::Dead { .. }) => {
                 reached("resolver: released");
-                world.emit(Effect::Tell(Write::Release { coin, ticket }));
+                coins.iter().for_each(|&coin| world.emit(Effect::Tell(Write::Release { coin, ticket })));
                 return true;
             }
             _ => panic!("{reply:?} is no reply to {call:?}"),
@@ -288,7 +297,7 @@ impl Work {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(Answer::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve(_) => {}
+            Self::Resolve { .. } => {}
         }
         true
     }

@@ -132,6 +132,8 @@ pub(crate) struct Desk {
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
     taking: HashMap<CoinId, PaymentId>,
     accepting: HashSet<PaymentId>,
+    /// The coins that queued writes would settle.
+    settling: HashSet<CoinId>,
     parking: Parking,
     backlog: Backlog,
     /// Inputs screened in this turn.
@@ -156,6 +158,7 @@ impl Desk {
             last_claim: None,
             taking: HashMap::new(),
             accepting: HashSet::new(),
+            settling: HashSet::new(),
             parking: Parking::default(),
             backlog: Backlog::default(),
             screened: 0,
@@ -177,6 +180,9 @@ impl Desk {
                 }
                 _ => caller.reply(&mut self.replies, Reply::Busy(RetryReason::Overloaded)),
             },
+            // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
+            Op::Write(Write::Settle { coin })
+                if book.holder(&coin).is_none() || !self.settling.insert(coin) => {}
             Op::Write(write) => {
                 let Request { client, empty_handed, .. } = request;
                 let progress = Progress::New;
@@ -338,10 +344,9 @@ impl Desk {
     }
 
     fn apply_write<H: History>(&mut self, book: &mut Book<H>, write: &Write) -> Reply {
-        if let Write::Settle { coin } = write
-            && let Some(spender) = book.holder(coin)
-        {
-            self.spenders.remember(*coin, spender);
+        if let Write::Settle { coin } = write {
+            self.settling.remove(coin);
+            book.holder(coin).into_iter().for_each(|spender| self.spenders.remember(*coin, spender));
         }
         let reply = book.apply(write);
         if let Write::Settle { coin } | Write::Release { coin, .. } = write {
@@ -380,6 +385,7 @@ impl Desk {
         let room = 2 * self.queue.len() + 256;
         self.taking.shrink_to(room);
         self.accepting.shrink_to(room);
+        self.settling.shrink_to(room);
         if self.queue.capacity() > 4 * room {
             self.queue.shrink_to(room);
         }
