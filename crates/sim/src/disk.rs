@@ -80,6 +80,10 @@ impl Drive {
         self.image.clone()
     }
 
+    pub fn is_writing_checkpoint(&self, group: GroupId) -> bool {
+        self.unfinished.contains_key(&group)
+    }
+
     pub fn restore(&mut self, image: Image) {
         *self = Self { image, ..Self::default() };
     }

@@ -4,6 +4,9 @@
 //! come right afterwards. Planted bugs show that the attacks can succeed.
 
 mod crowd;
+mod resolver;
+mod snapshots;
+mod splits;
 mod stage;
 
 use std::time::Duration;
@@ -43,6 +46,14 @@ pub enum Attack {
     RevivalInTheDark,
     /// The longest log is on a disk that cannot be vouched for, and a voter is dead
     StrandedTail,
+    /// Nobody restarts: a follower is cut off over a split, and then one disk is lost
+    LeaptChild,
+    /// A follower hears from a split's child before it hears of the split
+    LateBirth,
+    /// A follower that is needed for a majority needs a snapshot, while it slowly writes a checkpoint
+    SlowCheckpoint,
+    /// The Commit of a payment with many claims waits in a slow log, until the resolver asks about it
+    SlowLog,
     /// A child needs the vote of one that missed the split, and the parent has no majority to tell it
     MissedSplit,
     /// A voter that stored the split starts the child blank, and then the leader's disk is lost
@@ -56,6 +67,7 @@ pub enum Attack {
 impl Attack {
     pub(crate) fn mix(self, dice: &mut Dice) -> Mix {
         let (replication, founders) = match self {
+            Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
             Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
@@ -66,7 +78,13 @@ impl Attack {
         if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
             crowd::make_room(&mut drawn);
         }
-        if matches!(self, Self::PinnedFetches) {
+        if matches!(self, Self::LateBirth | Self::SlowCheckpoint) {
+            snapshots::slow_down_checkpoints(&mut drawn);
+        }
+        if matches!(self, Self::SlowLog) {
+            drawn.tuning.ledger = resolver::impatient();
+        }
+        if matches!(self, Self::PinnedFetches | Self::LeaptChild) {
             drawn.most_lanes = 1;
             drawn.tuning.replica.min_checkpoint_log_bytes = 1_000;
         }
@@ -102,6 +120,10 @@ impl Attack {
             Self::Revival => revival(&mut stage),
             Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
             Self::StrandedTail => stranded_tail(&mut stage),
+            Self::LeaptChild => splits::leapt_child(&mut stage),
+            Self::LateBirth => splits::late_birth(&mut stage),
+            Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut stage),
+            Self::SlowLog => resolver::slow_log(&mut stage),
             Self::MissedSplit => missed_split(&mut stage),
             Self::DiscardedBirth => discarded_birth(&mut stage),
             Self::OnlyChild => only_child(&mut stage),
