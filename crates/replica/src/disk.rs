@@ -67,6 +67,16 @@ pub struct Header {
     pub position: Position,
     pub range: IdRange,
     pub membership: Membership,
+    pub open_split: Option<OpenSplit>,
+}
+
+/// A split whose child is not yet known to have committed an entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenSplit {
+    /// The child's first prefix.
+    pub at: u32,
+    /// The split's entry in the parent's log.
+    pub position: Position,
 }
 
 /// A part of a checkpoint, of about a mebibyte at most.

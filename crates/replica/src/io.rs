@@ -1,9 +1,9 @@
 //! What the replicas of one host share: the time, the outbox and the next write to the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
-use tollgate_topology::{GroupId, Incarnation, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 
 use crate::disk::LogWrite;
 use crate::greeting::Greetings;
@@ -22,6 +22,8 @@ pub(crate) struct Io<D> {
     pub bystanders: Vec<NodeId>,
     /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
     pub unreachable: BTreeSet<NodeId>,
+    /// A range that each shard has had whole during this start of the node. Any shard that begins inside one is new.
+    pub unsplit: BTreeMap<GroupId, IdRange>,
     pub outbox: Vec<(NodeId, Message)>,
     /// These will be log job number `sequence`.
     pub writes: Vec<LogWrite>,

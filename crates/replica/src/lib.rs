@@ -5,7 +5,7 @@
 //! - `greeting`, `rejoin`: a start is safe even when the disk has silently gone back in time;
 //! - `serve`: batched proposals, and reads that a quorum confirms;
 //! - `checkpoint`, `snapshot`: state is copied out piece by piece while entries go on being applied;
-//! - `moves`, and splits in `apply`: a group changes its members and its range through its own log.
+//! - `moves`, `split`: a group changes its members and its range through its own log.
 //!
 //! A [`Host`] takes messages, disk completions and the time, and gives messages back. It knows nothing of
 //! what the entries mean: that is up to each group's [`Machine`].

@@ -79,7 +79,8 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
         let (group, step) = (group(index / CHECKPOINT_JOBS), index % CHECKPOINT_JOBS);
         if step == 1 {
             let position = Position { term: 1, index };
-            let header = Header { position, range: IdRange::ALL, membership: Membership::default() };
+            let header =
+                Header { position, range: IdRange::ALL, membership: Membership::default(), open_split: None };
             disk.submit(Job::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {
             disk.submit(Job::FinishCheckpoint { group, token: 0 });

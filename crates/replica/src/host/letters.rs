@@ -10,7 +10,6 @@ use crate::message::{Body, Content, Letter, Raft, Testimony};
 use crate::replica::{Replica, Vitals};
 use crate::{Machine, Message};
 
-const MAX_EARLY_LETTERS: usize = 16;
 /// Each snapshot on its way in holds a second copy of at most one shard.
 const MAX_FETCHES: usize = 2;
 const MAX_PIECES_BEING_READ: usize = 16;
@@ -49,33 +48,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 reached("greeting: a letter of another start dropped");
                 self.io.greet(from, group);
             }
-            Body::Letter(letter) if self.awaits_birth(group) => {
-                if let Content::Question { round, .. } = letter.content {
-                    let testimony = self.testimony(group);
-                    self.io.reply(group, &letter, Content::Answer { round, testimony });
-                    return;
-                }
-                if self.early.len() == MAX_EARLY_LETTERS {
-                    self.early.pop_front();
-                }
-                self.early.push_back((from, Message { group, sender, sent_ms, body: Body::Letter(letter) }));
-            }
             Body::Letter(letter) => self.deliver(group, letter, sent_ms),
         }
-    }
-
-    /// The replica here that has yet to apply the split that creates `group`.
-    fn expecting(&mut self, group: GroupId) -> Option<&mut Replica<M, D>> {
-        let is_known = self.replicas.contains_key(&group) || self.tombstones.contains_key(&group);
-        let parent =
-            self.shard_covering(group.first()).filter(|_| group != GroupId::DIRECTORY && !is_known)?;
-        self.replicas.get_mut(&parent)
-    }
-
-    /// A child that is overdue starts blank, since it may have a majority while its parent has none.
-    fn awaits_birth(&mut self, group: GroupId) -> bool {
-        let now = self.io.now;
-        self.expecting(group).is_some_and(|parent| !parent.is_child_overdue(now))
     }
 
     fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
@@ -95,14 +69,13 @@ impl<M: Machine, D: Disk> Host<M, D> {
             {
                 return;
             }
-            self.create_blank(group, &letter);
+            self.create_blank(group, letter.to, letter.newborn);
         }
 
-        // A pinned replica can install nothing until its child has caught up, and must leave it room to fetch.
-        let fetches =
-            self.replicas.values().filter(|it| it.fetch.is_some() && !self.is_pinned(it.group)).count();
-        let has_room = fetches < MAX_FETCHES && !self.is_pinned(group);
         let io = &mut self.io;
+        let is_offer = matches!(&letter.content, Content::Raft(Raft(it)) if it.has_snapshot());
+        let has_room =
+            is_offer && self.replicas.values().filter(|it| it.fetch.is_some()).count() < MAX_FETCHES;
         let Some(replica) =
             self.replicas.get_mut(&group).filter(|it| it.id == letter.to && it.removed.is_none())
         else {
@@ -175,19 +148,17 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
-    /// For a new learner, or a child whose birth this node has missed. It takes the place of an older replica.
-    fn create_blank(&mut self, group: GroupId, letter: &Letter) {
-        let is_first = self.expecting(group).is_some_and(|parent| parent.has_applied_all_old_entries());
+    /// Every replica begins like this. It takes the place of an older one. A `newborn` was added to the group
+    /// during this start of the node.
+    pub(super) fn create_blank(&mut self, group: GroupId, id: ReplicaId, newborn: bool) {
         self.delete(group);
         self.tombstones.remove(&group);
         let log = Log::new(group, self.io.disk.clone(), Position::default());
-        let mut replica =
-            Replica::new(&mut self.io, group, &Vitals::at(letter.to, Position::default()), log, None);
-        if letter.newborn || is_first {
+        let mut replica = Replica::new(&mut self.io, group, &Vitals::at(id, Position::default()), log, None);
+        if newborn {
             replica.skip_rejoin();
-        } else {
-            reached("rejoin: a blank replica");
         }
+        replica.skip_rejoin_if_new(&self.io);
         self.io.writes.push(LogWrite::Clear(group));
         replica.save(&mut self.io);
         self.take_in(replica);

@@ -2,9 +2,7 @@
 //!
 //! Invariants:
 //! 1. A lane holds at most one replica or tombstone of a group.
-//! 2. A child without a checkpoint comes back by replay of its parent's log. So until it has one, the parent
-//!    is *pinned*: it keeps its old checkpoint and its log. It also stays so until the child has committed an
-//!    entry. A snapshot from after the split could otherwise replace the child's state on most of its nodes.
+//! 2. A replica that a child pins (see `split`) takes no checkpoint, installs no snapshot and is not deleted.
 //! 3. History stays while any replica here needs it, now or after a restart.
 
 mod letters;
@@ -19,9 +17,8 @@ use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, Route}
 pub use self::recover::Founding;
 use crate::disk::{Cursor, Disk, Done, Job, LogWrite};
 use crate::io::{Io, encode};
-use crate::log::Log;
 use crate::message::{Content, Letter};
-use crate::replica::{Birth, Replica, Saved, Tombstone, Vitals};
+use crate::replica::{Birth, Replica, Saved, Tombstone};
 use crate::{Machine, Message, Status};
 
 pub struct Host<M, D: Disk> {
@@ -33,8 +30,6 @@ pub struct Host<M, D: Disk> {
     /// The newest members of each group, as others tell it. Unlike a tombstone, it does not rest on this disk.
     hearsay: BTreeMap<GroupId, Membership>,
     next_tick: Now,
-    /// Letters for children that a replica here is about to give birth to.
-    early: VecDeque<(NodeId, Message)>,
     /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
     lending: BTreeMap<u64, (Letter, u64, Cursor)>,
     /// Groups whose checkpoint can go once this log job is synced.
@@ -122,6 +117,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             self.next_tick = now + self.io.tuning.tick;
             self.io.recent_log_bytes /= 1.0 + self.io.tuning.tick.as_secs_f64();
             self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.io));
+            self.close_splits();
             self.schedule_checkpoints();
             self.bury_removed();
             self.forget_history();
@@ -131,13 +127,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             replica.poll(&mut self.io);
             births.append(&mut replica.births);
         }
-        if !births.is_empty() {
-            births.into_iter().for_each(|birth| self.give_birth(birth));
-            // Only once all are here: a letter for a child that has left its parent would create it blank.
-            for (from, message) in std::mem::take(&mut self.early) {
-                self.receive(now, from, message);
-            }
-        }
+        births.into_iter().for_each(|birth| self.give_birth(birth));
         self.submit_writes();
         self.io.outbox.drain(..)
     }
@@ -230,28 +220,33 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     fn give_birth(&mut self, birth: Birth<M>) {
         let group = birth.group;
-        if self.replicas.contains_key(&group) || self.tombstones.contains_key(&group) {
-            if let Some(replica) = self.replicas.get_mut(&group) {
-                replica.take_birth(&mut self.io, birth);
-            }
-            return reached("split: the child was already here");
+        if !self.replicas.contains_key(&group) && !self.tombstones.contains_key(&group) {
+            let member = birth.state.membership.on(self.io.node).expect("a child has its parent's members");
+            self.create_blank(group, member.id, false);
         }
-        let id = birth.state.membership.on(self.io.node).expect("a child has its parent's members").id;
-        let (is_first, base) = (birth.is_first, birth.state.applied);
-        let log = Log::new(group, self.io.disk.clone(), base);
-        let mut replica = Replica::new(&mut self.io, group, &Vitals::at(id, base), log, Some(birth.state));
-        replica.parent = birth.parent;
-        replica.save(&mut self.io);
-        if birth.should_lead {
-            replica.stand_eagerly(&self.io);
+        // If the child has already left this node, nothing else would free its share of the parent's history.
+        self.unneeded.extend(birth.parent.map(|_| birth.state.range));
+        if let Some(replica) = self.replicas.get_mut(&group) {
+            replica.take_birth(&mut self.io, birth);
         }
-        if is_first {
-            replica.skip_rejoin();
-            replica.stand_if_eager();
-        } else if birth.parent.is_some() {
-            reached("split: the child must rejoin");
+    }
+
+    /// A child has committed an entry if its replica here has applied one, or if it has changed its members.
+    fn close_splits(&mut self) {
+        let has_born_child = |parent: &&Replica<M, D>| {
+            let (Some(split), Some(members)) = (parent.open_split(), parent.membership()) else {
+                return false;
+            };
+            let child = parent.group.child(split.at);
+            let state = self.replicas.get(&child).and_then(|it| it.state.as_ref());
+            state.is_some_and(|state| state.applied.index > split.position.index)
+                || self.membership(child).version > members.version
+        };
+        let parents: Vec<GroupId> =
+            self.replicas.values().filter(has_born_child).map(|it| it.group).collect();
+        for group in parents {
+            self.replicas.get_mut(&group).expect("it was just listed").close_split(&self.io);
         }
-        self.take_in(replica);
     }
 
     fn take_in(&mut self, mut replica: Replica<M, D>) {

@@ -53,6 +53,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             greetings: Default::default(),
             bystanders: Vec::new(),
             unreachable: Default::default(),
+            unsplit: BTreeMap::new(),
             outbox: Vec::new(),
             writes: Vec::new(),
             sequence: 1,
@@ -70,7 +71,6 @@ impl<M: Machine, D: Disk> Host<M, D> {
             tombstones: BTreeMap::new(),
             hearsay: BTreeMap::new(),
             next_tick: now,
-            early: Default::default(),
             lending: BTreeMap::new(),
             burials: Default::default(),
             unneeded: Vec::new(),
@@ -105,7 +105,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
         }
 
-        let mut overdue = Vec::new();
+        let mut for_blanks = Vec::new();
         while let Some(birth) = births.pop() {
             let born_before =
                 stateless.get(&birth.group).is_some_and(|it| it.vitals.base == birth.state.applied);
@@ -116,7 +116,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 replica.parent = birth.parent;
                 births.append(&mut replica.births);
             } else if stateless.contains_key(&birth.group) {
-                overdue.push(birth);
+                for_blanks.push(birth);
             } else {
                 self.give_birth(birth);
             }
@@ -131,14 +131,14 @@ impl<M: Machine, D: Disk> Host<M, D> {
             replica.save(&mut self.io);
             self.replicas.insert(group, replica);
         }
-        overdue.into_iter().for_each(|birth| self.give_birth(birth));
+        for_blanks.into_iter().for_each(|birth| self.give_birth(birth));
         Ok(())
     }
 
     fn load(&self, group: GroupId, header: &Header) -> Result<State<M>, Corrupt> {
         let mut machine = (self.blank)(group, header.range);
         self.io.disk.load_checkpoint(group, &mut |piece| machine.restore_piece(piece))?;
-        Ok(State::new(machine, header.range, header.membership.clone(), header.position))
+        Ok(State::restored(machine, header))
     }
 
     /// Joins a state to its log, and applies what the log holds beyond it.
@@ -179,6 +179,6 @@ impl<M> Founding<M> {
     fn into_birth(self, node: NodeId) -> Birth<M> {
         let Route { group, range, membership, leader, .. } = self.route;
         let state = State::new(self.machine, range, membership, FOUNDED_AT);
-        Birth { group, parent: None, state, is_first: false, should_lead: leader == Some(node) }
+        Birth { group, parent: None, state, should_lead: leader == Some(node) }
     }
 }

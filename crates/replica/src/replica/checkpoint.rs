@@ -59,8 +59,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     pub fn begin_capture(&mut self, io: &mut Io<D>) {
         let state = self.state.as_mut().expect("a blank replica needs no checkpoint");
-        let header =
-            Header { position: state.applied, range: state.range, membership: state.membership.clone() };
+        let header = state.header();
         io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
         // A random head start keeps replicas that grow alike from all writing at once.

@@ -10,19 +10,20 @@ mod rejoin;
 mod saved;
 mod serve;
 mod snapshot;
+mod split;
 
 use std::{collections::VecDeque, time::Duration};
 
 use raft::eraftpb::{self, HardState, MessageType};
-use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+use raft::{RawNode, SnapshotStatus, StateRole};
 use rand::RngExt;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, ReplicaId, Route};
 
-pub(crate) use self::apply::Birth;
 pub(crate) use self::saved::{Saved, Tombstone, Vitals};
+pub(crate) use self::split::Birth;
 use self::{checkpoint::Capture, rejoin::Standing, serve::Serving, snapshot::Fetch};
-use crate::disk::{Disk, LogWrite, Position};
+use crate::disk::{Disk, Header, LogWrite, OpenSplit, Position};
 use crate::io::{Io, decode, encode};
 use crate::log::Log;
 use crate::message::{Content, Letter, Raft};
@@ -42,12 +43,10 @@ pub(crate) struct Replica<M, D: Disk> {
     heard: Membership,
     /// Proof that this replica was removed. It does nothing more, and the host will bury it.
     pub removed: Option<Membership>,
-    /// The shard here whose log holds this one's birth, and at which index.
-    pub parent: Option<(GroupId, u64)>,
+    /// The shard here whose log holds this one's birth.
+    pub parent: Option<GroupId>,
     /// Children that the host has yet to take in.
     pub births: Vec<Birth<M>>,
-    /// Since when a child has had letters here, with no leader to tell this replica of the split.
-    child_awaited_since: Option<Now>,
     /// The log job that first recorded this replica.
     created: u64,
     unsynced: VecDeque<Unsynced>,
@@ -73,6 +72,7 @@ pub(crate) struct State<M> {
     pub range: IdRange,
     pub membership: Membership,
     pub applied: Position,
+    pub open_split: Option<OpenSplit>,
     /// The range with which a restart would begin. It is wider until a split is checkpointed.
     pub restart_range: IdRange,
     /// Applied since the last checkpoint began.
@@ -81,7 +81,17 @@ pub(crate) struct State<M> {
 
 impl<M> State<M> {
     pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
-        Self { machine, range, membership, applied, restart_range: range, log_bytes: 0 }
+        Self { machine, range, membership, applied, open_split: None, restart_range: range, log_bytes: 0 }
+    }
+
+    pub fn restored(machine: M, header: &Header) -> Self {
+        let state = Self::new(machine, header.range, header.membership.clone(), header.position);
+        Self { open_split: header.open_split, ..state }
+    }
+
+    fn header(&self) -> Header {
+        let Self { applied: position, range, open_split, .. } = *self;
+        Header { position, range, membership: self.membership.clone(), open_split }
     }
 }
 
@@ -136,7 +146,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             removed: None,
             parent: None,
             births: Vec::new(),
-            child_awaited_since: None,
             created: io.sequence,
             unsynced: VecDeque::new(),
             election_ticks: draw_election_ticks(io),
@@ -151,7 +160,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub fn stand_eagerly(&mut self, io: &Io<D>) {
+    fn stand_eagerly(&mut self, io: &Io<D>) {
         self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
     }
 
@@ -183,12 +192,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if let Some(serving) = &mut self.serving {
             serving.heard.insert(from, io.now);
         }
-        if is_from_leader(&message) {
-            self.child_awaited_since = None;
-        }
         match message.msg_type {
             MessageType::MsgAppend => self.leaders_commit = message.commit,
-            MessageType::MsgHeartbeatResponse => self.skip_committed(&message),
             MessageType::MsgTimeoutNow if io.stopping => return,
             // Our leader has stepped down. Its last messages were not overtaken, and each that comes late would keep
             // us loyal to it, and deaf to every candidate, for another timeout.
@@ -202,6 +207,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             }
             MessageType::MsgSnapshot => {
                 let header = decode(&message.get_snapshot().data);
+                self.commit_open_split(&header);
                 if self.needs(&header) {
                     return self.begin_fetch(io, from, header, may_fetch);
                 }
@@ -210,17 +216,6 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
         let _ = self.raft.step(message);
-    }
-
-    /// A follower that refused our entries while it was blank may since have been born, and need no snapshot.
-    fn skip_committed(&mut self, reply: &eraftpb::Message) {
-        let raft = &mut self.raft.raft;
-        let stored = reply.commit.min(raft.raft_log.last_index());
-        if let Some(progress) = raft.mut_prs().get_mut(reply.from)
-            && progress.state == ProgressState::Probe
-        {
-            progress.next_idx = progress.next_idx.max(stored + 1);
-        }
     }
 
     /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
@@ -243,7 +238,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if self.removed.is_some() {
             return;
         }
+        self.skip_rejoin_if_new(io);
         self.tick_rejoin(io);
+        self.note_unsplit_range(io);
         self.tick_fetch(io);
         if !self.is_active() {
             return;
@@ -269,7 +266,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.tick_moves(io);
     }
 
-    pub fn stand_if_eager(&mut self) {
+    fn stand_if_eager(&mut self) {
         let raft = &self.raft.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.eager_ticks = 0;

@@ -56,7 +56,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// Returns false if the step has to wait to hear from somebody.
     fn obey(&mut self, io: &mut Io<D>, (step, since): (Step, Now), membership: &Membership) -> bool {
         let replica_on = |node| membership.on(node).map(|member| member.id);
+        let (range, is_splitting) =
+            (self.state.as_ref().expect("it leads").range, self.open_split().is_some());
         match step {
+            Step::Move { .. } | Step::Drop(_) | Step::Split(_) if is_splitting => return false,
             Step::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
                 let Some(during) = io.greetings.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR)) else {
                     io.greet(to, self.group);
@@ -79,7 +82,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                     self.raft.transfer_leader(heir.to_raft());
                 }
             }
-            Step::Split(at) if !membership.is_moving() => self.propose_change(Change::Split { at }),
+            Step::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
+                self.propose_change(Change::Split { at })
+            }
             Step::Move { .. } | Step::Split(_) => {}
         }
         true

@@ -121,7 +121,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             raft.raft_log.entries(raft.raft_log.applied + 1, None, GetEntriesContext::empty(false));
         for entry in unapplied.expect("unapplied entries are kept") {
             match Change::of(&entry) {
-                None | Some(Change::Split { .. }) => {}
+                None | Some(Change::Split { .. } | Change::Born) => {}
                 Some(change) if entry.index <= committed.index => {
                     changed(&mut membership, change, Position { term: entry.term, index: entry.index });
                 }
@@ -272,6 +272,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                 raft.vote = raft.id;
             }
             self.standing.horizon = Some(horizon);
+            if self.state.is_none() {
+                reached("rejoin: a blank replica");
+            }
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
         self.standing.fence = (fence > own.last).then_some(fence);

@@ -163,10 +163,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
     pub fn finish_fetch(&mut self, io: &Io<D>) {
         let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.stage == Stage::Complete) else { return };
-        if !self.needs(&fetch.header) {
+        let (header, token) = (fetch.header.clone(), fetch.token);
+        if !self.needs(&header) {
             return self.abandon_fetch(io);
+        } else if self.commit_open_split(&header) {
+            return;
         }
-        io.disk.submit(Job::FinishCheckpoint { group: self.group, token: fetch.token });
+        io.disk.submit(Job::FinishCheckpoint { group: self.group, token });
         self.stop_serving(io);
         self.fetch.as_mut().expect("it is complete").stage = Stage::Installing;
     }
@@ -177,8 +180,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         };
         reached(if self.state.is_some() { "snapshot: replaced a state" } else { "snapshot: filled a blank" });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
-        let state = State::new(machine, header.range, header.membership.clone(), header.position);
-        self.begin_anew(io, state, Some(header));
+        self.begin_anew(io, State::restored(machine, &header), Some(header));
     }
 
     /// Starts Raft on committed state, with an empty log. The term and the vote stay.
@@ -190,7 +192,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.state = Some(state);
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
-        self.unsynced = [Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() }].into();
+        // The new Raft knows none of the old one's writes, but a vote that waits for one is still good.
+        self.unsynced.iter_mut().for_each(|write| write.ready = 0);
+        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
     }
 
     /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.

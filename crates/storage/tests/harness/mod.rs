@@ -163,7 +163,12 @@ pub fn entry(index: u64, fill: u8, bytes: usize) -> Entry {
 }
 
 pub fn header(index: u64, range: IdRange) -> Header {
-    Header { position: Position { term: 1, index }, range, membership: Membership::default() }
+    Header {
+        position: Position { term: 1, index },
+        range,
+        membership: Membership::default(),
+        open_split: None,
+    }
 }
 
 pub fn state(fill: u8, bytes: usize) -> Piece {

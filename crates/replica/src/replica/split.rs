@@ -1,0 +1,140 @@
+//! Splitting a shard in two, so that neither half ever waits for the other's majority.
+//!
+//! A split is two entries in the parent's log. `Split` hands the upper part of the state to the child, on each
+//! node as it applies the entry. `Born` says that the child has committed an entry, so that a majority holds its
+//! state. In between the split is *open*, and the parent changes neither its members nor its range.
+//!
+//! Invariants:
+//! 1. A child's replica starts blank, at its first letter or at the split, and the split fills it. One that is
+//!    never filled gets a snapshot, like any other.
+//! 2. While the split is open, a node that has stored `Split` does not lose the child's state. A checkpoint names
+//!    the open split, and a follower applies it before it installs that checkpoint.
+//! 3. A child without a checkpoint comes back by replay of its parent's log. So until it has one, the parent is
+//!    *pinned*: it keeps its old checkpoint and its log. That takes only the local disk.
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use tollgate_probe::reached;
+use tollgate_topology::GroupId;
+
+use super::apply::Change;
+use super::{Replica, State};
+use crate::Machine;
+use crate::disk::{Disk, Header, OpenSplit};
+use crate::io::Io;
+
+/// A group that comes into being with its state whole: a founding one, or the child of a split.
+pub(crate) struct Birth<M> {
+    pub group: GroupId,
+    pub parent: Option<GroupId>,
+    pub state: State<M>,
+    pub should_lead: bool,
+}
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    pub(super) fn split(&mut self, io: &mut Io<D>, at: u32) {
+        reached("split: applied");
+        self.abandon_capture(io);
+        let state = self.state.as_mut().expect("it applies entries");
+        assert!(state.open_split.is_none() && !state.membership.is_moving(), "one change at a time");
+        let (lower, upper) = state.range.split(at).expect("the leader checked the split");
+        state.range = lower;
+        state.open_split = Some(OpenSplit { at, position: state.applied });
+        self.births.push(Birth {
+            group: self.group.child(at),
+            parent: Some(self.group),
+            state: State::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
+            should_lead: self.serving.is_some(),
+        });
+        self.raft.store().checkpoint_wanted.set(true);
+        // A restart finds the child by replaying this entry, so the disk must know that it is committed.
+        self.save(io);
+        if self.serving.is_some() {
+            // The child can commit nothing until a follower has split too.
+            self.raft.raft.bcast_append();
+        }
+    }
+
+    /// Fills this replica, if it is still blank.
+    pub fn take_birth(&mut self, io: &mut Io<D>, birth: Birth<M>) {
+        let is_blank = self.state.is_none() && self.removed.is_none() && !self.is_installing();
+        if !is_blank || !birth.state.membership.includes(self.id) {
+            return reached("split: the child was already here");
+        }
+        let (leader, index) = (self.raft.raft.leader_id, birth.state.applied.index);
+        self.abandon_fetch(io);
+        (self.parent, self.created) = (birth.parent, io.sequence);
+        self.begin_anew(io, birth.state, None);
+        if leader != raft::INVALID_ID {
+            // Acknowledged as a snapshot would be, or the leader would go on to prepare one.
+            reached("split: filled a child that had a leader");
+            let (from, term, msg_type) =
+                (self.id.to_raft(), self.raft.raft.term, MessageType::MsgAppendResponse);
+            self.send_raft(
+                io,
+                Message { msg_type, from, to: leader, term, index, ..Message::default() },
+                true,
+            );
+        }
+        if birth.should_lead {
+            self.stand_eagerly(io);
+        }
+        self.skip_rejoin_if_new(io);
+        if self.is_active() {
+            self.stand_if_eager();
+        } else if self.parent.is_some() {
+            reached("split: the child must rejoin");
+        }
+    }
+
+    /// Whether this replica would come back from `parent`'s log after a restart.
+    pub fn pins(&self, parent: GroupId) -> bool {
+        self.parent == Some(parent) && self.raft.store().checkpoint.is_none()
+    }
+
+    pub fn open_split(&self) -> Option<OpenSplit> {
+        self.state.as_ref()?.open_split
+    }
+
+    /// For when the child has committed an entry. Does nothing unless this replica leads.
+    pub fn close_split(&mut self, io: &Io<D>) {
+        self.stop_serving_if_deposed(io);
+        if self.serving.is_some() && !self.raft.raft.has_pending_conf() {
+            self.propose_change(Change::Born);
+        }
+    }
+
+    /// Takes the checkpoint's open split as committed. Returns whether it is in this log, and yet to be applied.
+    pub(super) fn commit_open_split(&mut self, header: &Header) -> bool {
+        let Some(OpenSplit { position, .. }) = header.open_split else {
+            return false;
+        };
+        let raft = &mut self.raft.raft;
+        if raft.raft_log.maybe_commit(position.index, position.term) {
+            reached("split: learned of from a snapshot");
+            if raft.state != StateRole::Follower {
+                // Its votes may not do for a membership that it is about to apply.
+                raft.become_follower(raft.term, raft::INVALID_ID);
+            }
+        }
+        raft.raft_log.applied < position.index && position.index <= raft.raft_log.committed
+    }
+
+    /// Notes the range, once every entry that was committed before this start of the node is applied.
+    pub(super) fn note_unsplit_range(&self, io: &mut Io<D>) {
+        if let Some(state) = &self.state
+            && self.group != GroupId::DIRECTORY
+            && self.standing.is_news(state.applied.index + 1)
+        {
+            io.unsplit.entry(self.group).or_insert(state.range);
+        }
+    }
+
+    /// A shard that was split off during this start of the node has no earlier start whose promises it could forget.
+    pub fn skip_rejoin_if_new(&mut self, io: &Io<D>) {
+        let is_new = || io.unsplit.values().any(|range| range.split(self.group.first()).is_some());
+        if !self.standing.has_joined() && self.group != GroupId::DIRECTORY && is_new() {
+            self.skip_rejoin();
+        }
+    }
+}
