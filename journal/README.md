@@ -10,7 +10,8 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
-- [overdue-children.md](overdue-children.md): a new shard that has a majority while its parent has none.
+- [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
+- [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
 
 ## Finding out whether it is
 

@@ -159,8 +159,9 @@ At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s.
 At c320691, 222,000 seeds failed twice, and a review found a third case.
 
 - **One lost disk could destroy a new shard,** in [two ways](overdue-children.md#one-lost-disk-could-destroy-a-child) (607470, and the review). Fixed in 3af94c1.
-- **Slow, not stuck** (803460, which still fails). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
+- **Slow, not stuck** (803460). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
   run had over 500 payments of twelve inputs to make. They were accepted at a steady 15 a second or so, and 67 were left. No promise names that time. We left the limit alone.
+  Later we found that [the resolver was filling the slow log](splits.md#two-seeds-that-we-had-left-failing), and the seed passes.
 
 At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix could deadlock](overdue-children.md#one-lost-disk-could-destroy-a-child).
 
@@ -169,8 +170,8 @@ At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix cou
 
 At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-child), fixed in 4b0d03b).
 
-At 4b0d03b, 226,000 seeds failed once. **Not fixed: a replica finished its own checkpoint before it fetched a snapshot** (3148029). Two voters of five were dead, so the shard needed it,
-and the checkpoint took over 9 s. An offer should abandon that checkpoint. We have not tried it.
+At 4b0d03b, 226,000 seeds failed once. **A replica finished its own checkpoint before it fetched a snapshot** (3148029). Two voters of five were dead, so the shard needed it,
+and the checkpoint took over 9 s. An offer now [abandons that checkpoint](splits.md#two-seeds-that-we-had-left-failing).
 
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.

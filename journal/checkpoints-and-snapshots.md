@@ -37,7 +37,7 @@ from this pass or from the one before the crash.
 ## A split that writes nothing
 
 A split only hands over slots in memory. The child's state on disk is then its parent's old checkpoint and log, so the parent is
-pinned until the child has written a checkpoint. A founding shard is treated as a child of nothing, by the same code.
+pinned until the child has written a checkpoint. A founding shard is treated as a child of nothing, by the same code. [splits.md](splits.md) has the rest.
 
 The child stays on its parent's lane, which is why a group's name holds a lane key. Handing a live replica to another thread would
 balance lanes better, at the cost of a second protocol inside the node.

@@ -1,5 +1,8 @@
 # A child that cannot wait for its parent
 
+**Superseded by [splits.md](splits.md).** The timer, the wait for the child's majority, the exemption for fetches and the rule about heartbeats that
+this entry describes are all gone. Its attacks remain.
+
 Seed 14979 kept a claim for over 10 s although both of its shards had a majority. One was a child with three of five voters there. But one of the three had
 not applied the split, so it had no replica of the child, and letters for it waited for a birth. Only a leader of the parent could bring that about, and the
 parent was midway through a move and had three voters of six. Promise 3 excuses no such wait.

@@ -322,7 +322,7 @@ fn only_child(stage: &mut Stage) {
     stage.destroy(leader);
 }
 
-/// The parents' snapshots may take both of the lane's places for fetches, and wait there for the children's.
+/// The parents' snapshots may take both of the lane's places for fetches, so they must not wait there for the children's.
 fn pinned_fetches(stage: &mut Stage) {
     let [leader, holder, laggard] = stage.members();
     stage.silence_directory();
