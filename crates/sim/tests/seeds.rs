@@ -44,6 +44,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "snapshot: replaced a state",
     "snapshot: turned to another lender",
     "split: claims went with the child",
+    "split: filled a child that had a leader",
     "split: parked requests followed their range",
     "split: the child must rejoin",
     "validator: a late grant released",
