@@ -1,43 +1,62 @@
 //! The unspent coins of a range, in memory.
 //!
-//! Each slot has pages and an index of its own, so nothing ever grows in one long step, and a
-//! split hands over whole slots. A capture walks the slots in order. Changes to a slot that it has not
-//! reached are noted, and undone in the copy, so the copy is of one moment though the shard never stops.
+//! They lie in *parts*, each with pages and an index of its own. A part is nearly always a whole slot. Clients
+//! can put any number of coins in one slot, so a part that grows too large is halved, by ID. No step copies more
+//! than one part: not growing, packing, splitting or capturing.
+//!
+//! A capture walks the parts in order. Changes to a part that it has not reached are noted, and undone in the
+//! copy, so the copy is of one moment though the shard never stops.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::ops::Bound::{Excluded, Unbounded};
 
-use hashbrown::{DefaultHashBuilder, HashMap};
-use tollgate_payment::{CoinId, Output};
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
+use tollgate_payment::{CoinId, Output, PaymentId};
 use tollgate_topology::IdRange;
 
-use super::slot::{self, Coin, HOLE, Slot, hash, id_of, output_of};
+use super::slot::{self, Coin, Slot, hash, id_of};
 
 const WARM_AT_ONCE: usize = 64;
+/// About 2.4 MB. Evenly spread coins reach it only in a ledger of two billion.
+const MOST_COINS_IN_A_PART: u64 = if cfg!(test) { 8 } else { 1 << 15 };
 
 #[derive(Clone)]
 pub(super) struct Coins {
     first_slot: u16,
+    /// The first part of each slot.
     slots: Vec<Slot>,
+    /// The other parts, each under the lowest ID that belongs in it.
+    later_parts: BTreeMap<CoinId, Slot>,
     count: u64,
     /// Seeded at random, since clients can grind IDs. Nothing that is replicated depends on it.
     hasher: DefaultHashBuilder,
     capture: Option<Capture>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Capture {
-    next_slot: usize,
-    /// For slots not yet reached: what each position held before it first changed, oldest first.
-    undo: HashMap<usize, Vec<(u32, Coin)>>,
-    /// Copied out of a slot and not yet handed on.
+    /// Where the next part to be copied starts.
+    next: Option<CoinId>,
+    /// For parts not yet reached, by their starts.
+    changes: HashMap<CoinId, Changes>,
+    /// Copied out of a part and not yet handed on.
     copied: Vec<Coin>,
+}
+
+/// A coin that has both come and gone is in neither, so neither outgrows a part.
+#[derive(Clone, Default)]
+struct Changes {
+    created: HashSet<CoinId>,
+    spent: Vec<Coin>,
 }
 
 impl Coins {
     pub fn new(range: IdRange) -> Self {
         let (first_slot, last_slot) = (slot_of(range.first), slot_of(range.last));
         let slots = (first_slot..=last_slot).map(|_| Slot::default()).collect();
-        Self { first_slot, slots, count: 0, hasher: DefaultHashBuilder::default(), capture: None }
+        let (later_parts, hasher) = Default::default();
+        Self { first_slot, slots, later_parts, count: 0, hasher, capture: None }
     }
 
     pub fn count(&self) -> u64 {
@@ -45,7 +64,7 @@ impl Coins {
     }
 
     pub fn get(&self, id: &CoinId) -> Option<Output> {
-        self.slots[self.slot_number(id)].get(hash(&self.hasher, id), id)
+        self.part(id).get(hash(&self.hasher, id), id)
     }
 
     /// Brings into the cache what finding or creating these coins will touch. Each costs several misses, one
@@ -55,7 +74,7 @@ impl Coins {
             let mut places = [(&self.slots[0], 0); WARM_AT_ONCE];
             let places = &mut places[..ids.len()];
             for (place, id) in places.iter_mut().zip(ids) {
-                *place = (&self.slots[self.slot_number(id)], hash(&self.hasher, id));
+                *place = (self.part(id), hash(&self.hasher, id));
             }
             black_box(places.iter().fold(0, |any, &(slot, hash)| any ^ slot.touch_index(hash)));
             places.iter_mut().for_each(|(slot, found)| *found = slot.likely_position(*found));
@@ -70,87 +89,100 @@ impl Coins {
     /// The coin must not be here already.
     pub fn insert_coin(&mut self, coin: &Coin) {
         let id = id_of(coin);
-        let number = self.slot_number(&id);
-        let position = self.slots[number].insert(hash(&self.hasher, &id), coin);
         self.count += 1;
-        self.note_change(number, position, &HOLE);
+        if let Some(changes) = self.changes_mut(&id) {
+            changes.created.insert(id);
+        }
+        let (part, hasher) = self.part_mut(&id);
+        part.insert(hash(hasher, &id), coin);
+        if part.count() > MOST_COINS_IN_A_PART {
+            let middle = median_id(part.coins()).expect("it is not empty");
+            self.divide(middle);
+        }
     }
 
     /// Returns whether the coin was here.
     pub fn remove(&mut self, id: &CoinId) -> bool {
-        let number = self.slot_number(id);
-        let slot = &mut self.slots[number];
-        let Some((position, coin)) = slot.remove(hash(&self.hasher, id), id) else { return false };
-        if self.capture.is_none() && slot.has_many_holes() {
-            *slot = Slot::of(slot.coins(), &self.hasher);
+        let (part, hasher) = self.part_mut(id);
+        let Some(coin) = part.remove(hash(hasher, id), id) else { return false };
+        if part.has_many_holes() {
+            *part = Slot::of(part.coins(), hasher);
         }
         self.count -= 1;
-        self.note_change(number, position, &coin);
+        if let Some(changes) = self.changes_mut(id)
+            && !changes.created.remove(id)
+        {
+            changes.spent.push(coin);
+        }
         true
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Coin> {
-        self.slots.iter().filter(|slot| slot.count() > 0).flat_map(Slot::coins)
+        self.parts().filter(|part| part.count() > 0).flat_map(Slot::coins)
     }
 
     /// Gives up the coins whose prefix is `at` or more.
     pub fn split(&mut self, at: u32) -> Self {
         assert!(self.capture.is_none(), "a capture is abandoned before a split");
-        let mut slots = self.slots.split_off(usize::from(slot_of(at) - self.first_slot));
-        if at as u16 != 0 {
-            let shared = std::mem::take(&mut slots[0]);
-            self.slots.push(Slot::of(shared.coins().filter(|coin| prefix_of(coin) < at), &self.hasher));
-            slots[0] = Slot::of(shared.coins().filter(|coin| prefix_of(coin) >= at), &self.hasher);
+        let (start, is_inside_slot) = (lowest_id(at), at as u16 != 0);
+        if self.start_of_part(&start) != start {
+            self.divide(start);
         }
-        let count = slots.iter().map(Slot::count).sum();
-        self.count -= count;
-        Self { first_slot: slot_of(at), slots, count, hasher: self.hasher.clone(), capture: None }
+        let mut later_parts = self.later_parts.split_off(&start);
+        let whole_slots = self.slots.split_off(self.slot_number(&start) + usize::from(is_inside_slot));
+        let slots = later_parts.remove(&start).into_iter().chain(whole_slots).collect();
+        let hasher = self.hasher.clone();
+        let mut upper = Self { first_slot: slot_of(at), slots, later_parts, count: 0, hasher, capture: None };
+        upper.count = upper.parts().map(Slot::count).sum();
+        self.count -= upper.count;
+        upper
     }
 
     /// A prefix with about half the coins below it: the start of a slot, unless there is only one.
     pub fn median(&self) -> Option<u32> {
-        if let [only] = &self.slots[..] {
-            let sample = only.coins().step_by(only.count() as usize / 256 + 1);
-            let mut prefixes: Vec<u32> = sample.map(prefix_of).collect();
-            prefixes.sort_unstable();
-            return prefixes.get(prefixes.len() / 2).copied();
-        }
         let mut below = 0;
-        let reaches_half = |slot: &Slot| {
-            below += slot.count();
+        let mut reaches_half = |coins: u64| {
+            below += coins;
             2 * below >= self.count
         };
-        let lower_slots = if self.count == 0 {
-            self.slots.len() / 2
-        } else {
-            self.slots.iter().position(reaches_half)? + 1
-        };
+        if self.slots.len() == 1 {
+            let part = self.parts().find(|part| reaches_half(part.count()))?;
+            let sample = part.coins().step_by(part.count() as usize / 256 + 1);
+            return median_id(sample).map(|id| id.payment.prefix());
+        }
+        let mut later_parts = self.later_parts.iter().peekable();
+        let mut counts = self.slots.iter().enumerate().map(|(number, first)| {
+            let rest =
+                std::iter::from_fn(|| later_parts.next_if(|(start, _)| self.slot_number(start) == number));
+            first.count() + rest.map(|(_, part)| part.count()).sum::<u64>()
+        });
+        let lower_slots =
+            if self.count == 0 { self.slots.len() / 2 } else { counts.position(reaches_half)? + 1 };
         Some((u32::from(self.first_slot) + lower_slots.min(self.slots.len() - 1) as u32) << 16)
     }
 
     pub fn begin_capture(&mut self) {
-        self.capture = Some(Capture::default());
+        let next = Some(start_of_slot(self.first_slot));
+        self.capture = Some(Capture { next, changes: HashMap::new(), copied: Vec::new() });
     }
 
     /// Up to `max_coins` more of the coins that there were when the capture began. None ends it.
     pub fn capture(&mut self, max_coins: usize) -> Vec<Coin> {
-        let Some(capture) = &mut self.capture else { return Vec::new() };
+        let Some(mut capture) = self.capture.take() else { return Vec::new() };
         while capture.copied.len() < max_coins
-            && let Some(slot) = self.slots.get(capture.next_slot)
+            && let Some(start) = capture.next
         {
-            let start = capture.copied.len();
-            capture.copied.extend(slot.positions());
-            for (position, coin) in capture.undo.remove(&capture.next_slot).into_iter().flatten().rev() {
-                capture.copied[start + position as usize] = coin;
+            let coins = self.part(&start).coins();
+            match capture.changes.remove(&start) {
+                None => capture.copied.extend(coins),
+                Some(Changes { created, spent }) => {
+                    capture.copied.extend(coins.filter(|coin| !created.contains(&id_of(coin))).chain(&spent));
+                }
             }
-            capture.copied.extract_if(start.., |coin| output_of(coin).is_none()).for_each(drop);
-            capture.next_slot += 1;
+            capture.next = self.start_of_next_part(start);
         }
-        let rest = capture.copied.split_off(max_coins.min(capture.copied.len()));
-        let coins = std::mem::replace(&mut capture.copied, rest);
-        if coins.is_empty() {
-            self.capture = None;
-        }
+        let coins = capture.copied.split_off(capture.copied.len().saturating_sub(max_coins));
+        self.capture = (!coins.is_empty()).then_some(capture);
         coins
     }
 
@@ -158,10 +190,68 @@ impl Coins {
         self.capture = None;
     }
 
-    fn note_change(&mut self, slot: usize, position: u32, before: &Coin) {
-        if let Some(capture) = self.capture.as_mut().filter(|capture| slot >= capture.next_slot) {
-            capture.undo.entry(slot).or_default().push((position, *before));
+    /// Where to note a change to this coin, if a capture has yet to reach it.
+    fn changes_mut(&mut self, id: &CoinId) -> Option<&mut Changes> {
+        self.capture.as_ref()?.next.filter(|next| next <= id)?;
+        let start = self.start_of_part(id);
+        Some(self.capture.as_mut()?.changes.entry(start).or_default())
+    }
+
+    /// Starts a new part at `at`, where none starts yet.
+    #[cold]
+    fn divide(&mut self, at: CoinId) {
+        let moved = self.changes_mut(&at).map(|changes| Changes {
+            created: changes.created.extract_if(|id| *id >= at).collect(),
+            spent: changes.spent.extract_if(.., |coin| id_of(coin) >= at).collect(),
+        });
+        if let (Some(capture), Some(moved)) = (&mut self.capture, moved) {
+            capture.changes.insert(at, moved);
         }
+        let (part, hasher) = self.part_mut(&at);
+        let upper = Slot::of(part.coins().filter(|coin| id_of(coin) >= at), hasher);
+        *part = Slot::of(part.coins().filter(|coin| id_of(coin) < at), hasher);
+        self.later_parts.insert(at, upper);
+    }
+
+    /// In the order of their IDs only if there is one slot.
+    fn parts(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter().chain(self.later_parts.values())
+    }
+
+    fn part(&self, id: &CoinId) -> &Slot {
+        self.later_part(id).map_or_else(|| &self.slots[self.slot_number(id)], |(_, part)| part)
+    }
+
+    fn part_mut(&mut self, id: &CoinId) -> (&mut Slot, &DefaultHashBuilder) {
+        let number = self.slot_number(id);
+        let part = match self.later_part(id) {
+            Some((&start, _)) => self.later_parts.get_mut(&start).expect("it was just found"),
+            None => &mut self.slots[number],
+        };
+        (part, &self.hasher)
+    }
+
+    /// The part in which the coin belongs, with its start, unless that is the first of its slot.
+    #[inline]
+    fn later_part(&self, id: &CoinId) -> Option<(&CoinId, &Slot)> {
+        if self.later_parts.is_empty() {
+            return None;
+        }
+        self.later_parts
+            .range(..=id)
+            .next_back()
+            .filter(|(start, _)| start.payment.slot() == id.payment.slot())
+    }
+
+    fn start_of_part(&self, id: &CoinId) -> CoinId {
+        self.later_part(id).map_or_else(|| start_of_slot(id.payment.slot()), |(start, _)| *start)
+    }
+
+    fn start_of_next_part(&self, start: CoinId) -> Option<CoinId> {
+        let is_last_slot = self.slot_number(&start) + 1 == self.slots.len();
+        let next_slot = (!is_last_slot).then(|| start_of_slot(start.payment.slot() + 1));
+        let next_later_part = self.later_parts.range((Excluded(start), Unbounded)).next();
+        next_later_part.map(|(start, _)| *start).into_iter().chain(next_slot).min()
     }
 
     fn slot_number(&self, id: &CoinId) -> usize {
@@ -173,8 +263,20 @@ fn slot_of(prefix: u32) -> u16 {
     (prefix >> 16) as u16
 }
 
-fn prefix_of(coin: &Coin) -> u32 {
-    id_of(coin).payment.prefix()
+fn start_of_slot(slot: u16) -> CoinId {
+    lowest_id(u32::from(slot) << 16)
+}
+
+fn lowest_id(prefix: u32) -> CoinId {
+    let mut id = [0; 32];
+    id[..4].copy_from_slice(&prefix.to_be_bytes());
+    PaymentId(id).coin(0)
+}
+
+fn median_id<'a>(coins: impl Iterator<Item = &'a Coin>) -> Option<CoinId> {
+    let mut ids: Vec<CoinId> = coins.map(id_of).collect();
+    let middle = ids.len().checked_sub(1)?.div_ceil(2);
+    Some(*ids.select_nth_unstable(middle).1)
 }
 
 #[cfg(test)]
@@ -182,7 +284,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use proptest::prelude::*;
-    use tollgate_payment::{Amount, PaymentId, PublicKey};
+    use tollgate_payment::{Amount, PublicKey};
 
     use super::*;
 
@@ -233,6 +335,20 @@ mod tests {
         }
 
         #[test]
+        fn shards_that_begin_or_end_inside_a_slot_are_captured_whole(changes: Vec<u8>, at in 1..=0xffffu32) {
+            let (mut lower, mut model) = (Coins::new(FOUR_SLOTS), BTreeSet::new());
+            changes.into_iter().for_each(|n| toggle(&mut lower, &mut model, n));
+            let mut middle = lower.split(0x1_0000 + at);
+            let upper = middle.split(0x3_0000 + at);
+            let mut captured = Vec::new();
+            for mut side in [lower, middle, upper] {
+                side.begin_capture();
+                captured.extend(side.capture(256));
+            }
+            prop_assert_eq!(numbers(captured.iter()), Vec::from_iter(model));
+        }
+
+        #[test]
         fn a_split_between_slots_or_inside_one_loses_no_coin(
             changes: Vec<u8>,
             at in prop_oneof![Just(0x2_0000), 1..=FOUR_SLOTS.last],
@@ -241,6 +357,7 @@ mod tests {
             changes.into_iter().for_each(|n| toggle(&mut lower, &mut model, n));
             let upper = lower.split(at);
             prop_assert_eq!(lower.count() + upper.count(), model.len() as u64);
+            prop_assert_eq!(numbers(lower.iter().chain(upper.iter())), Vec::from_iter(model.clone()));
             for id in model.into_iter().map(coin) {
                 let side = if id.payment.prefix() < at { &lower } else { &upper };
                 prop_assert!(side.get(&id).is_some());

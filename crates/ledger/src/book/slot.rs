@@ -1,4 +1,4 @@
-//! The unspent coins of one slot.
+//! The unspent coins of one slot, or of one part of a crowded slot.
 //!
 //! They lie in small pages of one size. So growing copies nothing, and leaves the allocator no odd scraps.
 
@@ -17,7 +17,7 @@ const PAGE_COINS: usize = 17;
 
 /// ID, owner and amount, as they are also written in a checkpoint. An amount of zero marks a hole.
 pub(super) type Coin = [u8; COIN_BYTES];
-pub(super) const HOLE: Coin = [0; COIN_BYTES];
+const HOLE: Coin = [0; COIN_BYTES];
 
 #[derive(Clone, Default)]
 pub(super) struct Slot {
@@ -48,21 +48,15 @@ impl Slot {
         u64::from(self.used) - self.count() > self.count() / 8 + PAGE_COINS as u64
     }
 
-    /// What every position holds, in order.
-    pub fn positions(&self) -> impl Iterator<Item = &Coin> {
-        self.pages.iter().flat_map(|page| page.iter())
-    }
-
     pub fn coins(&self) -> impl Iterator<Item = &Coin> {
-        self.positions().filter(|coin| output_of(coin).is_some())
+        self.pages.iter().flat_map(|page| page.iter()).filter(|coin| output_of(coin).is_some())
     }
 
     pub fn get(&self, hash: u32, id: &CoinId) -> Option<Output> {
         output_of(at(&self.pages, self.index.find(hash, |position| id_of(at(&self.pages, position)) == *id)?))
     }
 
-    /// Returns its position.
-    pub fn insert(&mut self, hash: u32, coin: &Coin) -> u32 {
+    pub fn insert(&mut self, hash: u32, coin: &Coin) {
         let position = self.vacant;
         if position < self.used {
             self.vacant = u32::from_le_bytes(field(at(&self.pages, position), 0));
@@ -75,14 +69,13 @@ impl Slot {
         }
         *self.at_mut(position) = *coin;
         self.index.insert(hash, position);
-        position
     }
 
-    pub fn remove(&mut self, hash: u32, id: &CoinId) -> Option<(u32, Coin)> {
+    pub fn remove(&mut self, hash: u32, id: &CoinId) -> Option<Coin> {
         let position = self.index.remove(hash, |position| id_of(at(&self.pages, position)) == *id)?;
         let mut hole = HOLE;
         hole[..4].copy_from_slice(&std::mem::replace(&mut self.vacant, position).to_le_bytes());
-        Some((position, std::mem::replace(self.at_mut(position), hole)))
+        Some(std::mem::replace(self.at_mut(position), hole))
     }
 
     /// Reads the part of the index that `hash` needs. The result means nothing.
