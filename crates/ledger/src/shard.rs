@@ -103,10 +103,10 @@ impl<H: History> Shard<H> {
     }
 
     /// Call it every few tens of milliseconds. A leader returns the tickets that it wants resolved, again
-    /// and again until they are. `full` refuses payments that add coins.
+    /// and again until they are. While it is `full`, the shard does not grow.
     pub fn tick(&mut self, now: Now, full: bool) -> Vec<Stale> {
         if let Some(desk) = &mut self.desk {
-            desk.full = full;
+            desk.capacity.set_full(full, self.book.coin_count());
             desk.expire(now);
             if now >= self.next_floor.0 {
                 let next = (now + self.tuning.floor_interval, self.book.highest_aborted_ticket());

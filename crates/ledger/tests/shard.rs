@@ -1,5 +1,7 @@
 //! One shard's rules, told as short stories. The simulator tells the long ones.
 
+#[path = "shard/full.rs"]
+mod full;
 mod support;
 #[path = "shard/work.rs"]
 mod work;

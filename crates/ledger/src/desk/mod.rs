@@ -6,6 +6,7 @@
 //! Screening is only a hint: every write is judged again when it is applied.
 
 mod backlog;
+mod capacity;
 mod parking;
 mod spenders;
 mod turn;
@@ -20,6 +21,7 @@ use tollgate_replica::disk::History;
 use tollgate_topology::{ClientId, IdRange, Now};
 
 use self::backlog::Backlog;
+use self::capacity::Capacity;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use self::turn::Progress;
@@ -142,7 +144,7 @@ pub(crate) struct Desk {
     closed_reads: Vec<Waiter>,
     spenders: Spenders,
     /// Refuses payments that add coins.
-    pub full: bool,
+    pub capacity: Capacity,
 }
 
 impl Desk {
@@ -164,7 +166,7 @@ impl Desk {
             screened: 0,
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
-            full: false,
+            capacity: Capacity::default(),
         }
     }
 
@@ -216,7 +218,7 @@ impl Desk {
                     |taker| !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker);
                 let contested = coins_taken(range, &pending.write)
                     .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
-                match (contested, self.refusal(&pending.write, is_new)) {
+                match (contested, self.refusal(book, &pending.write, is_new)) {
                     (Some((_, coin)), _) => {
                         // It may be waiting for a copy of itself, and then only the log is to blame.
                         let is_own = self.taking.get(&coin).copied() == payment_of(&pending.write);
@@ -273,9 +275,9 @@ impl Desk {
     }
 
     /// Why there is no room for the write, if there is none. What has waited here already is let in.
-    fn refusal(&self, write: &Write, is_new: bool) -> Option<RetryReason> {
+    fn refusal<H: History>(&self, book: &Book<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
         let share = match write {
-            Write::Commit { payment, .. } if self.full && payment.output_count() > payment.input_count() => {
+            Write::Commit { payment, .. } if !self.capacity.admits(book, payment) => {
                 return Some(RetryReason::LedgerFull);
             }
             // Nobody would send these again, and there are no more of them than there are claims.
@@ -301,6 +303,7 @@ impl Desk {
             self.last_claim = Some(ticket);
         }
         self.queued_bytes += pending.write.size_bytes();
+        self.capacity.note_queued(&pending.write);
         self.queue.push_back(pending);
     }
 
@@ -332,6 +335,7 @@ impl Desk {
         for _ in 0..count {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
+            self.capacity.note_applied(&pending.write);
             match self.apply_write(book, &pending.write) {
                 Reply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
                     reached("desk: the log overruled the screening");

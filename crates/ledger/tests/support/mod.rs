@@ -36,6 +36,8 @@ pub struct Leader {
     /// Every entry so far.
     pub log: Vec<Vec<u8>>,
     pub client: ClientId,
+    /// What the shard is told at its next tick.
+    pub is_full: bool,
     now: Duration,
     replies: Vec<Option<Reply>>,
 }
@@ -54,6 +56,7 @@ impl Leader {
             history,
             log: Vec::new(),
             client: ClientId(1),
+            is_full: false,
             now: Duration::ZERO,
             replies: Vec::new(),
         }
@@ -96,7 +99,7 @@ impl Leader {
 
     pub fn wait(&mut self, ms: u64) -> Vec<Stale> {
         self.now += Duration::from_millis(ms);
-        self.shard.tick(self.now, false)
+        self.shard.tick(self.now, self.is_full)
     }
 
     pub fn mint(&mut self, nonce: u64) -> Input {
