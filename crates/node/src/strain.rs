@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use tollgate_payment::{Question, SignedPayment};
+use tollgate_payment::{Payment, Question};
 use tollgate_topology::{GroupId, RangeMap};
 
 /// A few rounds of a strained lane.
@@ -24,34 +24,58 @@ impl Strained {
         self.0.insert(shard, now);
     }
 
-    pub fn is_needed_by(&self, now: Instant, shards: &RangeMap, question: &Question<SignedPayment>) -> bool {
-        let mut heard = question.prefixes().filter_map(|prefix| self.0.get(&shards.route(prefix).group));
+    pub fn is_needed_by(
+        &self,
+        now: Instant,
+        shards: &RangeMap,
+        question: &Question<impl AsRef<Payment>>,
+    ) -> bool {
+        let mut heard =
+            shards.prefixes_needed_by(question).filter_map(|prefix| self.0.get(&shards.route(prefix).group));
         heard.any(|&heard| now < heard + BELIEVED_FOR)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollgate_payment::PaymentId;
+    use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey};
     use tollgate_topology::{IdRange, Membership, NodeId, Route};
 
     use super::*;
 
-    #[test]
-    fn only_the_shard_that_spoke_is_spared_and_not_for_long() {
-        let routes = <[IdRange; 2]>::from(IdRange::ALL.split(1 << 31).unwrap()).map(|range| Route {
+    fn two_shards(split_at: u32) -> [Route; 2] {
+        <[IdRange; 2]>::from(IdRange::ALL.split(split_at).unwrap()).map(|range| Route {
             group: GroupId::shard(range.first, 0),
             range,
             membership: Membership::founding([NodeId(1)]),
             term: 1,
             leader: Some(NodeId(1)),
-        });
+        })
+    }
+
+    #[test]
+    fn only_the_shard_that_spoke_is_spared_and_not_for_long() {
+        let routes = two_shards(1 << 31);
         let (now, mut strained) = (Instant::now(), Strained::default());
         strained.hear(now, routes[0].group);
 
         let shards = RangeMap::new(routes);
-        let spared =
-            |now, byte| strained.is_needed_by(now, &shards, &Question::Status(PaymentId([byte; 32])));
+        let spared = |now, byte| {
+            strained.is_needed_by(now, &shards, &Question::<Payment>::Status(PaymentId([byte; 32])))
+        };
         assert_eq!([spared(now, 0), spared(now, 255), spared(now + BELIEVED_FOR, 0)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_payment_needs_the_other_half_of_its_slot_if_its_input_lies_there() {
+        let (owner, amount) = (PublicKey([1; 32]), Amount::new(1).unwrap());
+        let input = Input { coin: PaymentId([0; 32]).coin(0), owner, amount };
+        let payment = Draft::transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+        assert_eq!(payment.id().slot(), 0);
+        let routes = two_shards(payment.id().prefix());
+        let (now, mut strained) = (Instant::now(), Strained::default());
+        strained.hear(now, routes[0].group);
+
+        assert!(strained.is_needed_by(now, &RangeMap::new(routes), &Question::Submit(payment)));
     }
 }

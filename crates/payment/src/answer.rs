@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CoinId, Output, Payment, PaymentId};
+use crate::{CoinId, Output, PaymentId};
 
 /// `P` is the payment in the form that it has reached: bytes at the door, a checked `Payment` behind it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -30,18 +30,6 @@ impl<P> Question<P> {
             Self::Status(_) => Answer::Status(Status::Unavailable(retry)),
             Self::Coin(_) => Answer::Coin(CoinStatus::Unavailable(retry)),
         }
-    }
-}
-
-impl<P: AsRef<Payment>> Question<P> {
-    /// The ID prefixes whose shards must work on it. Inputs that lie in the home's slot add none.
-    pub fn prefixes(&self) -> impl Iterator<Item = u32> + Clone {
-        let (home, payment) = match self {
-            Self::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
-            Self::Status(payment) | Self::Coin(CoinId { payment, .. }) => (*payment, None),
-        };
-        let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);
-        parents.filter(move |parent| parent.slot() != home.slot()).chain([home]).map(|id| id.prefix())
     }
 }
 

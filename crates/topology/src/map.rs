@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tollgate_payment::{CoinId, Payment, Question};
 
 use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
@@ -79,6 +80,21 @@ impl RangeMap {
     #[inline]
     pub fn position(&self, prefix: u32) -> usize {
         self.firsts.partition_point(|&first| first <= prefix) - 1
+    }
+
+    /// A prefix for each request that the question needs: each input on another shard than its home, then the home.
+    /// Sharing the home's slot is not enough, since a split may lie inside a slot.
+    pub fn prefixes_needed_by<'a, P: AsRef<Payment>>(
+        &self,
+        question: &'a Question<P>,
+    ) -> impl Iterator<Item = u32> + Clone + use<'a, P> {
+        let (home, payment) = match question {
+            Question::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
+            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => (*payment, None),
+        };
+        let at_home = self.route(home.prefix()).range;
+        let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);
+        parents.filter(move |parent| !at_home.contains(parent)).chain([home]).map(|id| id.prefix())
     }
 
     /// In ID order.

@@ -121,7 +121,7 @@ impl Validator {
         if self.tasks.len() >= self.tuning.max_tasks {
             return Err(RetryReason::Overloaded);
         }
-        self.courier.admit(question.prefixes())
+        self.courier.admit(self.map().prefixes_needed_by(question))
     }
 
     /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
