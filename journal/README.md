@@ -35,6 +35,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.
 - [strain.md](strain.md): keeping the floods of quick nodes from using up a slow one.
+- [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client means harm.
 
 ## Memory, disk and network
 
