@@ -2,9 +2,12 @@
 //!
 //! History is not in these files. It only grows, so the node's one store serves every checkpoint. But the
 //! log cannot bring back rows from before a checkpoint, so each notes which edition of the history it needs.
+//!
+//! A group may rightly have no checkpoint, so a list says which do. A group is listed after its first checkpoint
+//! is in place, and taken off the list before its file is deleted.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fs,
     ops::Range,
     path::{Path, PathBuf},
@@ -17,8 +20,8 @@ use tollgate_replica::disk::Header;
 use tollgate_topology::GroupId;
 
 use crate::{
-    FORMAT_VERSION, dir,
-    failure::{At, Result},
+    CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION, dir,
+    failure::{At, Failure, Result},
     sealed::{SealedFile, Writer},
 };
 
@@ -65,13 +68,17 @@ impl Draft {
 /// The finished checkpoints of all lanes.
 pub struct Checkpoints {
     dir: PathBuf,
+    list: PathBuf,
     by_group: Mutex<HashMap<GroupId, Arc<Checkpoint>>>,
 }
 
 impl Checkpoints {
     /// Opens the checkpoints of `groups` and deletes all else: drafts, and what a crash left of a group that
     /// was leaving, which must not be taken for the checkpoint of its next replica here.
-    pub fn open(dir: &Path, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
+    pub fn open(data_dir: &Path, is_new: bool, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
+        let (dir, list) = (&data_dir.join(CHECKPOINTS), data_dir.join(CHECKPOINTED));
+        let listed: Option<BTreeSet<GroupId>> =
+            if is_new && !list.exists() { None } else { Some(SealedFile::open(&list, FORMAT_VERSION)?.1) };
         let groups: HashMap<_, _> = groups.map(|group| (path_of(dir, group), group)).collect();
         let mut by_group = HashMap::new();
         for path in dir::list(dir)? {
@@ -85,9 +92,24 @@ impl Checkpoints {
             }
             by_group.insert(group, Arc::new(Checkpoint { file, summary }));
         }
+        let is_lost =
+            |group| listed.as_ref().is_some_and(|it| it.contains(group)) && !by_group.contains_key(group);
+        if let Some((path, _)) = groups.iter().find(|(_, group)| is_lost(group)) {
+            return Err(Failure::corrupt("this checkpoint is missing")).at(path);
+        }
         // For those deletions, and for a checkpoint that a killed process had only just put in place.
         dir::sync(dir)?;
-        Ok(Self { dir: dir.to_owned(), by_group: Mutex::new(by_group) })
+        let is_list_right = listed == Some(by_group.keys().copied().collect());
+        let checkpoints = Self { dir: dir.to_owned(), list, by_group: Mutex::new(by_group) };
+        if !is_list_right {
+            checkpoints.save_list()?;
+        }
+        Ok(checkpoints)
+    }
+
+    fn save_list(&self) -> Result<()> {
+        let groups: BTreeSet<GroupId> = self.by_group.lock().keys().copied().collect();
+        Writer::create(&self.list, FORMAT_VERSION)?.seal(&groups).map(drop)
     }
 
     pub fn get(&self, group: GroupId) -> Option<Arc<Checkpoint>> {
@@ -107,11 +129,16 @@ impl Checkpoints {
     pub fn finish(&self, draft: Draft, history_edition: u64) -> Result<Option<Arc<Checkpoint>>> {
         let summary = Summary { history_edition, ..draft.summary };
         let file = draft.writer.seal(&summary)?;
-        Ok(self.by_group.lock().insert(summary.group, Arc::new(Checkpoint { file, summary })))
+        let replaced = self.by_group.lock().insert(summary.group, Arc::new(Checkpoint { file, summary }));
+        if replaced.is_none() {
+            self.save_list()?;
+        }
+        Ok(replaced)
     }
 
     pub fn delete(&self, group: GroupId) -> Result<()> {
         let Some(checkpoint) = self.by_group.lock().remove(&group) else { return Ok(()) };
+        self.save_list()?;
         checkpoint.file.delete()?;
         dir::sync(&self.dir)
     }

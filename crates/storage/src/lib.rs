@@ -4,7 +4,10 @@
 //! ```text
 //! format         the version of all that follows
 //! log/           the Raft logs of all groups, in one `raft-engine`
+//! synced         the number of the log's last synced write
+//! torn/          what was cut off the end of the log, until the node has caught up again
 //! checkpoints/   a file for each group
+//! checkpointed   the groups that have such a file
 //! history/       the accepted payments of all shards
 //! DAMAGED        there once damage has been found
 //! ```
@@ -13,8 +16,9 @@
 //! Another writes checkpoints and history, in steps small enough not to hold up those syncs, and a
 //! third merges history.
 //!
-//! Nothing is repaired here and nothing is retried. A torn tail of the log is dropped; any other damage, a
-//! full disk or a failed sync stops the node, and the other replicas carry on.
+//! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
+//! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
+//! replicas carry on.
 
 mod alarm;
 mod checkpoints;
@@ -58,7 +62,10 @@ const FORMAT_VERSION: u32 = 3;
 
 const FORMAT: &str = "format";
 const LOG: &str = "log";
+const SYNCED: &str = "synced";
+const TORN: &str = "torn";
 const CHECKPOINTS: &str = "checkpoints";
+const CHECKPOINTED: &str = "checkpointed";
 const HISTORY: &str = "history";
 
 type OnDone = Arc<dyn Fn(Done) + Send + Sync>;
@@ -141,6 +148,22 @@ impl Storage {
         LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
     }
 
+    /// Whether this start or an earlier one cut a write off the end of the log, without proof that it was never
+    /// synced. A power cut tears the write that is under way, but damage to the last synced one can look the same.
+    pub fn has_torn_write(&self) -> bool {
+        self.0.shared.log.torn.exist()
+    }
+
+    /// Ends [`Self::has_torn_write`], once the log jobs submitted so far are synced. It blocks until then.
+    pub fn dismiss_torn_write(&self) {
+        let (done, is_done) = crossbeam_channel::bounded(1);
+        let on_done = Arc::new(move |_| _ = done.send(()));
+        let _ = self.0.log_jobs.send(LogJob { sequence: 0, writes: Vec::new(), on_done });
+        if is_done.recv().is_ok() {
+            self.0.shared.alarm.unwrap(self.0.shared.log.torn.delete());
+        }
+    }
+
     /// Lists the directory, so it is not for a lane's thread.
     pub fn stats(&self) -> Stats {
         let Shared { dir, history, .. } = &*self.0.shared;
@@ -171,9 +194,8 @@ fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, 
     if is_new {
         [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
     }
-    let (log, log_writer) = Log::open(&dir.join(LOG), options.log_file_bytes, is_new)?;
-    let checkpoints =
-        Checkpoints::open(&dir.join(CHECKPOINTS), log.stored()?.iter().map(|stored| stored.group))?;
+    let (log, log_writer) = Log::open(dir, options.log_file_bytes, is_new)?;
+    let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
     let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
     if is_new {
         small_file::save(&dir.join(FORMAT), FORMAT_VERSION, &[])?;

@@ -10,24 +10,13 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_payment::PaymentId;
-use tollgate_replica::disk::{Disk, Piece, Record};
+use tollgate_replica::disk::{Disk, Job, LogWrite};
 use tollgate_storage::FailureKind;
-use tollgate_topology::{GroupId, IdRange};
+use tollgate_topology::IdRange;
 
-use crate::harness::*;
+use crate::harness::{sample::Sample, *};
 
 mod harness;
-
-const CHECKPOINTED: GroupId = GroupId::DIRECTORY;
-
-/// All that was written.
-struct Written {
-    /// The log after each write.
-    logs: Vec<Model>,
-    pieces: Vec<Piece>,
-    rows: Vec<(PaymentId, Record)>,
-}
 
 #[derive(Debug, Clone, Copy)]
 enum Damage {
@@ -64,10 +53,10 @@ impl Damage {
 }
 
 #[test]
-fn damage_is_reported_or_leaves_an_older_log() {
+fn damage_is_reported_or_loses_nothing() {
     let rounds = env::var("DAMAGE_ROUNDS").map_or(16, |rounds| rounds.parse().unwrap());
     let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
-    let written = fill(dir.path(), &mut random);
+    let sample = Sample::write(dir.path());
 
     for path in files(dir.path()) {
         let (name, bytes) = (path.strip_prefix(&dir).unwrap(), path.metadata().unwrap().len() as usize);
@@ -75,49 +64,10 @@ fn damage_is_reported_or_leaves_an_older_log() {
             let (copy, damage) = (tempdir().unwrap(), Damage::draw(round, bytes, &mut random));
             copy_dir(dir.path(), copy.path());
             damage.apply(&copy.path().join(name));
-            let checkpoint_is_gone = matches!(damage, Damage::Delete) && name.starts_with("checkpoints");
-
             println!("{damage:?} in {}", name.display());
-            if on_new_thread(|| is_reported(copy.path(), &written, checkpoint_is_gone)) {
-                let failure = Node::open(copy.path()).err().expect("the damage is remembered");
-                assert!(failure.message.starts_with("found earlier"), "{failure}");
-            }
+            sample.check(copy.path());
         }
     }
-}
-
-/// Leaves files of every kind: logs, both current and purged, a checkpoint, and history.
-fn fill(dir: &Path, random: &mut SmallRng) -> Written {
-    let node = Node::open(dir).unwrap();
-    let (pieces, rows) = (vec![state(1, 300), state(2, 300)], rows(0, 400));
-    let mut model = Model([(CHECKPOINTED, (vec![1], Vec::new()))].into());
-    let mut logs = vec![Model::default(), model.clone()];
-    node.host(CHECKPOINTED);
-    node.insert(&rows);
-    node.checkpoint(CHECKPOINTED, header(1, IdRange::ALL), &pieces).unwrap();
-    while logs.len() < 200 || dir.join("log/0000000000000002.raftlog").exists() {
-        node.log(model.step(random)).unwrap();
-        logs.push(model.clone());
-    }
-    Written { logs, pieces, rows }
-}
-
-/// Reads everything. Returns whether damage was reported, and panics at a wrong answer.
-fn is_reported(dir: &Path, written: &Written, checkpoint_is_gone: bool) -> bool {
-    let read_all = |node: &Node| {
-        assert!(written.logs.iter().rev().any(|log| node.has_log(log)), "the log was never like this");
-        assert_eq!(node.count_held(&written.rows), written.rows.len());
-        // Only the replica can tell that it should have a checkpoint, from its state.
-        let is_hosted = node.disk.stored().unwrap().iter().any(|stored| stored.group == CHECKPOINTED);
-        let pieces = if is_hosted && !checkpoint_is_gone { &written.pieces[..] } else { &[] };
-        assert_eq!(node.snapshot(CHECKPOINTED, 1)?, pieces);
-        Ok(())
-    };
-    let outcome = Node::open(dir).and_then(|node| {
-        let outcome = panic::catch_unwind(AssertUnwindSafe(|| read_all(&node)));
-        outcome.unwrap_or_else(|_| Err(node.failures.try_recv().expect("a wrong answer, or a crash")))
-    });
-    outcome.inspect_err(|failure| assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}")).is_err()
 }
 
 #[test]
@@ -145,4 +95,54 @@ fn history_that_is_older_than_a_checkpoint_is_damage() {
 
     copy_dir(backup.path(), &dir.path().join("history"));
     assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
+
+#[test]
+fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    for group in [shard(0), shard(1)] {
+        node.host(group);
+        node.checkpoint(group, header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
+    }
+    node.disk.submit(Job::DeleteCheckpoint(shard(1)));
+    drop(node);
+    drop(Node::open(dir.path()).unwrap());
+
+    Damage::Delete.apply(&files(&dir.path().join("checkpoints"))[0]);
+    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
+
+/// An entry and the one that replaced it are both purged into the rewrite queue, which then loses its end.
+#[test]
+fn a_replaced_entry_does_not_come_back() {
+    let (dir, idle, busy) = (tempdir().unwrap(), shard(0), shard(1));
+    let rewrite = dir.path().join("log/0000000000000001.rewrite");
+    let (mut index, mut lengths) = (0, Vec::new());
+    for term in [1, 2] {
+        let node = Node::open(dir.path()).unwrap();
+        node.host(busy);
+        node.log(vec![LogWrite::State(idle, vec![1]), LogWrite::Append(idle, vec![entry(1, term, 50)])])
+            .unwrap();
+        let written_to =
+            files(&dir.path().join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref()));
+        eventually("the entry is purged", || {
+            index += 1;
+            // Saving the state keeps the group's outline out of the rewrite queue.
+            let writes =
+                vec![LogWrite::Append(busy, vec![entry(index, 1, 2000)]), LogWrite::Truncate(busy, index)];
+            node.log([writes, vec![LogWrite::State(idle, vec![1])]].concat()).unwrap();
+            !written_to.as_ref().unwrap().exists()
+        });
+        drop(node);
+        lengths.push(rewrite.metadata().unwrap().len() as usize);
+    }
+    Damage::Cut { at: lengths[0] }.apply(&rewrite);
+
+    on_new_thread(|| {
+        let node = Node::open(dir.path()).unwrap();
+        let read = panic::catch_unwind(AssertUnwindSafe(|| node.disk.entries(idle, 1, 2, 0)));
+        assert_eq!(read.ok(), None);
+        assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt);
+    });
 }

@@ -90,11 +90,14 @@ fn a_torn_write_is_dropped_whole() {
     let file = "log/0000000000000001.raftlog";
     Node::open(dir.path()).unwrap().log(model.step(&mut random)).unwrap();
     let node = Node::open(dir.path()).unwrap();
+    let synced_before = fs::read(dir.path().join("synced")).unwrap();
     let written_before = node.storage.stats().log_written_bytes;
     node.log(vec![LogWrite::State(shard(20), vec![1]), LogWrite::Append(shard(21), vec![entry(1, 1, 200)])])
         .unwrap();
     let torn_bytes = (node.storage.stats().log_written_bytes - written_before) as usize;
     drop(node);
+    // A write that is torn was never recorded as synced.
+    fs::write(dir.path().join("synced"), synced_before).unwrap();
     let whole = fs::read(dir.path().join(file)).unwrap();
 
     // A power cut may keep any part of the write: its start, its end, or both without the middle.

@@ -3,35 +3,57 @@
 //! The engine is trusted with bytes, but not with saying what exists. After a restart it may bring back
 //! entries that were dropped, and it does not notice a lost file. So each write also stores, atomically:
 //!
-//! - an [`Outline`] of each group that it touches: its state, and which entries it has;
+//! - an [`Outline`] of each group that it touches: its state, and which entries it has, with their terms;
 //! - the roster of groups, if that changed;
-//! - a digest of all outlines, which holds only if every group is as it was at one and the same write.
+//! - a digest of all outlines, which holds only if every group is as it was at one and the same write;
+//! - a [`Stamp`] with the write's number.
+//!
+//! Those show that the log is as it once was. To show that it is as it *last* was, the number must be no lower than
+//! what [`synced`] recorded, or than what the bytes that were cut off its end prove ([`torn`]).
 //!
 //! A group lives in one of the engine's *regions*, and gets a fresh one after it is cleared. A region's
 //! number is never reused, so a purge that is copying the old log cannot mix it into the new one.
 
 mod purge;
+mod synced;
+mod torn;
 mod usage;
 mod writer;
 
-use std::{collections::BTreeMap, io::ErrorKind, ops::Range, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{ErrorKind, Read},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use raft_engine::{Config, Engine, Error, MessageExt, ReadableSize, RecoveryMode};
+use raft_engine::{Config, Error, MessageExt, ReadableSize, RecoveryMode};
 use tollgate_replica::disk::{Corrupt, Entry, Stored};
 use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
 
+use self::{
+    synced::SyncedFile,
+    torn::{Stamp, TornWrites},
+};
 use crate::{
+    LOG, SYNCED, TORN,
     alarm::catch_panic,
+    dir,
     failure::{At, Failure, FailureKind, Result},
 };
 
-/// The region that holds the roster and the digest.
+type Engine = raft_engine::Engine<TornWrites>;
+
+/// The region that holds the roster, the digest and the stamp.
 const HEAD: u64 = 0;
 const ROSTER: &[u8] = b"roster";
 const DIGEST: &[u8] = b"digest";
+const STAMP: &[u8] = b"stamp";
 /// The key of the outline, in each group's region.
 const OUTLINE: &[u8] = b"outline";
 
@@ -47,6 +69,37 @@ struct Outline {
     indexes: Range<u64>,
     /// Roughly the size of those entries.
     bytes: u64,
+    /// The first index of each run of entries that share a term, and that term. If the engine loses entries that
+    /// replaced others, it brings back the old ones, and only their terms give them away.
+    terms: Vec<(u64, u64)>,
+}
+
+impl Outline {
+    /// Notes the terms of entries that replace all from the first one's index on.
+    fn note_terms(&mut self, entries: &[Entry]) {
+        self.terms.retain(|&(first, _)| first < entries[0].index);
+        for entry in entries {
+            if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
+                self.terms.push((entry.index, entry.term));
+            }
+        }
+    }
+
+    /// Drops the entries before `first_kept`.
+    fn truncate(&mut self, first_kept: u64) {
+        self.indexes.start = first_kept.clamp(self.indexes.start, self.indexes.end);
+        let dropped =
+            if self.indexes.is_empty() { self.terms.len() } else { self.run_of(self.indexes.start) };
+        self.terms.drain(..dropped);
+    }
+
+    fn contradicts(&self, entry: &Entry) -> bool {
+        self.indexes.contains(&entry.index) && self.terms[self.run_of(entry.index)].1 != entry.term
+    }
+
+    fn run_of(&self, index: u64) -> usize {
+        self.terms.partition_point(|&(first, _)| first <= index) - 1
+    }
 }
 
 /// What one encoded outline adds to the digest, by XOR.
@@ -72,10 +125,14 @@ pub struct Log {
     engine: Engine,
     /// As of the last finished write.
     roster: RwLock<Roster>,
+    synced: SyncedFile,
+    pub torn: TornWrites,
 }
 
 impl Log {
-    pub fn open(dir: &Path, file_bytes: u64, is_new: bool) -> Result<(Self, LogWriter)> {
+    pub fn open(data_dir: &Path, file_bytes: u64, is_new: bool) -> Result<(Self, LogWriter)> {
+        let (dir, torn) = (&data_dir.join(LOG), TornWrites(data_dir.join(TORN)));
+        let (synced, last_synced) = SyncedFile::open(&data_dir.join(SYNCED), is_new)?;
         let config = Config {
             dir: dir
                 .to_str()
@@ -89,13 +146,16 @@ impl Log {
             enable_log_recycle: false,
             ..Config::default()
         };
-        #[cfg(target_os = "linux")]
-        drop_cached_tails(dir)?;
+        let files = if dir.is_dir() { dir::list(dir)? } else { Vec::new() };
+        settle_tails(&files)?;
+        files.iter().try_for_each(|path| check_header(path).at(path))?;
         catch_panic(|| {
-            let engine = Engine::open(config)?;
+            let engine = Engine::open_with_file_system(config, Arc::new(torn.clone()))?;
+            // The engine does not sync the names of the first files that it makes.
+            dir::sync(dir)?;
             let roster = load(&engine, HEAD, ROSTER)?.unwrap_or_default();
-            let log = Self { engine, roster: RwLock::new(roster) };
-            let writer = LogWriter::recover(&log, is_new)?;
+            let log = Self { engine, roster: RwLock::new(roster), synced, torn };
+            let writer = LogWriter::recover(&log, is_new, last_synced)?;
             Ok((log, writer))
         })
         .at(dir)
@@ -127,27 +187,50 @@ impl Log {
             Ok::<_, Error>(entries)
         };
         // A purge may move an entry and delete its file between the engine's look-up and its read.
-        match fetch().or_else(|_| fetch()) {
+        let entries = match fetch().or_else(|_| fetch()) {
             Err(Error::EntryCompacted | Error::EntryNotFound) => {
                 panic!("group {group} has no entries {indexes:?}")
             }
-            entries => entries.at(self.engine.path().as_ref()),
+            entries => entries.at(self.engine.path().as_ref())?,
+        };
+        let outline: Outline = load(&self.engine, region, OUTLINE)?.unwrap_or_default();
+        if let Some(stale) = entries.iter().find(|entry| outline.contradicts(entry)) {
+            let message = format!("group {group} has lost entry {}, and an older one is back", stale.index);
+            return Err(Failure::corrupt(message)).at(self.engine.path().as_ref());
         }
+        Ok(entries)
     }
 }
 
-/// After a failed sync, Linux goes on showing the writes that it lost, and takes them for written. Recovery must
-/// not build on those, so it reads the newest file of each of the engine's queues from the disk itself.
-#[cfg(target_os = "linux")]
-fn drop_cached_tails(dir: &Path) -> Result<()> {
-    let files = if dir.is_dir() { crate::dir::list(dir)? } else { Vec::new() };
+/// Makes the newest file of each of the engine's queues read as it is on the disk, so that recovery builds on
+/// nothing that a power cut could still take away.
+fn settle_tails(files: &[PathBuf]) -> Result<()> {
     let newest = |queue| files.iter().filter(|path| path.extension().is_some_and(|it| it == queue)).max();
     for path in ["raftlog", "rewrite"].into_iter().filter_map(newest) {
-        rustix::fs::fadvise(std::fs::File::open(path).at(path)?, 0, None, rustix::fs::Advice::DontNeed)
+        let file = File::open(path).at(path)?;
+        // A killed process may have left a write in the page cache.
+        file.sync_data().at(path)?;
+        // After a failed sync, Linux goes on showing the writes that it lost, and takes them for written.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)
             .map_err(std::io::Error::from)
             .at(path)?;
     }
     Ok(())
+}
+
+/// A file's header has no checksum. It ends with an alignment, which we leave at zero, and the engine would try
+/// to allocate as many bytes as a damaged one says, which aborts the process.
+fn check_header(path: &Path) -> Result<()> {
+    const MAGIC_BYTES: usize = 53;
+    let mut header = Vec::new();
+    File::open(path)?.take(MAGIC_BYTES as u64 + 16).read_to_end(&mut header)?;
+    match header.get(MAGIC_BYTES..).and_then(|rest| rest.strip_prefix(&2u64.to_be_bytes())) {
+        Some(alignment) if alignment.iter().any(|&byte| byte != 0) => {
+            Err(Failure::corrupt("its header is wrong"))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn load<T: BorshDeserialize>(

@@ -7,7 +7,9 @@
 
 use std::{collections::BTreeMap, fs::File, os::unix::fs::MetadataExt, thread, time::Duration};
 
-use raft_engine::{Engine, internals::LogQueue};
+use raft_engine::internals::LogQueue;
+
+use super::Engine;
 
 /// A file is purged once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;

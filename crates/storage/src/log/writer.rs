@@ -8,14 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, bounded};
 use raft_engine::{Command, LogBatch, internals::LogQueue};
 use tollgate_replica::disk::{Done, Entry, LogWrite};
 use tollgate_topology::GroupId;
 
 use super::{
-    DIGEST, HEAD, Log, OUTLINE, Outline, ROSTER, RaftEntry, Roster, digest_of, load, purge::Purge,
-    usage::Usage,
+    DIGEST, HEAD, Log, OUTLINE, Outline, ROSTER, RaftEntry, Roster, STAMP, Stamp, digest_of, load,
+    purge::Purge, usage::Usage,
 };
 use crate::{
     OnDone, Shared,
@@ -51,6 +51,8 @@ struct Region {
 
 #[derive(Default)]
 pub struct LogWriter {
+    /// Of the last write.
+    stamp: Stamp,
     roster: Roster,
     regions: BTreeMap<u64, Region>,
     digest: u32,
@@ -66,11 +68,19 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    /// Checks that the engine has all that the outlines name, and drops whatever else it has.
-    pub(super) fn recover(log: &Log, is_new: bool) -> Result<Self> {
+    /// Checks that the engine has every synced write and all that the outlines name, and drops whatever else it has.
+    pub(super) fn recover(log: &Log, is_new: bool, last_synced: u64) -> Result<Self> {
         let (engine, roster) = (&log.engine, log.roster.read().clone());
         let (first_file, active_file) = engine.file_span(LogQueue::Append);
-        let mut writer = Self { roster: roster.clone(), active_file, purge_due: true, ..Self::default() };
+        let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(Stamp::of_new_log);
+        let last_synced = last_synced.max(log.torn.last_synced(&stamp)?);
+        if stamp.number < last_synced {
+            let message =
+                format!("it ends at write {}, but write {last_synced} had been synced", stamp.number);
+            return Err(Failure::corrupt(message));
+        }
+        let mut writer =
+            Self { stamp, roster: roster.clone(), active_file, purge_due: true, ..Self::default() };
 
         for (&group, &number) in &roster.regions {
             let lost = |what| Failure::corrupt(format!("group {group} has lost {what}"));
@@ -107,12 +117,19 @@ impl LogWriter {
                 writer.clear(group);
             }
         }
-        // This also syncs any write that a killed process left in the page cache.
         writer.commit(log)?;
+        log.synced.sync()?;
         Ok(writer)
     }
 
     pub fn serve(mut self, shared: Arc<Shared>, jobs: Receiver<LogJob>) -> Result<()> {
+        // Dropped in the reverse order: the senders first, which ends the thread.
+        let _syncer;
+        let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
+        let for_syncer = shared.clone();
+        _syncer =
+            shared.alarm.spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
+
         let mut next_write = Instant::now();
         while let Ok(first) = jobs.recv() {
             thread::sleep(next_write.saturating_duration_since(Instant::now()));
@@ -128,6 +145,8 @@ impl LogWriter {
             if !self.batch.is_empty() || !self.touched.is_empty() {
                 let start = Instant::now();
                 let bytes = catch_panic(|| self.commit(&shared.log)).at(shared.log.engine.path().as_ref())?;
+                // If the channel is full, a sync is coming anyway.
+                let _ = changed.try_send(());
                 if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
                     next_write = start + (3 * start.elapsed()).clamp(SHORTEST_BUSY_GAP, LONGEST_BUSY_GAP);
                 }
@@ -182,6 +201,7 @@ impl LogWriter {
 
         let Region { outline, usage, .. } = self.regions.get_mut(&number).expect("just touched");
         outline.indexes = if held.is_empty() { first..end } else { held.start.min(first)..end };
+        outline.note_terms(entries);
         if first < held.end {
             usage.retain(0..first);
         }
@@ -190,9 +210,9 @@ impl LogWriter {
     }
 
     fn truncate(&mut self, group: GroupId, first_kept: u64) {
-        let (number, Region { outline: Outline { indexes, .. }, usage, .. }) = self.touch(group);
-        indexes.start = first_kept.clamp(indexes.start, indexes.end);
-        usage.retain(indexes.clone());
+        let (number, Region { outline, usage, .. }) = self.touch(group);
+        outline.truncate(first_kept);
+        usage.retain(outline.indexes.clone());
         self.batch.add_command(number, Command::Compact { index: first_kept });
         self.purge_due = true;
     }
@@ -230,14 +250,21 @@ impl LogWriter {
             self.batch.put(HEAD, ROSTER.into(), encode(&self.roster))?;
         }
         self.batch.put(HEAD, DIGEST.into(), encode(&self.digest))?;
+        self.stamp.number += 1;
+        self.batch.put(HEAD, STAMP.into(), encode(&self.stamp))?;
 
         let bytes = log.engine.write(&mut self.batch, true)?;
+        log.synced.record(self.stamp.number)?;
 
         if mem::take(&mut self.roster_changed) {
             log.roster.write().clone_from(&self.roster);
         }
         let (_, active_file) = log.engine.file_span(LogQueue::Append);
-        self.purge_due |= mem::replace(&mut self.active_file, active_file) != active_file;
+        if mem::replace(&mut self.active_file, active_file) != active_file {
+            self.purge_due = true;
+            // Otherwise a new file could go missing after a power cut, and leave no trace.
+            log.synced.sync()?;
+        }
         Ok(bytes as u64)
     }
 

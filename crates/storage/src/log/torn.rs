@@ -1,0 +1,148 @@
+//! What the engine cuts off the end of the log when it starts.
+//!
+//! The engine cuts the newest file at the first write that does not parse, and tells nobody. A power cut leaves
+//! such a write, but so does damage. So the engine gets a file system that first copies those bytes into a folder.
+//! The copies are evidence: they may prove that synced writes were lost, and until they are deleted they show
+//! that the log might have lost one.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+
+use crate::{
+    dir,
+    failure::{At, Result},
+};
+
+/// Part of every write, and recognizable among bytes that no longer parse.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// Random for each log, so that no client can put a false stamp into a payment.
+    secret: u64,
+    /// Writes are numbered from one.
+    pub number: u64,
+    /// A stamp that a power cut has torn lacks one of the two.
+    secret_again: u64,
+}
+
+impl Stamp {
+    pub fn of_new_log() -> Self {
+        let secret = rand::random();
+        Self { secret, number: 0, secret_again: secret }
+    }
+
+    /// The highest number among the stamps of this same log in `bytes`.
+    fn highest_in(&self, bytes: &[u8]) -> Option<u64> {
+        let secret = self.secret.to_le_bytes();
+        let stamps =
+            bytes.windows(size_of::<Self>()).filter(|it| it.starts_with(&secret) && it.ends_with(&secret));
+        stamps.flat_map(Self::try_from_slice).map(|stamp| stamp.number).max()
+    }
+}
+
+/// The folder of copies, which exists only while there are some.
+#[derive(Clone)]
+pub struct TornWrites(pub PathBuf);
+
+impl TornWrites {
+    pub fn exist(&self) -> bool {
+        self.0.exists()
+    }
+
+    /// The last write that the copies prove to have been synced: a write begins only after the one before it is.
+    pub fn last_synced(&self, stamp: &Stamp) -> Result<u64> {
+        let mut last_begun = 0;
+        for path in if self.exist() { dir::list(&self.0)? } else { Vec::new() } {
+            last_begun = last_begun.max(stamp.highest_in(&fs::read(&path).at(&path)?).unwrap_or(0));
+        }
+        Ok(last_begun.saturating_sub(1))
+    }
+
+    pub fn delete(&self) -> Result<()> {
+        if self.exist() {
+            fs::remove_dir_all(&self.0).at(&self.0)?;
+        }
+        dir::sync_parent(&self.0)
+    }
+
+    fn copy_tail(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let (mut file, mut tail) = (File::open(path)?, Vec::new());
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_to_end(&mut tail)?;
+        // Zeros are room that the engine had set aside and not yet used.
+        let Some(last) = tail.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
+        tracing::warn!(file = %path.display(), offset, bytes = last + 1, "cutting off the unreadable end of a log file");
+        // The rewrite queue holds only copies, and the outlines show whether any of those was needed.
+        if path.extension().is_some_and(|queue| queue == "rewrite") {
+            return Ok(());
+        }
+        let name = path.file_name().expect("a log file has a name");
+        fs::create_dir_all(&self.0)?;
+        let mut copy = File::create(self.0.join(name).with_added_extension(offset.to_string()))?;
+        copy.write_all(&tail)?;
+        copy.sync_all()?;
+        self.0.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    fn watch(&self, path: &Path, file: <DefaultFileSystem as FileSystem>::Handle) -> LogFile {
+        LogFile { file: Arc::new(file), path: path.to_owned(), torn: self.clone() }
+    }
+}
+
+pub struct LogFile {
+    file: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    path: PathBuf,
+    torn: TornWrites,
+}
+
+impl Handle for LogFile {
+    /// The engine calls this only while it recovers. Its writers shorten files by another way.
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        self.torn.copy_tail(&self.path, offset as u64)?;
+        Handle::truncate(&*self.file, offset)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.file.file_size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+impl FileSystem for TornWrites {
+    type Handle = LogFile;
+    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        Ok(self.watch(path.as_ref(), DefaultFileSystem.create(&path)?))
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        Ok(self.watch(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        DefaultFileSystem.delete(path)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        DefaultFileSystem.rename(from, to)
+    }
+
+    fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Self::Reader> {
+        DefaultFileSystem.new_reader(handle.file.clone())
+    }
+
+    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
+        DefaultFileSystem.new_writer(handle.file.clone())
+    }
+}
