@@ -31,6 +31,7 @@ mod routes;
 mod signatures;
 mod spent;
 mod strain;
+mod torn_write;
 mod upkeep;
 
 pub use access::{check_name, new_token};

@@ -19,7 +19,7 @@ use tollgate_topology::Incarnation;
 use crate::config::Config;
 use crate::node::{Node, Stage};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters};
-use crate::{lanes, lanes::Lanes, process, routes, signatures, upkeep};
+use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, upkeep};
 
 /// Unanswered questions may take this much, counted as `admission::cost`: about 25,000 payments a core.
 const ROOM_PER_CORE: u64 = 16 << 20;
@@ -134,6 +134,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
         let node = node.clone();
         process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
     }
+    tokio::spawn(torn_write::watch(node.clone()));
     Ok((node, api_listener))
 }
 

@@ -128,6 +128,9 @@ async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
 
 async fn vouch_here(node: ThisNode, seconds: Param<u32>) -> Result {
     let seconds = param(seconds)?;
+    if node.storage.has_torn_write() {
+        return Err(ApiError::new(StatusCode::CONFLICT, "torn_write", crate::torn_write::WARNING));
+    }
     tracing::warn!(seconds, "an admin vouches for this node's disk");
     node.lanes.vouch(Duration::from_secs(seconds.into()));
     Ok(StatusCode::NO_CONTENT)

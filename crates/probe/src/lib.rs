@@ -50,10 +50,12 @@ pub enum Bug {
     ReuseRead,
     /// A starting replica asks nobody outside its group.
     NoBystanders,
+    /// A node takes a vouch though its log has lost its last write.
+    VouchForTorn,
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 13] = [
+    pub const ALL: [(&str, Bug); 14] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -67,6 +69,7 @@ impl Bug {
         ("skip-promoted", Bug::SkipPromoted),
         ("reuse-read", Bug::ReuseRead),
         ("no-bystanders", Bug::NoBystanders),
+        ("vouch-for-torn", Bug::VouchForTorn),
     ];
 }
 

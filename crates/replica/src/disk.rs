@@ -26,6 +26,10 @@ pub trait Disk: Clone {
     /// Starts a job without blocking. Log jobs finish in order, and so do all the others, but the two
     /// queues do not wait for each other.
     fn submit(&self, job: Job);
+
+    /// Whether a write that may have been synced was cut off the end of the log. That stays so, through restarts,
+    /// until every replica of the node [has caught up](crate::Status::has_caught_up).
+    fn has_torn_write(&self) -> bool;
 }
 
 /// The accepted payments of every shard that this lane hosts.

@@ -26,6 +26,7 @@ pub struct Image {
     logs: BTreeMap<GroupId, Log>,
     checkpoints: BTreeMap<GroupId, Checkpoint>,
     history: BTreeMap<PaymentId, Record>,
+    has_torn_write: bool,
 }
 
 impl Image {
@@ -44,6 +45,13 @@ struct Log {
 struct Checkpoint {
     header: Header,
     pieces: Vec<Bytes>,
+}
+
+/// What one log write replaced: the group's state, and its entries from an index on.
+struct Undo {
+    group: GroupId,
+    first: u64,
+    old: Log,
 }
 
 /// Each lane has one queue of either kind.
@@ -72,6 +80,10 @@ pub struct Drive {
     unsynced_history: BTreeMap<PaymentId, Record>,
     unfinished: BTreeMap<GroupId, (Checkpoint, Option<PaymentId>)>,
     queues: BTreeMap<(usize, Queue), VecDeque<Job>>,
+    /// For the last log job that wrote anything.
+    undo: Vec<Undo>,
+    /// It has lost a write to damage, and the operator has no reason to think it old.
+    pub seems_current: bool,
     pub sightings: Vec<Sighting>,
 }
 
@@ -101,6 +113,29 @@ impl Drive {
         self.unfinished.clear();
     }
 
+    /// The next start finds an unreadable write at the end of the log.
+    pub fn set_torn_write(&mut self, is_torn: bool) {
+        self.image.has_torn_write = is_torn;
+    }
+
+    pub fn has_torn_write(&self) -> bool {
+        self.image.has_torn_write
+    }
+
+    pub fn is_log_synced(&self) -> bool {
+        self.queues.iter().all(|((_, queue), jobs)| *queue != Queue::Log || jobs.is_empty())
+    }
+
+    /// Takes back the last log job, though it was synced.
+    pub fn lose_last_write(&mut self) {
+        for Undo { group, first, old } in self.undo.drain(..).rev() {
+            let log = self.image.logs.entry(group).or_default();
+            log.entries.split_off(&first);
+            log.entries.extend(old.entries);
+            log.state = old.state;
+        }
+    }
+
     /// Performs the oldest job of a queue.
     pub fn work(&mut self, lane: usize, queue: Queue) -> Option<Done> {
         let job = self.queues.get_mut(&(lane, queue))?.pop_front()?;
@@ -110,6 +145,9 @@ impl Drive {
     fn perform(&mut self, job: Job) -> Option<Done> {
         match job {
             Job::Log { sequence, writes } => {
+                if !writes.is_empty() {
+                    self.undo.clear();
+                }
                 writes.into_iter().for_each(|write| self.write(write));
                 return Some(Done::Logged { sequence });
             }
@@ -141,6 +179,16 @@ impl Drive {
 
     fn write(&mut self, write: LogWrite) {
         let logs = &mut self.image.logs;
+        let (group, first) = match &write {
+            LogWrite::Append(group, entries) => (*group, entries.first().map_or(u64::MAX, |it| it.index)),
+            LogWrite::State(group, _) => (*group, u64::MAX),
+            LogWrite::Truncate(group, _) | LogWrite::Clear(group) => (*group, 0),
+        };
+        let old = logs.get(&group).map(|log| Log {
+            state: log.state.clone(),
+            entries: log.entries.range(first..).map(|(index, entry)| (*index, entry.clone())).collect(),
+        });
+        self.undo.push(Undo { group, first, old: old.unwrap_or_default() });
         match write {
             LogWrite::Append(group, entries) => {
                 let Some(first) = entries.first().map(|entry| entry.index) else { return };
@@ -252,6 +300,10 @@ impl Disk for LaneDisk {
         let drive = &mut *self.drive.borrow_mut();
         drive.sightings.push(Sighting::Submitted { lane: self.lane, queue, job: name(&job) });
         drive.queues.entry((self.lane, queue)).or_default().push_back(job);
+    }
+
+    fn has_torn_write(&self) -> bool {
+        self.drive.borrow().has_torn_write()
     }
 }
 

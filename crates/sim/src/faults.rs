@@ -24,6 +24,8 @@ pub enum Fault {
     /// A crash, and a return on a copy of the disk from earlier.
     Rollback,
     Ambush,
+    /// A power cut, after which the end of the log is unreadable.
+    DamagedLog,
     /// A crash, and a return with an empty disk, as a new node.
     Wipe,
     /// A crash for good. Another machine is bought.
@@ -53,6 +55,7 @@ impl Fault {
         Self::Rollback,
         Self::Ambush,
         Self::Ambush,
+        Self::DamagedLog,
         Self::Wipe,
         Self::Death,
         Self::Restart,
@@ -135,6 +138,10 @@ impl World {
                 self.roll_back(victim, backup, outage);
             }
             Fault::Ambush => _ = self.lay_ambush(victim),
+            Fault::DamagedLog => {
+                self.crash_for(victim, outage);
+                self.damage_log(victim);
+            }
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
                 if self.chronicle.try_to_forget(node) {

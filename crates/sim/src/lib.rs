@@ -18,6 +18,7 @@ mod chronicle;
 mod claims;
 mod clients;
 mod clock;
+mod damage;
 mod dice;
 mod disk;
 mod faults;

@@ -169,7 +169,14 @@ impl World {
     }
 
     fn vouch_if_current(&mut self, node: NodeId) {
-        if let Some(server) = self.server_of(node).filter(|_| self.chronicle.is_current(node)) {
+        let Some(server) = self.server_of(node) else { return };
+        let (drive, is_current) = (self.servers[server].drive.clone(), self.chronicle.is_current(node));
+        if is_current {
+            // The runbook's last resort, taken only when it happens to be harmless.
+            drive.borrow_mut().set_torn_write(false);
+        }
+        // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
+        if is_current || drive.borrow().seems_current {
             tracing::info!(%node, "vouching");
             self.feed_all(server, || Input::Vouch(Duration::from_secs(3)));
         }

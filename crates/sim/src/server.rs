@@ -217,6 +217,7 @@ impl World {
             self.answered(tag, answer);
         }
         output.outcomes.into_iter().for_each(|(tag, outcome)| self.commanded(tag, outcome));
+        self.dismiss_torn_write(place.server);
         self.take_aim(place.server);
     }
 

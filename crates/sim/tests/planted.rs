@@ -12,6 +12,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::SkipPromoted => Some("hidden-promotion"),
         Bug::ReuseRead => Some("replayed-read"),
         Bug::NoBystanders => Some("revival"),
+        Bug::VouchForTorn => Some("damaged-log"),
         _ => None,
     }
 }

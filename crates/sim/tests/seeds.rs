@@ -20,6 +20,8 @@ const MUST_BE_REACHED: &[&str] = &[
     "directory: node replaced by a join",
     "fault: a disk lost",
     "fault: a disk rolled back",
+    "fault: a synced write taken for torn",
+    "fault: caught up after a torn write",
     "fault: rolled back to before a move",
     "fault: rolled back to before a split",
     "greeting: a letter of another start dropped",

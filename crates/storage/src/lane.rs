@@ -96,6 +96,10 @@ impl Disk for LaneDisk {
         }
         self.queue(Task::Job(job, on_done));
     }
+
+    fn has_torn_write(&self) -> bool {
+        self.0.storage.has_torn_write()
+    }
 }
 
 impl History for LaneDisk {

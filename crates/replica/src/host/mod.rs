@@ -99,8 +99,13 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     /// For this long, a replica that is rejoining does not wait for voters that stay silent. If this disk
-    /// is in truth an old one, that can lose acknowledged payments.
+    /// is in truth an old one, that can lose acknowledged payments. So it does nothing after a torn write,
+    /// of which no operator can know whether it was acknowledged.
     pub fn vouch(&mut self, now: Now, duration: Duration) {
+        if self.io.disk.has_torn_write() && !planted(Bug::VouchForTorn) {
+            reached("rejoin: a vouch refused after a torn write");
+            return tracing::warn!("refusing a vouch, since the log may have lost a synced write");
+        }
         self.io.vouched_until = self.io.vouched_until.max(now + duration);
     }
 

@@ -125,6 +125,8 @@ pub struct Status {
     pub applied: u64,
     /// A leader's entries that its slowest voter lacks; those that a follower knows of and has not applied.
     pub lag: u64,
+    /// It has rejoined, and has applied whatever an earlier start of its node can have acknowledged.
+    pub has_caught_up: bool,
 }
 
 impl<M: Machine, D: Disk> Replica<M, D> {
@@ -427,7 +429,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             None => (log.last_index().max(self.leaders_commit).max(self.standing.fence_index()), log.applied),
         };
         let lag = known.saturating_sub(reached);
-        Status { group: self.group, route: self.route(), phase, applied: log.applied, lag }
+        let has_caught_up = self.standing.has_caught_up(log.applied, log.last_index());
+        Status { group: self.group, route: self.route(), phase, applied: log.applied, lag, has_caught_up }
     }
 
     /// How much of the log a leader believes that `member` has stored.

@@ -82,6 +82,11 @@ impl Standing {
         self.fence.is_some()
     }
 
+    /// The horizon may lie in a tail that was never committed, so a log that is past its fence can end before it.
+    pub fn has_caught_up(&self, applied: u64, last_index: u64) -> bool {
+        !self.is_fenced() && self.horizon.is_some_and(|horizon| applied >= horizon.min(last_index))
+    }
+
     /// Zero if there is no fence.
     pub fn fence_index(&self) -> u64 {
         self.fence.map_or(0, |fence| fence.index)

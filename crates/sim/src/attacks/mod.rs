@@ -30,6 +30,8 @@ pub enum Attack {
     SecondVote,
     /// A voter forgets a promotion, and the only other old voter never saw it committed
     HiddenPromotion,
+    /// Damage takes an acknowledged write off the end of a log, and the operator vouches for that disk
+    DamagedLog,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
     /// A leader's node greets itself, while the leader needs its own log for a majority
@@ -69,7 +71,7 @@ impl Attack {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
-            Self::ReplayedRead | Self::SelfGreeting => (3, 3),
+            Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
@@ -112,6 +114,7 @@ impl Attack {
         match self {
             Self::SecondVote => second_vote(&mut stage),
             Self::HiddenPromotion => hidden_promotion(&mut stage),
+            Self::DamagedLog => damaged_log(&mut stage),
             Self::ReplayedRead => replayed_read(&mut stage),
             Self::SelfGreeting => self_greeting(&mut stage),
             Self::CrowdedCrash => crowd::play(&mut stage, Blow::Crash),
@@ -280,6 +283,22 @@ fn missed_split(stage: &mut Stage) {
     stage.wait_for("the child to commit", |stage| stage.applied(child) > applied);
     let took = stage.world.agenda.now() - began;
     assert!(took <= Duration::from_secs(6), "the child stood still for {took:?}");
+}
+
+/// The payment is then only on the leader, which is cut off. The other two must not form a majority without it.
+fn damaged_log(stage: &mut Stage) {
+    let [leader, holder, laggard] = stage.members();
+    stage.silence_directory();
+    stage.link_only(&[(leader, holder)]);
+    let payment = stage.pay(leader);
+
+    stage.link_only(&[(holder, laggard)]);
+    let server = stage.world.server_of(holder).expect("it exists");
+    stage.world.crash(server);
+    assert!(stage.world.chronicle.try_to_forget(holder));
+    stage.world.lose_synced_write(server, true);
+    stage.restart_vouched_for(holder);
+    stage.pester(&[holder, laggard], payment);
 }
 
 /// Only one disk is lost, and the one that is vouched for is current.

@@ -3,6 +3,7 @@
 mod bad_input;
 mod commands;
 mod crashes;
+mod damaged_log;
 mod doors;
 #[cfg(target_os = "linux")]
 mod failed_sync;

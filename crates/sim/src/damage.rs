@@ -1,0 +1,45 @@
+//! Logs whose end is unreadable, with the three outcomes that `tollgate-storage` has for them.
+
+use tollgate_probe::reached;
+
+use crate::world::World;
+
+impl World {
+    /// The server must have just crashed.
+    pub fn damage_log(&mut self, server: usize) {
+        let (node, drive) = (self.servers[server].node.expect("it ran"), self.servers[server].drive.clone());
+        let was_current = self.chronicle.is_current(node);
+        if self.dice.chance(0.25) || !self.chronicle.try_to_forget(node) {
+            reached("fault: an unsynced write torn");
+            drive.borrow_mut().set_torn_write(true);
+        } else if self.dice.chance(0.2) {
+            reached("fault: a log proved damaged");
+            self.lose_disk(server, false);
+        } else {
+            self.lose_synced_write(server, was_current);
+        }
+    }
+
+    /// Damage that cannot be told from a torn write.
+    pub fn lose_synced_write(&mut self, server: usize, was_current: bool) {
+        reached("fault: a synced write taken for torn");
+        let drive = &mut *self.servers[server].drive.borrow_mut();
+        drive.lose_last_write();
+        drive.set_torn_write(true);
+        drive.seems_current |= was_current;
+    }
+
+    /// As a node does once its replicas have caught up.
+    pub fn dismiss_torn_write(&mut self, server: usize) {
+        let machine = &self.servers[server];
+        let is_in_doubt = machine.drive.borrow().has_torn_write();
+        if is_in_doubt
+            && machine.is_awake()
+            && machine.drive.borrow().is_log_synced()
+            && machine.lanes().flat_map(|lane| lane.statuses()).all(|status| status.has_caught_up)
+        {
+            reached("fault: caught up after a torn write");
+            machine.drive.borrow_mut().set_torn_write(false);
+        }
+    }
+}
