@@ -13,7 +13,7 @@
 
 mod batch;
 mod config;
-mod frame;
+pub mod frame;
 mod grid;
 mod handshake;
 mod hub;

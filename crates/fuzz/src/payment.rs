@@ -1,0 +1,62 @@
+//! A submission that decodes has one encoding, survives packing, and gets the same verdict from both verifiers.
+
+use bytes::Bytes;
+use tollgate_payment::{
+    Amount, Backend, Draft, Input, Kind, Ledger, LedgerId, Output, Packer, PaymentId, Placement, SecretKey,
+    SignedPayment, Unpacker, Verifier,
+};
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+pub(crate) fn ledger() -> Ledger {
+    Ledger { id: LedgerId([1; 16]), issuer: key(0).public() }
+}
+
+/// Valid payments of every kind. The last has enough signatures to be verified as a batch.
+pub(crate) fn examples() -> Vec<SignedPayment> {
+    let keys = [0, 1, 2, 3, 4].map(key);
+    let amount = Amount::new(50).unwrap();
+    let output = |n: u8| Output { owner: key(n).public(), amount };
+    let input = |n: u8| Input { coin: PaymentId([n; 32]).coin(0), owner: key(n).public(), amount };
+    let sweep = Draft::transfer([1, 2, 3, 4].map(input).into(), [1; 4].map(output).into());
+    let drafts = [
+        Draft::mint(7, vec![output(1)]),
+        Draft::redeem(vec![input(1), input(2)], vec![output(1)]),
+        Draft::transfer(vec![input(1)], vec![output(2)]),
+        Draft { placement: Placement::Scatter, reference: b"invoice".into(), ..sweep },
+    ];
+    drafts.map(|draft| draft.seal().unwrap().sign(&ledger(), &keys.each_ref()).unwrap()).into()
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    examples().iter().map(|signed| signed.bytes().to_vec()).collect()
+}
+
+pub fn check(data: &[u8]) {
+    let Ok(signed) = SignedPayment::decode(Bytes::copy_from_slice(data)) else { return };
+    let payment = signed.payment();
+    let draft = Draft {
+        kind: payment.kind(),
+        placement: payment.placement(),
+        nonce: payment.nonce(),
+        inputs: payment.inputs().collect(),
+        outputs: payment.outputs().collect(),
+        reference: payment.reference().into(),
+    };
+    assert_eq!(draft.seal().unwrap().with_signatures(signed.signatures()).unwrap(), signed);
+
+    let taken: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
+    let given: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
+    assert!(draft.kind == Kind::Mint || given <= taken, "only a mint makes money");
+    let coins = std::collections::HashSet::<_>::from_iter(draft.inputs.iter().map(|input| input.coin));
+    assert_eq!(coins.len(), draft.inputs.len(), "a coin is spent twice");
+
+    let mut packer = Packer::with_capacity(data.len());
+    packer.payment(payment);
+    assert_eq!(Unpacker::new(&packer.finish()).payment(), *payment);
+
+    let verify = |backend| Verifier::new(ledger(), backend, [7; 32]).verify([&signed]);
+    assert_eq!(verify(Backend::Ifma), verify(Backend::Fallback));
+}

@@ -1,0 +1,52 @@
+//! Bytes from a link are split into frames, and each payload is decoded as a lane decodes it.
+//!
+//! Decoding must not panic, and what decodes must survive being sent on. The messages are not acted on: a peer
+//! with a valid certificate is trusted to follow the protocol.
+
+use std::hint::black_box;
+
+use tollgate_lane::Message;
+use tollgate_ledger::{Op, Request, Requester, Ticket, Write};
+use tollgate_mesh::frame::{self, Header, Kind};
+use tollgate_topology::{ClientId, GroupId, NodeId};
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let commit = |signed: tollgate_payment::SignedPayment| {
+        let write =
+            Write::Commit { payment: signed.into_payment(), ticket: Ticket::default(), claimed: vec![0] };
+        Request { call: 1, client: ClientId(1), empty_handed: false, op: Op::Write(write) }
+    };
+    let (group, from) =
+        (GroupId::shard(0, 0), Requester { node: NodeId(1), lane: 0, validator: 1, via: None });
+    let requests = crate::payment::examples().into_iter().map(commit).collect();
+    let seed = |message: Message| {
+        let (mut frame, payload) = (Vec::new(), borsh::to_vec(&message).unwrap());
+        Header::signal(Kind::Urgent, NodeId(1), NodeId(2)).append(&mut frame, |bytes| bytes.extend(&payload));
+        [frame, payload]
+    };
+    [Message::Requests { group, from, requests }, Message::Full(group)].into_iter().flat_map(seed).collect()
+}
+
+pub fn check(data: &[u8]) {
+    // Most mutations spoil a frame's length, so the bytes are also tried as a bare payload.
+    check_payload(data);
+
+    let (mut frames, mut rewritten) = (Vec::new(), Vec::new());
+    let Ok(end) = frame::parse(data, &mut frames) else { return };
+    for frame in frames {
+        let payload = &data[frame.payload];
+        assert!(frame.header.append(&mut rewritten, |bytes| bytes.extend(payload)));
+        check_payload(payload);
+    }
+    assert_eq!(rewritten, data[..end]);
+}
+
+fn check_payload(payload: &[u8]) {
+    let Ok(message) = <Message as borsh::BorshDeserialize>::deserialize(&mut &*payload) else { return };
+    black_box((message.lane_key(), message.is_urgent(), message.may_relay()));
+    if let Message::Requests { requests, .. } = &message {
+        black_box(Vec::from_iter(requests.iter().map(|it| (it.op.prefix(), it.op.size_bytes()))));
+    }
+    let again: Message = borsh::from_slice(&borsh::to_vec(&message).unwrap()).unwrap();
+    assert_eq!(again, message);
+}
