@@ -9,6 +9,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
+- [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had blessed the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
@@ -17,6 +18,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 
 - [simulator.md](simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](checker.md): judging what the clients of real processes saw.
+- [fuzzing.md](fuzzing.md): four coverage-guided targets, what they reach and what they found.
 - [bugs.md](bugs.md): every bug that the fault tests found, and the tests that were themselves wrong.
 
 ## Being quick

@@ -72,8 +72,8 @@ These come from reading its source (0.4.2), except the last.
   in each file instead, which needs its `internals` feature.
 - **Replacing entries during a purge** can make it panic (see [bugs.md](bugs.md)). Such a write waits for the purge.
 
-Damage in the newest log file still looks like a torn tail, and gives an older log. The rejoin protocol has to
-bear that anyway. Damage inside an entry is found when the entry is read.
+We let damage in the newest log file pass for a torn tail, since rejoining bears an older log. That was
+[a mistake](damaged-logs.md). Damage inside an entry is found when the entry is read.
 
 ## How it was tested
 
