@@ -175,13 +175,15 @@ impl Client {
         }
     }
 
-    /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback.
+    /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback, and of the last
+    /// reason that a node gave.
     async fn persist<T, F: Future<Output = Result<T, Setback>>>(
         &self,
         attempt: impl Fn(usize) -> F,
         give_up: fn(String) -> Error,
     ) -> Result<T, Error> {
         let mut last = (self.turn(), ConnectionError::silent().into());
+        let mut last_retry = None;
         let tries = async {
             for failures in 0.. {
                 let turn = self.turn();
@@ -191,13 +193,22 @@ impl Client {
                     Err(_) => ConnectionError::silent().into(),
                 };
                 let pause = self.recover(turn, &setback, failures)?;
+                if let Setback::Retry(retry) = setback {
+                    last_retry = Some(retry.reason);
+                }
                 last = (turn, setback);
                 sleep(pause).await;
             }
             unreachable!("the deadline comes first")
         };
         let outcome = timeout(self.timeouts.deadline, tries).await;
-        outcome.unwrap_or_else(|_| Err(give_up(format!("{}: {}", self.endpoint(last.0), last.1))))
+        outcome.unwrap_or_else(|_| {
+            let why = format!("{}: {}", self.endpoint(last.0), last.1);
+            Err(give_up(match (last.1, last_retry) {
+                (Setback::Connection(_), Some(reason)) => format!("{why}; before that: {reason}"),
+                _ => why,
+            }))
+        })
     }
 
     /// Moves on from the endpoint of `turn` if another may do better, and says how long to wait.

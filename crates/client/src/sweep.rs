@@ -11,8 +11,8 @@ use futures::{Stream, StreamExt, future};
 use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
-    Amount, Answer, Draft, Input, InvalidPayment, Ledger, MissingKey, Output, Payment, PublicKey, Question,
-    Retry, RetryReason, SecretKey, SignedPayment, Verdict,
+    Amount, Answer, Draft, Input, InvalidPayment, Ledger, Output, Payment, PublicKey, Question, Retry,
+    RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
 use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_stream};
@@ -41,13 +41,14 @@ pub struct Swept {
     pub links: u64,
 }
 
-/// Each case says how far the chain is known to have come. The fault lies with the next receipt or link.
+/// Each case says how far the chain is known to have come. The fault lies with the next link. If that was
+/// rejected for its input 0, it is the head that cannot be spent, and leaving out receipts will not help.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum SweepError {
     #[error("link {}: {}", .0.links, .1)]
     Invalid(Swept, InvalidPayment),
     #[error("link {}: {}", .0.links, .1)]
-    MissingKey(Swept, MissingKey),
+    Unsigned(Swept, SignError),
     /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head
     /// with the remaining receipts in the same order: that makes the same links.
     #[error("link {}: {}", .0.links, .1)]
@@ -117,7 +118,7 @@ fn signed_links(
         let keys = keys.clone();
         let sign_one = move |(before, link): (Swept, Payment)| {
             let signers: Vec<_> = link.inputs().filter_map(|input| keys.get(&input.owner)).collect();
-            link.sign(&ledger, &signers).map_err(|missing| SweepError::MissingKey(before, missing))
+            link.sign(&ledger, &signers).map_err(|error| SweepError::Unsigned(before, error))
         };
         tokio::task::spawn_blocking(move || chunk.into_iter().map(|link| link.and_then(&sign_one)).collect())
     };

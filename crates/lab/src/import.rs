@@ -16,7 +16,7 @@ use indicatif::HumanCount;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
-use tollgate_payment::{Draft, Output, Payment};
+use tollgate_payment::{Address, Draft, Output, Payment};
 
 use crate::display::bar;
 use crate::minting::mint_all;
@@ -31,7 +31,7 @@ const MOST_ERRORS_SHOWN: usize = 20;
 /// that was interrupted is simply repeated. A file with any other rows is a new set, and is minted in full.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A CSV file with a row for each coin: the owner's public key, and the amount. It may have a header
+    /// A CSV file with a row for each coin: the owner's address or public key, and the amount. It may have a header
     file: PathBuf,
     /// Where to write the rows with their coin IDs [default: FILE with the extension .coins.csv]
     #[arg(long, value_name = "FILE")]
@@ -163,7 +163,7 @@ fn parse(row: &ByteRecord) -> Result<Output> {
         bail!("a row has two fields, the owner and the amount, but this has {}", row.len());
     }
     let [owner, amount] = [0, 1].map(|field| String::from_utf8_lossy(&row[field]));
-    Ok(Output { owner: owner.parse()?, amount: amount.parse()? })
+    Ok(Output { owner: Address::parse_or_key(&owner)?.0, amount: amount.parse()? })
 }
 
 #[cfg(test)]
@@ -187,6 +187,15 @@ mod tests {
         assert_eq!(error, expected);
         let overflow = check_text("KEY,18446744073709551615\nKEY,1\n").unwrap_err();
         assert!(overflow.to_string().contains("add up to more"));
+    }
+
+    #[test]
+    fn an_owner_may_be_an_address_and_is_never_a_weak_key() {
+        let address = Address("ab".repeat(32).parse().unwrap());
+        let fingerprint = |text: &str| check_text(text).unwrap().fingerprint;
+        assert_eq!(fingerprint(&format!("{address},5")), fingerprint("KEY,5"));
+        let error = check_text(&format!("{},5", "00".repeat(32))).unwrap_err();
+        assert!(error.to_string().contains("line 1: anybody can sign"));
     }
 
     #[test]

@@ -143,6 +143,7 @@ reasons!(RejectReason {
     RepeatedInput = "repeated_input", "the coin is named twice";
     Overflow = "overflow", "the amounts overflow when added";
     Unbalanced = "unbalanced", "the inputs and outputs do not balance";
+    WeakOwner = "weak_owner", "an output's owner is a key that anybody can sign for";
     SignatureCount = "signature_count", "there is not exactly one signature for each signer";
     BadSignature = "bad_signature", "a signature does not verify";
     NoSuchOutput = "no_such_output", "the coin's parent has no such output";

@@ -8,6 +8,10 @@ use crate::{MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, RejectReason, Rejectio
 pub enum ParseError {
     #[error("{what} is {digits} hexadecimal digits")]
     Hex { what: &'static str, digits: usize },
+    #[error("that is not an address, or it is mistyped: an address is toll1p and 58 more characters")]
+    Address,
+    #[error("anybody can sign for that key")]
+    WeakKey,
     #[error("a coin ID is a payment ID, a colon and an output index")]
     CoinId,
     #[error("an amount is a whole number from 1 to {}", u64::MAX)]
@@ -47,6 +51,8 @@ pub enum InvalidPayment {
     Overflow,
     #[error("the inputs add up to {inputs} and the outputs to {outputs}")]
     Unbalanced { inputs: u64, outputs: u64 },
+    #[error("anybody could spend output {0}, since its owner is a weak key")]
+    WeakOwner(u16),
     #[error("exactly {expected} signatures must follow the payment")]
     SignatureCount { expected: usize },
 }
@@ -68,6 +74,7 @@ impl From<InvalidPayment> for Rejection {
             Invalid::RepeatedInput(input) => (Reason::RepeatedInput, Some(input)),
             Invalid::Overflow => (Reason::Overflow, None),
             Invalid::Unbalanced { .. } => (Reason::Unbalanced, None),
+            Invalid::WeakOwner(_) => (Reason::WeakOwner, None),
             Invalid::SignatureCount { .. } => (Reason::SignatureCount, None),
         };
         Self { reason, input }

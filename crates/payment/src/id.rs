@@ -31,6 +31,8 @@ macro_rules! as_text {
     };
 }
 
+pub(crate) use as_text;
+
 macro_rules! hex_bytes {
     ($(#[$doc:meta])* $name:ident, $length:literal, $what:literal) => {
         $(#[$doc])*

@@ -5,12 +5,27 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeExt;
 use commonware_cryptography_curve25519::signing::SigningKey;
+use hex_literal::hex;
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 
 use crate::{LedgerId, PublicKey};
 
 const DOMAIN: &[u8; 19] = b"tollgate/payment/v1";
 const NAMESPACE_BYTES: usize = DOMAIN.len() + size_of::<LedgerId>();
+const INVOICE_DOMAIN: &[u8] = b"tollgate/invoice/v1";
+
+/// Every way to write the y coordinate of a point of small order. The top bit, the sign of x, is left out.
+const WEAK_KEYS: [[u8; 32]; 7] = [
+    hex!("0000000000000000000000000000000000000000000000000000000000000000"), // 0: order 4
+    hex!("0100000000000000000000000000000000000000000000000000000000000000"), // 1: order 1
+    hex!("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"), // order 8
+    hex!("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"), // order 8
+    hex!("ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"), // p - 1: order 2
+    hex!("edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"), // p, which is 0 again
+    hex!("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"), // p + 1, which is 1 again
+];
 
 pub type Signature = [u8; 64];
 
@@ -36,9 +51,20 @@ impl LedgerId {
     }
 }
 
+impl PublicKey {
+    /// Whether it is a point of small order, for which anybody can make a signature that ZIP-215 accepts.
+    #[inline]
+    pub fn is_weak(&self) -> bool {
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        WEAK_KEYS.contains(&y)
+    }
+}
+
 /// An Ed25519 signing key. It never prints its secret.
 #[derive(Clone)]
 pub struct SecretKey {
+    seed: [u8; 32],
     key: SigningKey,
     public: PublicKey,
 }
@@ -48,7 +74,15 @@ impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let key = SigningKey::decode(bytes::Bytes::copy_from_slice(seed)).expect("any 32 bytes are a seed");
         let public = PublicKey(key.verifying_key().as_ref().try_into().expect("a key has 32 bytes"));
-        Self { key, public }
+        Self { seed: *seed, key, public }
+    }
+
+    /// The key that is paid for one invoice and for nothing else, so that its coins prove what they paid for.
+    pub fn for_invoice(&self, invoice: &str) -> Self {
+        let hmac = Hmac::<Sha256>::new_from_slice(&self.seed).expect("HMAC takes a key of any length");
+        Self::from_seed(
+            &hmac.chain_update(INVOICE_DOMAIN).chain_update(invoice).finalize().into_bytes().into(),
+        )
     }
 
     pub fn public(&self) -> PublicKey {

@@ -4,6 +4,7 @@
 //! the canonical bytes and their ID. A [`SignedPayment`] adds the signatures, and is what a client sends.
 //! Everything here needs only the payment itself. Whether its coins exist is the ledger's question.
 
+mod address;
 mod answer;
 mod draft;
 mod error;
@@ -14,6 +15,7 @@ mod payment;
 mod signed;
 mod verify;
 
+pub use address::Address;
 pub use answer::{
     Answer, CoinStatus, Question, RejectReason, Rejection, Retry, RetryReason, Status, Verdict,
 };
@@ -23,5 +25,5 @@ pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
 pub use keys::{Ledger, SecretKey, Signature};
 pub use packing::{Packer, Unpacker};
 pub use payment::{Input, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, Placement};
-pub use signed::{MAX_SIGNED_BYTES, MissingKey, SignedPayment};
+pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

@@ -20,10 +20,15 @@ pub const MAX_SIGNED_BYTES: usize = HEADER_BYTES
     + SIGNATURE_BYTES;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
-#[error("no secret key was given for {0}")]
-pub struct MissingKey(pub PublicKey);
+pub enum SignError {
+    #[error("no secret key was given for {0}")]
+    MissingKey(PublicKey),
+    #[error(transparent)]
+    Invalid(#[from] InvalidPayment),
+}
 
-/// A payment that obeys the rules and has the right number of signatures, which may yet be forged.
+/// A payment that obeys the rules, pays no weak key, and has the right number of signatures, which may yet
+/// be forged.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SignedPayment {
     payment: Payment,
@@ -41,6 +46,9 @@ impl AsRef<Payment> for SignedPayment {
 impl SignedPayment {
     pub fn decode(bytes: Bytes) -> Result<Self, InvalidPayment> {
         let (payment, digest) = Payment::read(&bytes)?;
+        if let Some(index) = payment.outputs().position(|output| output.owner.is_weak()) {
+            return Err(InvalidPayment::WeakOwner(index as u16));
+        }
         let first_inputs_of_owners = payment.first_inputs_of_owners();
         let expected = first_inputs_of_owners.len() + usize::from(payment.kind() != Kind::Transfer);
         if bytes.len() != payment.body().len() + expected * SIGNATURE_BYTES {
@@ -91,14 +99,14 @@ impl Payment {
     }
 
     /// Signs with those of `keys` that are needed.
-    pub fn sign(&self, ledger: &Ledger, keys: &[&SecretKey]) -> Result<SignedPayment, MissingKey> {
+    pub fn sign(&self, ledger: &Ledger, keys: &[&SecretKey]) -> Result<SignedPayment, SignError> {
         let digest = self.digest();
         let sign = |signer| match keys.iter().find(|key| key.public() == signer) {
             Some(key) => Ok(key.sign(&ledger.id, &digest)),
-            None => Err(MissingKey(signer)),
+            None => Err(SignError::MissingKey(signer)),
         };
         let signatures = self.signers(ledger).map(sign).collect::<Result<Vec<_>, _>>()?;
-        Ok(self.with_signatures(&signatures).expect("there is one signature for each signer"))
+        Ok(self.with_signatures(&signatures)?)
     }
 
     /// Attaches signatures that were made elsewhere, in the order of [`Payment::signers`].

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tollgate_directory::{Access, Credential, Genesis, Settings, Welcome};
 use tollgate_node::config::{Config, merge, parse_setting};
 use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
-use tollgate_payment::{Ledger, LedgerId, PublicKey, SecretKey};
+use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
 use tollgate_pki::{Authority, write_private};
 use toml::{Table, Value};
 
@@ -54,9 +54,9 @@ pub struct Args {
     /// Copies of each shard: 1, 3 or 5 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// The public key that may mint and redeem [default: a new one, saved as admin/issuer.key]
-    #[arg(long, value_name = "KEY")]
-    issuer: Option<PublicKey>,
+    /// The address or public key that may mint and redeem [default: a new one, saved as admin/issuer.key]
+    #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key)]
+    issuer: Option<Address>,
     /// Serve the public API without TLS and credentials: anyone who can connect is then an admin
     #[arg(long)]
     allow_insecure_api: bool,
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> Result<()> {
         plan.nodes.iter().map(|node| Founder::new(&plan.shared, node)).collect::<Result<Vec<_>>>()?;
 
     let issuer_seed: [u8; 32] = rand::random();
-    let issuer = args.issuer.unwrap_or_else(|| SecretKey::from_seed(&issuer_seed).public());
+    let issuer = args.issuer.map_or_else(|| SecretKey::from_seed(&issuer_seed).public(), |address| address.0);
     let ledger = Ledger { id: LedgerId(rand::random()), issuer };
     let tokens = [("admin", Access::Admin, new_token()), ("client", Access::Client, new_token())];
     let credentials = tokens.iter().map(|(name, access, token)| Credential::new(*name, *access, token));

@@ -1,12 +1,13 @@
 //! `tollgate wallet`.
 
+use std::io::{Write, stdout};
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tollgate_payment::{Amount, CoinId, Output, Payment, PaymentId, PublicKey, SecretKey};
+use tollgate_payment::{Address, Amount, CoinId, Input, Output, Payment, PaymentId, SecretKey};
 
-use super::{Wallet, read_key};
+use super::{Event, Wallet, read_key};
 use crate::{Client, Coin, ConnectArgs};
 
 const EXAMPLE: &str = "\
@@ -15,7 +16,11 @@ Example, with `tollgate up` running in this folder:
   tollgate wallet mint 1000
   tollgate wallet new --wallet bob          # prints Bob's address
   tollgate wallet pay <ADDRESS> 250         # prints the coin that Bob now owns
-  tollgate wallet receive <COIN> --wallet bob";
+  tollgate wallet receive <COIN> --wallet bob
+
+A shop gives each order an address of its own, and delivers only if `receive` succeeds:
+  tollgate wallet address --invoice order-42
+  tollgate wallet receive <COIN> --invoice order-42 --due 250";
 
 #[derive(Debug, clap::Args)]
 #[command(mut_args(|arg| arg.global(true)), after_help = EXAMPLE)]
@@ -40,16 +45,22 @@ enum Command {
     /// Make a wallet with a new key, and print its address
     New,
     /// Print the address that others pay to
-    Address,
+    Address {
+        /// Print the address of one invoice, such as an order's number. Never use a name twice
+        #[arg(long, value_name = "NAME")]
+        invoice: Option<String>,
+    },
     /// List the wallet's coins, after checking them against the ledger
     Balance,
+    /// List the payments made, with their coins, and the coins received
+    History,
     /// Create money, with the issuer's key
     Mint {
         /// In minor units
         amount: Amount,
         /// The address that gets it [default: this wallet's]
         #[arg(long, value_name = "ADDRESS")]
-        to: Option<PublicKey>,
+        to: Option<Address>,
         #[command(flatten)]
         issuer: IssuerArgs,
     },
@@ -63,17 +74,23 @@ enum Command {
     /// Pay someone, and print the coin that they must be told of
     Pay {
         /// The payee's address
-        address: PublicKey,
+        address: Address,
         /// In minor units
         amount: Amount,
         /// A note of up to 64 bytes, such as an invoice number, which is signed with the payment
         #[arg(long, value_name = "TEXT")]
         reference: Option<String>,
     },
-    /// Check a coin that someone paid you, and keep it
+    /// Check a coin that someone paid you, and keep it. It fails for a coin that the wallet already has
     Receive {
         /// As <payment ID>:<index>
         coin: CoinId,
+        /// The invoice to whose address it was paid. Without one, nothing shows who paid the coin, or for what
+        #[arg(long, value_name = "NAME")]
+        invoice: Option<String>,
+        /// Refuse a coin that is worth less
+        #[arg(long, value_name = "AMOUNT")]
+        due: Option<Amount>,
     },
     /// Find out what became of a payment in doubt, by sending it again
     Resume,
@@ -108,51 +125,63 @@ struct Report {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let report = args.report().await?;
-    println!("{}", if args.json { report.json.to_string() } else { report.text });
-    Ok(())
+    let (report, payer) = args.report().await?;
+    let text = if args.json { report.json.to_string() } else { report.text };
+    let printed = writeln!(stdout(), "{text}").and_then(|()| stdout().flush());
+    let Some(payer) = payer else { return Ok(printed?) };
+    printed.context("the payment was accepted, but cannot be shown; run `tollgate wallet resume`")?;
+    payer
+        .acknowledge()
+        .context("the payment was accepted, but that cannot be saved; run `tollgate wallet resume`")
 }
 
 impl Args {
-    async fn report(&self) -> Result<Report> {
-        match &self.command {
-            Command::New => Ok(address(Wallet::create(&self.wallet)?)),
-            Command::Address => Ok(address(Wallet::address(&self.wallet)?)),
+    /// Also returns the wallet, if it has made a payment that must be acknowledged once it is shown.
+    async fn report(&self) -> Result<(Report, Option<Wallet>)> {
+        let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Some(wallet)));
+        let report = match &self.command {
+            Command::New => address(Wallet::create(&self.wallet)?),
+            Command::Address { invoice } => address(Wallet::address(&self.wallet, invoice.as_deref())?),
             Command::Balance => {
                 let mut wallet = self.open().await?;
                 wallet.refresh().await?;
-                Ok(balance(&wallet))
+                balance(&wallet)
             }
+            Command::History => history(&self.open().await?),
             Command::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
-                let output = Output { owner: to.unwrap_or(wallet.owner()), amount: *amount };
-                Ok(accepted(&wallet.mint(&issuer, output).await?, &wallet))
+                let output = Output { owner: to.map_or(wallet.owner(), |to| to.0), amount: *amount };
+                return paid(wallet.mint(&issuer, output).await?, wallet);
             }
             Command::Redeem { amount, issuer } => {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
-                Ok(accepted(&wallet.redeem(&issuer, *amount).await?, &wallet))
+                return paid(wallet.redeem(&issuer, *amount).await?, wallet);
             }
             Command::Pay { address, amount, reference } => {
                 let mut wallet = self.open().await?;
-                let payee = Output { owner: *address, amount: *amount };
+                let payee = Output { owner: address.0, amount: *amount };
                 let reference = reference.as_deref().unwrap_or_default();
-                Ok(accepted(&wallet.pay(&[payee], reference.as_bytes()).await?, &wallet))
+                return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
-            Command::Receive { coin } => {
+            Command::Receive { coin, invoice, due } => {
                 let mut wallet = self.open().await?;
-                let (amount, balance) = (wallet.receive(*coin).await?, wallet.balance().to_string());
+                let amount = wallet.receive(*coin, invoice.as_deref(), *due).await?;
+                let balance = wallet.balance().to_string();
                 let text = format!("received {amount}\nbalance {balance}");
-                Ok(Report { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) })
+                Report { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
             }
             Command::Resume => {
                 let mut wallet = self.open().await?;
-                let nothing =
-                    || Report { text: "no payment is in doubt".into(), json: json!({ "id": null }) };
-                Ok(wallet.resume().await?.map_or_else(nothing, |payment| accepted(&payment, &wallet)))
+                if let Some(payment) = wallet.resume().await? {
+                    return paid(payment, wallet);
+                }
+                let text = "no payment is in doubt; `tollgate wallet history` lists those that were made";
+                Report { text: text.into(), json: json!({ "id": null }) }
             }
-            Command::Lookup { id } if id.contains(':') => look_up_coin(&self.client()?, id.parse()?).await,
-            Command::Lookup { id } => look_up_payment(&self.client()?, id.parse()?).await,
-        }
+            Command::Lookup { id } if id.contains(':') => look_up_coin(&self.client()?, id.parse()?).await?,
+            Command::Lookup { id } => look_up_payment(&self.client()?, id.parse()?).await?,
+        };
+        Ok((report, None))
     }
 
     fn client(&self) -> Result<Client> {
@@ -164,18 +193,16 @@ impl Args {
     }
 }
 
-fn address(owner: PublicKey) -> Report {
-    Report { text: owner.to_string(), json: json!({ "address": owner }) }
+fn address(address: Address) -> Report {
+    Report { text: address.to_string(), json: json!({ "address": address }) }
 }
 
 fn balance(wallet: &Wallet) -> Report {
     let (balance, in_doubt) = (wallet.balance().to_string(), wallet.in_doubt().map(Payment::id));
     let mut lines = vec![format!("balance {balance}")];
     lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.amount)));
-    lines.extend(
-        in_doubt.map(|id| format!("payment {id} is in doubt; find out with `tollgate wallet resume`")),
-    );
-    let json = json!({ "address": wallet.owner(), "balance": balance, "coins": wallet.coins(), "in_doubt": in_doubt });
+    lines.extend(doubt(wallet));
+    let json = json!({ "address": Address(wallet.owner()), "balance": balance, "coins": wallet.coins(), "in_doubt": in_doubt });
     Report { text: lines.join("\n"), json }
 }
 
@@ -183,13 +210,41 @@ fn accepted(payment: &Payment, wallet: &Wallet) -> Report {
     let coins: Vec<_> = (0..payment.output_count()).map(|index| payment.spend(index)).collect();
     let balance = wallet.balance().to_string();
     let mut lines = vec![format!("accepted {}", payment.id())];
-    for coin in &coins {
-        let whose = if coin.owner == wallet.owner() { "kept here" } else { "tell the payee this coin" };
-        lines.push(format!("  {}  {}  ({whose})", coin.coin, coin.amount));
-    }
+    lines.extend(coins.iter().map(|coin| made(coin, wallet)));
     lines.push(format!("balance {balance}"));
     let json = json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance });
     Report { text: lines.join("\n"), json }
+}
+
+fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
+    if *owner == wallet.owner() {
+        format!("  {coin}  {amount}  (kept here)")
+    } else {
+        format!("  {coin}  {amount}  (tell the payee this coin)  {}", Address(*owner))
+    }
+}
+
+fn history(wallet: &Wallet) -> Report {
+    let mut lines = Vec::new();
+    for event in wallet.history() {
+        match event {
+            Event::Sent { id, reference, coins } => {
+                lines.push(format!("sent {id}  {}", reference.escape_debug()));
+                lines.extend(coins.iter().map(|coin| made(coin, wallet)));
+            }
+            Event::Received { coin: Input { coin, amount, .. }, invoice } => {
+                lines.push(format!("received {coin}  {amount}  {}", invoice.as_deref().unwrap_or_default()));
+            }
+        }
+    }
+    lines.extend(doubt(wallet));
+    let json = json!({ "history": wallet.history(), "in_doubt": wallet.in_doubt().map(Payment::id) });
+    Report { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
+}
+
+fn doubt(wallet: &Wallet) -> Option<String> {
+    let id = wallet.in_doubt()?.id();
+    Some(format!("payment {id} is in doubt; find out with `tollgate wallet resume`"))
 }
 
 async fn look_up_payment(client: &Client, id: PaymentId) -> Result<Report> {
@@ -204,7 +259,7 @@ async fn look_up_payment(client: &Client, id: PaymentId) -> Result<Report> {
 async fn look_up_coin(client: &Client, id: CoinId) -> Result<Report> {
     Ok(match client.coin(id).await? {
         Coin::Unspent(Output { owner, amount }) => Report {
-            text: format!("unspent: {amount}, owned by {owner}"),
+            text: format!("unspent: {amount}, owned by {}", Address(owner)),
             json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
         },
         Coin::Spent => Report { text: "spent".into(), json: json!({ "id": id, "status": "spent" }) },

@@ -2,7 +2,11 @@
 //!
 //! A payment is written down before it is sent. Until its outcome is known the wallet makes no other,
 //! so that neither a crash nor an impatient second try can pay twice. The ledger has no index by owner:
-//! a payer tells the payee the ID of the new coin, and the payee [receives](Wallet::receive) it.
+//! a payer tells the payee the ID of the new coin, and the payee [receives](Wallet::receive) it. So the
+//! wallet keeps a [history](Wallet::history) with the coins of every payment that it has made.
+//!
+//! A coin's ID does not say who paid it, or for what. A payee who must know gives out the address of an
+//! invoice, whose key is derived from the wallet's and is paid for nothing else.
 
 mod commands;
 mod files;
@@ -16,8 +20,8 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 use tollgate_payment::{
-    Amount, CoinId, Draft, Input, InvalidPayment, Ledger, MAX_INPUTS, MissingKey, Output, Payment, PaymentId,
-    PublicKey, RejectReason, Rejection, SecretKey, SignedPayment,
+    Address, Amount, CoinId, Draft, Input, InvalidPayment, Ledger, MAX_INPUTS, Output, Payment, PaymentId,
+    PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
 };
 
 pub use commands::{Args, IssuerArgs, run};
@@ -45,10 +49,14 @@ pub enum WalletError {
     TooManyCoins,
     #[error("payment {0} is in doubt; find out with `tollgate wallet resume`, and do not pay again")]
     InDoubt(PaymentId, #[source] Option<Error>),
-    #[error("that key is not this ledger's issuer, which is {}", .0.0)]
-    NotIssuer(#[from] MissingKey),
-    #[error("the coin belongs to {0}")]
-    NotOurs(PublicKey),
+    #[error("that key is not this ledger's issuer, which is {0}")]
+    NotIssuer(PublicKey),
+    #[error("the coin was paid to {0}, which is not the address that was expected")]
+    NotOurs(Address),
+    #[error("the coin is no new payment: this wallet made it, or has received it before")]
+    NotNew,
+    #[error("the coin is worth {paid}, and {due} is due")]
+    Underpaid { paid: Amount, due: Amount },
     #[error("the coin is already spent")]
     Spent,
     #[error("there is no such coin, so far")]
@@ -59,10 +67,36 @@ pub enum WalletError {
     Cluster(#[from] Error),
 }
 
+impl From<SignError> for WalletError {
+    fn from(error: SignError) -> Self {
+        match error {
+            SignError::MissingKey(issuer) => Self::NotIssuer(issuer),
+            SignError::Invalid(invalid) => Self::Invalid(invalid),
+        }
+    }
+}
+
+/// One line of a wallet's history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A payment of this wallet's was accepted, and made these coins.
+    Sent {
+        id: PaymentId,
+        reference: String,
+        coins: Vec<Input>,
+    },
+    Received {
+        coin: Input,
+        invoice: Option<String>,
+    },
+}
+
 /// What is saved for one ledger.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Holdings {
     coins: Vec<Input>,
+    history: Vec<Event>,
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
@@ -76,23 +110,24 @@ pub struct Wallet {
     key: SecretKey,
     path: PathBuf,
     coins: Vec<Input>,
+    history: Vec<Event>,
     in_doubt: Option<SignedPayment>,
     _lock: File,
 }
 
 impl Wallet {
     /// Makes a wallet with a new key, and returns its address. It never replaces one.
-    pub fn create(folder: &Path) -> Result<PublicKey, WalletError> {
+    pub fn create(folder: &Path) -> Result<Address, WalletError> {
         let path = folder.join(KEY_FILE);
         if path.exists() {
             return Err(WalletError::Exists(folder.into()));
         }
-        create_key(&path).map(|key| key.public())
+        create_key(&path).map(|key| Address(key.public()))
     }
 
-    /// The public key that others pay to.
-    pub fn address(folder: &Path) -> Result<PublicKey, WalletError> {
-        Self::key(folder).map(|key| key.public())
+    /// What others pay to: the wallet's own address, or that of one invoice. Never use an invoice's name twice.
+    pub fn address(folder: &Path, invoice: Option<&str>) -> Result<Address, WalletError> {
+        Self::key(folder).map(|key| address(&key, invoice))
     }
 
     pub async fn open(folder: &Path, client: Client) -> Result<Self, WalletError> {
@@ -100,9 +135,9 @@ impl Wallet {
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
         let ledger = client.ledger().await?;
         let path = folder.join(format!("{}.json", ledger.id));
-        let Holdings { coins, in_doubt } = files::load(&path)?;
+        let Holdings { coins, history, in_doubt } = files::load(&path)?;
         let in_doubt = (!in_doubt.is_empty()).then(|| SignedPayment::decode(in_doubt.into())).transpose()?;
-        Ok(Self { client, ledger, key, path, coins, in_doubt, _lock: lock })
+        Ok(Self { client, ledger, key, path, coins, history, in_doubt, _lock: lock })
     }
 
     fn key(folder: &Path) -> Result<SecretKey, WalletError> {
@@ -123,21 +158,42 @@ impl Wallet {
         selection::total(&self.coins)
     }
 
+    /// Oldest first.
+    pub fn history(&self) -> &[Event] {
+        &self.history
+    }
+
     pub fn in_doubt(&self) -> Option<&Payment> {
         self.in_doubt.as_ref().map(SignedPayment::payment)
     }
 
-    /// Asks the ledger for the coin, and keeps it if it is ours. Doing so twice keeps it once.
-    pub async fn receive(&mut self, coin: CoinId) -> Result<Amount, WalletError> {
-        match self.client.coin(coin).await? {
-            Coin::Unspent(Output { owner, amount }) if owner == self.owner() => {
-                self.keep(Input { coin, owner, amount });
-                self.save().map(|()| amount)
-            }
-            Coin::Unspent(output) => Err(WalletError::NotOurs(output.owner)),
-            Coin::Spent => Err(WalletError::Spent),
-            Coin::NotFound => Err(WalletError::NoSuchCoin),
+    /// Asks the ledger for the coin, and keeps it if it is new money, paid to the [address](Wallet::address) of
+    /// `invoice`, and worth at least `due`. It succeeds at most once for a coin, and never for the wallet's change.
+    pub async fn receive(
+        &mut self,
+        coin: CoinId,
+        invoice: Option<&str>,
+        due: Option<Amount>,
+    ) -> Result<Amount, WalletError> {
+        let Output { owner, amount } = match self.client.coin(coin).await? {
+            Coin::Unspent(output) => output,
+            Coin::Spent => return Err(WalletError::Spent),
+            Coin::NotFound => return Err(WalletError::NoSuchCoin),
+        };
+        let coin = Input { coin, owner, amount };
+        if Address(owner) != address(&self.key, invoice) {
+            return Err(WalletError::NotOurs(Address(owner)));
         }
+        // The wallet holds every unspent coin that it has known, but for the change of a payment in doubt.
+        if self.coins.contains(&coin) || self.in_doubt().is_some_and(|own| own.id() == coin.coin.payment) {
+            return Err(WalletError::NotNew);
+        }
+        if let Some(due) = due.filter(|due| amount < *due) {
+            return Err(WalletError::Underpaid { paid: amount, due });
+        }
+        self.coins.push(coin);
+        self.history.push(Event::Received { coin, invoice: invoice.map(String::from) });
+        self.save().map(|()| amount)
     }
 
     /// Forgets coins that were spent elsewhere, as by a copy of this wallet.
@@ -169,6 +225,12 @@ impl Wallet {
         self.send(Draft::mint(rand::random(), vec![output]), Some(issuer)).await
     }
 
+    /// Call it once the outcome of an accepted payment has been passed on. Until then, or until the wallet's
+    /// next change, the payment is in doubt on disk. So after a crash it is resumed, and not made again.
+    pub fn acknowledge(&self) -> Result<(), WalletError> {
+        self.save()
+    }
+
     /// Sends the payment in doubt again, if there is one, and returns it once it is accepted.
     pub async fn resume(&mut self) -> Result<Option<Payment>, WalletError> {
         match self.in_doubt.clone() {
@@ -197,7 +259,14 @@ impl Wallet {
     }
 
     async fn send(&mut self, draft: Draft, issuer: Option<&SecretKey>) -> Result<Payment, WalletError> {
-        let keys: Vec<_> = issuer.into_iter().chain([&self.key]).collect();
+        let invoice_key = |event: &Event| match event {
+            Event::Received { coin, invoice: Some(invoice) } if draft.inputs.contains(coin) => {
+                Some(self.key.for_invoice(invoice))
+            }
+            _ => None,
+        };
+        let invoice_keys: Vec<_> = self.history.iter().filter_map(invoice_key).collect();
+        let keys: Vec<_> = issuer.into_iter().chain([&self.key]).chain(&invoice_keys).collect();
         let signed = draft.seal()?.sign(&self.ledger, &keys)?;
         self.in_doubt = Some(signed.clone());
         self.save()?;
@@ -209,8 +278,8 @@ impl Wallet {
         let payment = signed.into_payment();
         match outcome {
             Ok(()) => {
-                payment.inputs().for_each(|input| self.forget(input));
-                (0..payment.output_count()).for_each(|index| self.keep(payment.spend(index)));
+                self.record(&payment);
+                return Ok(payment);
             }
             Err(Error::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(position) })) => {
                 self.forget(payment.input(position));
@@ -223,14 +292,18 @@ impl Wallet {
         Ok(outcome.map(|()| payment)?)
     }
 
-    fn refuse_if_in_doubt(&self) -> Result<(), WalletError> {
-        self.in_doubt().map_or(Ok(()), |payment| Err(WalletError::InDoubt(payment.id(), None)))
+    /// In memory only: see [`Wallet::acknowledge`].
+    fn record(&mut self, accepted: &Payment) {
+        let coins: Vec<_> = (0..accepted.output_count()).map(|index| accepted.spend(index)).collect();
+        accepted.inputs().for_each(|input| self.forget(input));
+        self.coins.extend(coins.iter().filter(|coin| coin.owner == self.key.public()));
+        let reference = String::from_utf8_lossy(accepted.reference()).into();
+        self.history.push(Event::Sent { id: accepted.id(), reference, coins });
+        self.in_doubt = None;
     }
 
-    fn keep(&mut self, input: Input) {
-        if input.owner == self.owner() && !self.coins.contains(&input) {
-            self.coins.push(input);
-        }
+    fn refuse_if_in_doubt(&self) -> Result<(), WalletError> {
+        self.in_doubt().map_or(Ok(()), |payment| Err(WalletError::InDoubt(payment.id(), None)))
     }
 
     fn forget(&mut self, input: Input) {
@@ -239,6 +312,13 @@ impl Wallet {
 
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
-        files::save(&self.path, &Holdings { coins: self.coins.clone(), in_doubt })
+        files::save(
+            &self.path,
+            &Holdings { coins: self.coins.clone(), history: self.history.clone(), in_doubt },
+        )
     }
+}
+
+fn address(key: &SecretKey, invoice: Option<&str>) -> Address {
+    Address(invoice.map_or(key.public(), |invoice| key.for_invoice(invoice).public()))
 }

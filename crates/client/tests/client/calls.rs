@@ -116,3 +116,12 @@ fn an_endpoint_needs_a_scheme_and_never_shows_its_token() {
     let endpoint = Endpoint::new("https://host:7400/").unwrap().with_token("secret").unwrap();
     assert!(!format!("{endpoint} {endpoint:?}").contains("secret"));
 }
+
+#[tokio::test]
+async fn a_doubt_keeps_the_reason_that_a_node_gave_though_later_tries_met_silence() {
+    let script = |asked| if asked == 0 { Then::Defer(RetryReason::LedgerFull, 1) } else { Then::Ignore };
+    let client = client(&[Cluster::default().endpoint(script).await]).with_deadline(3 * PATIENCE);
+    let outcome = client.submit(&mint(0, vec![output(key(1).public(), 1)])).await;
+    let Err(Error::InDoubt(why)) = outcome else { panic!("{outcome:?}") };
+    assert!(why.contains(&RetryReason::LedgerFull.to_string()), "{why}");
+}

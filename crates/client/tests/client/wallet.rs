@@ -7,10 +7,10 @@ use super::*;
 
 async fn wallet_with(cluster: &Cluster, amounts: &[u64]) -> (TempDir, Wallet) {
     let folder = TempDir::new().unwrap();
-    let owner = Wallet::create(folder.path()).unwrap();
+    let owner = Wallet::create(folder.path()).unwrap().0;
     let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
     for coin in cluster.give(owner, amounts) {
-        wallet.receive(coin.coin).await.unwrap();
+        wallet.receive(coin.coin, None, None).await.unwrap();
     }
     (folder, wallet)
 }
@@ -25,17 +25,16 @@ async fn money_is_minted_paid_received_and_redeemed() {
     let payment = alice.pay(&[output(bob.owner(), 105)], b"rent").await.unwrap();
     assert_eq!((alice.balance(), payment.reference()), (5, &b"rent"[..]));
 
-    assert!(matches!(bob.receive(payment.id().coin(1)).await, Err(WalletError::NotOurs(_))));
-    for _twice in 0..2 {
-        bob.receive(payment.id().coin(0)).await.unwrap();
-    }
+    assert!(matches!(bob.receive(payment.id().coin(1), None, None).await, Err(WalletError::NotOurs(_))));
+    bob.receive(payment.id().coin(0), None, None).await.unwrap();
+    assert!(matches!(bob.receive(payment.id().coin(0), None, None).await, Err(WalletError::NotNew)));
     assert_eq!(bob.balance(), 106);
 
     let amount = Amount::new(100).unwrap();
     assert!(matches!(bob.redeem(&key(9), amount).await, Err(WalletError::NotIssuer(_))));
     bob.redeem(&issuer(), amount).await.unwrap();
     assert_eq!(bob.balance(), 6);
-    assert!(matches!(bob.receive(payment.id().coin(0)).await, Err(WalletError::Spent)));
+    assert!(matches!(bob.receive(payment.id().coin(0), None, None).await, Err(WalletError::Spent)));
 }
 
 #[tokio::test]
@@ -55,6 +54,11 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
 
         let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
         assert!(matches!(wallet.pay(&payee, b"").await, Err(WalletError::InDoubt(..))));
+        let change = wallet.receive(id.coin(1), None, None).await;
+        assert!(matches!(
+            (arrives, change),
+            (true, Err(WalletError::NotNew)) | (false, Err(WalletError::NoSuchCoin))
+        ));
         assert_eq!(wallet.resume().await.unwrap().map(|payment| payment.id()), Some(id));
         assert_eq!((wallet.balance(), wallet.resume().await.unwrap()), (170, None));
     }
@@ -84,5 +88,5 @@ async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
     let second = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await;
     assert!(matches!(second, Err(WalletError::InUse(_))));
     assert!(Wallet::create(folder.path()).is_err());
-    assert_eq!(Wallet::address(folder.path()).unwrap(), wallet.owner());
+    assert_eq!(Wallet::address(folder.path(), None).unwrap().0, wallet.owner());
 }

@@ -1,5 +1,6 @@
 //! Tests of the payment crate, through its public interface.
 
+mod addresses;
 mod decoding;
 mod rules;
 mod signatures;

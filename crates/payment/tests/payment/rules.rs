@@ -3,7 +3,7 @@
 use tollgate_payment::InvalidPayment::*;
 use tollgate_payment::{
     Amount, CoinId, Draft, InvalidPayment, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
-    MAX_SIGNED_BYTES, MissingKey, Placement, PublicKey, SignedPayment,
+    MAX_SIGNED_BYTES, Placement, PublicKey, SignError, SignedPayment,
 };
 
 use super::*;
@@ -109,7 +109,10 @@ fn each_owner_signs_once_in_order_of_appearance_and_the_issuer_last() {
     for wrong in [0, 2, 4] {
         assert_eq!(redemption.with_signatures(&vec![[0; 64]; wrong]), Err(SignatureCount { expected: 3 }));
     }
-    assert_eq!(redemption.sign(&ledger(), &[&key(BOB), &key(ALICE)]), Err(MissingKey(ledger().issuer)));
+    assert_eq!(
+        redemption.sign(&ledger(), &[&key(BOB), &key(ALICE)]),
+        Err(SignError::MissingKey(ledger().issuer))
+    );
 }
 
 #[test]

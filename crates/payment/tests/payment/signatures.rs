@@ -71,7 +71,7 @@ fn assert_verdicts(cases: &[(SignedPayment, bool)]) {
 }
 
 /// The eight points of small order, and the six other ways to write them.
-fn small_order_encodings() -> BTreeSet<[u8; 32]> {
+pub fn small_order_encodings() -> BTreeSet<[u8; 32]> {
     let canonical = EIGHT_TORSION.map(|point| point.compress().0);
     // With p = 2^255 - 19, y = p and y = p + 1 stand for 0 and 1.
     let beyond_p = [0xed, 0xee].map(|low| std::array::from_fn(|i| if i == 0 { low } else { 0xff }));

@@ -5,7 +5,7 @@
 use std::{env, fs};
 
 use serde_json::{Value, json};
-use tollgate_payment::{Placement, RejectReason as Reason};
+use tollgate_payment::{Address, Placement, PublicKey, RejectReason as Reason};
 
 use super::*;
 
@@ -13,7 +13,8 @@ const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json
 
 /// Where the fields of [`transfer`] lie.
 const INPUT_AMOUNT: usize = 16 + 66;
-const SECOND_OUTPUT_AMOUNT: usize = 16 + 74 + 40 + 32;
+const SECOND_OUTPUT: usize = 16 + 74 + 40;
+const SECOND_OUTPUT_AMOUNT: usize = SECOND_OUTPUT + 32;
 
 fn valid_drafts() -> Vec<(&'static str, Draft)> {
     let shared = vec![input(0, BOB, 1), input(258, ALICE, 2), input(2, BOB, 3)];
@@ -72,6 +73,7 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
         ("outputs that overflow", with(SECOND_OUTPUT_AMOUNT, &[0xff; 8]), Reason::Overflow, None),
         ("more out than in", with(INPUT_AMOUNT, &99u64.to_be_bytes()), Reason::Unbalanced, None),
         ("a redemption of nothing", with(1, &[2]), Reason::Unbalanced, None),
+        ("an output to the all-zero key", with(SECOND_OUTPUT, &[0; 32]), Reason::WeakOwner, None),
         ("no signature", unsigned(transfer()), Reason::SignatureCount, None),
         ("a byte too many", [&good[..], &[0]].concat(), Reason::SignatureCount, None),
         ("a nonce changed after signing", with(15, &[1]), Reason::BadSignature, Some(0)),
@@ -117,13 +119,51 @@ fn invalid_vector((name, bytes, reason, input): (&str, Vec<u8>, Reason, Option<u
     json!({ "name": name, "encoded": hex::encode(bytes), "code": reason, "input": input })
 }
 
+fn invalid_addresses() -> Vec<Value> {
+    use bech32::{Bech32, ByteIterExt, Fe32, Fe32IterExt, Hrp, segwit};
+    let alice = key(ALICE).public();
+    let good = Address(alice).to_string();
+    let toll = Hrp::parse("toll").unwrap();
+    let digits = || alice.0.into_iter().bytes_to_fes();
+    let old_checksum = digits().with_checksum::<Bech32>(&toll).with_witness_version(Fe32::P);
+    let padded = digits().take(51).chain([digits().last().unwrap() + Fe32::P]);
+    let padded = padded.with_checksum::<bech32::Bech32m>(&toll).with_witness_version(Fe32::P);
+    let cases = [
+        ("a bare key", alice.to_string()),
+        ("one wrong character", format!("{}q{}", &good[..20], &good[21..])),
+        ("cut short", good[..good.len() - 1].to_owned()),
+        ("mixed case", good.replacen('t', "T", 1)),
+        ("another prefix", segwit::encode_v1(Hrp::parse("tool").unwrap(), &alice.0).unwrap()),
+        ("version 0", segwit::encode_v0(toll, &alice.0).unwrap()),
+        ("version 2", segwit::encode(toll, Fe32::Z, &alice.0).unwrap()),
+        ("the checksum of bech32, not bech32m", old_checksum.chars().collect()),
+        ("padding that is not zero", padded.chars().collect()),
+        ("a key of 31 bytes", segwit::encode_v1(toll, &alice.0[..31]).unwrap()),
+        ("the all-zero key", Address(PublicKey([0; 32])).to_string()),
+    ];
+    let vector = |(name, text): (&str, String)| {
+        assert!(text.parse::<Address>().is_err(), "{name}");
+        json!({ "name": name, "address": text })
+    };
+    cases.into_iter().map(vector).collect()
+}
+
 #[test]
 fn the_published_vectors_are_right() {
-    let keys = [ISSUER, ALICE, BOB]
-        .map(|who| json!({ "seed": hex::encode([who; 32]), "public": key(who).public() }));
+    let keys = [ISSUER, ALICE, BOB].map(|who| {
+        let public = key(who).public();
+        json!({ "seed": hex::encode([who; 32]), "public": public, "address": Address(public) })
+    });
+    let invoice_keys = ["order 42", "café"].map(|invoice| {
+        let public = key(BOB).for_invoice(invoice).public();
+        json!({ "seed": hex::encode([BOB; 32]), "invoice": invoice, "public": public })
+    });
     let vectors = json!({
         "ledger": ledger(),
         "keys": keys,
+        "invoice_keys": invoice_keys,
+        "weak_keys": Vec::from_iter(signatures::small_order_encodings().into_iter().map(PublicKey)),
+        "invalid_addresses": invalid_addresses(),
         "valid": Vec::from_iter(valid_drafts().into_iter().map(valid_vector)),
         "invalid": Vec::from_iter(invalid_submissions().into_iter().map(invalid_vector)),
     });

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_client::Error;
 use tollgate_payment::{
-    Amount, Draft, Input, Kind, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, PaymentId,
-    Placement, RejectReason, SecretKey,
+    Amount, Draft, Input, Kind, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output,
+    PaymentId, Placement, PublicKey, RejectReason, SecretKey,
 };
 
 use crate::support::{Cluster, new_key, rejection, to};
@@ -38,6 +38,7 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
     let padded_to = |length| bytes().into_iter().chain(std::iter::repeat(0)).take(length).collect();
     let mint = || Draft::mint(0, vec![to(mallory, 1000)]);
     let elsewhere = Ledger { id: LedgerId([9; 16]), ..*ledger };
+    let anybody = Output { owner: PublicKey([0; 32]), ..to(alice, 20) };
     let last_byte_of_amount = good().encode().unwrap().len() - 1;
 
     let cases = [
@@ -57,6 +58,7 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
         (raw(Draft { outputs: vec![to(alice, u64::MAX), to(alice, 21)], ..good() }), Overflow, None),
         (raw(Draft { outputs: vec![to(alice, 21)], ..good() }), Unbalanced, None),
         (raw(Draft { outputs: vec![to(alice, 19)], ..good() }), Unbalanced, None),
+        (raw(Draft { outputs: vec![anybody], ..good() }), WeakOwner, None),
         (signed_by(good(), ledger, &[]), SignatureCount, None),
         (signed_by(Draft::redeem(coins.clone(), Vec::new()), ledger, &[alice]), SignatureCount, None),
         (padded_to(MAX_SIGNED_BYTES), SignatureCount, None),

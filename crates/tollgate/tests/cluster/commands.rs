@@ -34,7 +34,7 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
 
     let refusal = tollgate(&cluster, "import bad.csv").output().unwrap();
     assert!(!refusal.status.success());
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("line 1002: a public key is"));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("line 1002: that is not an address"));
     assert_eq!(cluster.audit().await.minted, 0);
 
     let import = || {

@@ -13,3 +13,4 @@ mod payments;
 mod races;
 mod setting_up;
 mod support;
+mod wallet;
