@@ -20,6 +20,7 @@ from tollgate import (
     Rejected,
     SecretKey,
     SignedPayment,
+    TollgateError,
     Unavailable,
     pay,
 )
@@ -76,7 +77,7 @@ def test_each_payment_of_a_batch_has_its_own_outcome(cluster: Cluster) -> None:
 def test_of_rivals_at_different_nodes_exactly_one_wins(cluster: Cluster) -> None:
     coins, ledger = cluster.mint(ALICE, *[10] * 600), cluster.client().ledger
 
-    def spend_all(endpoint: str) -> list[Rejected | InDoubt | None]:
+    def spend_all(endpoint: str) -> list[TollgateError | None]:
         rivals = (Payment.transfer([coin], [Output(BOB.public, 10)], endpoint.encode()) for coin in coins)
         return cluster.client([endpoint]).submit_all(rival.sign(ledger, ALICE) for rival in rivals)
 

@@ -17,6 +17,8 @@ from tollgate import (
     Placement,
     SecretKey,
     SignedPayment,
+    format_address,
+    parse_address,
 )
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())
@@ -26,6 +28,34 @@ KEYS = [SecretKey(bytes.fromhex(key["seed"])) for key in VECTORS["keys"]]
 
 def test_public_keys() -> None:
     assert [key.public for key in KEYS] == [key["public"] for key in VECTORS["keys"]]
+
+
+def test_addresses() -> None:
+    for key, vector in zip(KEYS, VECTORS["keys"], strict=True):
+        assert key.address == vector["address"]
+        assert parse_address(key.address) == parse_address(key.address.upper()) == key.public
+
+
+@pytest.mark.parametrize("vector", VECTORS["invalid_addresses"], ids=lambda vector: vector["name"])
+def test_invalid_addresses(vector: dict[str, str]) -> None:
+    with pytest.raises(ValueError):
+        Output.to(vector["address"], 1)
+
+
+@pytest.mark.parametrize("weak", VECTORS["weak_keys"])
+def test_weak_keys(weak: str) -> None:
+    address = format_address(weak)
+    with pytest.raises(ValueError, match="anybody can sign"):
+        parse_address(address)
+    with pytest.raises(InvalidPayment, match="weak_owner"):
+        Payment.mint([Output(weak, 1)])
+
+
+def test_invoice_keys() -> None:
+    for vector in VECTORS["invoice_keys"]:
+        assert (
+            SecretKey(bytes.fromhex(vector["seed"])).for_invoice(vector["invoice"]).public == vector["public"]
+        )
 
 
 @pytest.mark.parametrize("vector", VECTORS["valid"], ids=lambda vector: vector["name"])

@@ -1,8 +1,10 @@
 """Build, sign, submit and look up Tollgate payments. docs/guide.md shows how."""
 
+from .addresses import format_address, parse_address
 from .client import Absent, Client
 from .coins import choose_coins, pay, sweep_link
 from .errors import (
+    BadHead,
     Denied,
     InDoubt,
     InsufficientFunds,
@@ -17,6 +19,7 @@ from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayme
 
 __all__ = [
     "Absent",
+    "BadHead",
     "Client",
     "Coin",
     "CoinId",
@@ -36,6 +39,8 @@ __all__ = [
     "TollgateError",
     "Unavailable",
     "choose_coins",
+    "format_address",
+    "parse_address",
     "pay",
     "sweep_link",
 ]

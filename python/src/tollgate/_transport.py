@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 import httpx
 
-from .errors import Denied, Rejected, RequestError, TollgateError
+from .errors import Denied, InDoubt, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -33,14 +33,25 @@ class Setback(Exception):
     why: str
     pause_s: float = 0.0
     move_on: bool = True
+    code: str | None = None
+    """Set if a node gave the reason."""
 
 
-def failure(error: Json) -> Rejected | Setback:
+def unexpected(reply: object) -> Setback:
+    """For a reply from something in between, such as a proxy. It says nothing about the payment."""
+    return Setback(f"an unexpected response: {str(reply)[:200]}")
+
+
+def failure(error: Any) -> Rejected | Setback:
     """Reads an error that is the answer to a question."""
-    if error["retry"]:
-        move_on = error["code"] in _CODES_THAT_BLAME_THE_ENDPOINT
-        return Setback(error["message"], error["retry_after_ms"] / 1000, move_on)
-    return Rejected(error["code"], error["message"], error.get("input"))
+    match error:
+        case {"retry": True, "code": str(code), "message": str(message), "retry_after_ms": int(after_ms)}:
+            return Setback(
+                f"{message} ({code})", after_ms / 1000, code in _CODES_THAT_BLAME_THE_ENDPOINT, code
+            )
+        case {"retry": False, "code": str(code), "message": str(message)}:
+            return Rejected(code, message, error.get("input"))
+    return unexpected(error)
 
 
 class Transport:
@@ -67,10 +78,11 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def persist(self, attempt: Callable[[Send], T], give_up: type[TollgateError]) -> T:
+    def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
         """Calls `attempt` until it raises no `Setback`. At the deadline, raises `give_up`."""
         deadline = time.monotonic() + self._deadline_s
         backoff_s = _FIRST_PAUSE_S
+        answered: Setback | None = None
         while True:
             turn = self._turn
             endpoint = self._endpoints[turn % len(self._endpoints)]
@@ -82,8 +94,13 @@ class Transport:
                 if setback.move_on and self._turn == turn:
                     self._turn = turn + 1
                 pause_s = max(setback.pause_s, backoff_s) * random.uniform(1, 1.5)
+                answered = setback if setback.code else answered
                 if time.monotonic() + pause_s >= deadline:
-                    raise give_up(f"{endpoint}: {setback.why}") from None
+                    why = f"{endpoint}: {setback.why}"
+                    # The deadline usually cuts the last try short, and that alone would explain nothing.
+                    if answered and answered is not setback:
+                        why += f"; before that: {answered.why}"
+                    raise give_up(why, answered.code if answered else None) from None
             time.sleep(pause_s)
             backoff_s = min(2 * backoff_s, _LONGEST_PAUSE_S)
 
@@ -100,16 +117,16 @@ class Transport:
 
 def _read(response: httpx.Response) -> Json:
     try:
-        reply: Json = response.json()
+        reply = response.json()
     except ValueError:
-        reply = {}
-    if response.is_success and reply:
-        return reply
-    if response.is_success or "retry" not in reply:
-        # It came from something in between, such as a proxy, and says nothing about the payment.
-        raise Setback(f"an unexpected response, with status {response.status_code}")
-    if response.status_code in (401, 403):
-        raise Denied(reply["message"])
-    if reply["retry"] or response.status_code == 422:
-        raise failure(reply)
-    raise RequestError(reply["message"])
+        reply = response.text
+    match response.status_code, reply:
+        case 200, dict(answer):
+            return answer
+        case (422, {"retry": False}) | (408 | 429 | 503, {"retry": True}):
+            raise failure(reply)
+        case 401 | 403, {"retry": False, "message": str(message)}:
+            raise Denied(message)
+        case 400 | 404 | 405 | 413, {"retry": False, "message": str(message)}:
+            raise RequestError(message)
+    raise unexpected(f"{response.status_code} {reply}")

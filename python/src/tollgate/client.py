@@ -3,18 +3,19 @@
 import os
 import random
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from enum import Enum
 from functools import cached_property
-from itertools import islice
 from pathlib import Path
-from typing import Self
+from typing import Any, Self, TypeVar
 
-from ._transport import Json, Send, Setback, Transport, failure
+from ._transport import Json, Send, Setback, Transport, failure, unexpected
 from .coins import sweep_link
-from .errors import InDoubt, Rejected, Unavailable
+from .errors import BadHead, Denied, InDoubt, Rejected, RequestError, TollgateError, Unavailable
 from .keys import Ledger, SecretKey
 from .payment import Coin, CoinId, SignedPayment, check_hex
+
+T = TypeVar("T")
 
 LOCAL_ENDPOINT = "http://127.0.0.1:7400"
 
@@ -74,51 +75,91 @@ class Client:
     @cached_property
     def ledger(self) -> Ledger:
         """What one needs to sign. It is asked for once."""
-        reply = self._look_up("/v1/ledger")
-        return Ledger(reply["id"], reply["issuer"])
+
+        def read(reply: Json) -> Ledger:
+            match reply:
+                case {"id": str(ledger_id), "issuer": str(issuer)}:
+                    return Ledger(ledger_id, issuer)
+            raise unexpected(reply)
+
+        return self._look_up("/v1/ledger", read)
 
     def submit(self, payment: SignedPayment) -> None:
-        """Returns once the payment is accepted, for good. Otherwise raises `Rejected` or `InDoubt`."""
-        self._transport.persist(lambda send: send("/v1/payments", _submission(payment)), InDoubt)
+        """Returns once the payment is accepted, for good. Of the errors, only `Rejected` says that it was not."""
 
-    def submit_all(self, payments: Iterable[SignedPayment]) -> list[Rejected | InDoubt | None]:
-        """Submits in batches. For each payment, returns None if it was accepted, or else the error."""
-        return [outcome for batch in _batches(payments) for outcome in self._submit_batch(batch)]
+        def attempt(send: Send) -> None:
+            reply = send("/v1/payments", _submission(payment))
+            if (reply.get("id"), reply.get("status")) != (payment.id, "accepted"):
+                raise unexpected(reply)
+
+        self._transport.persist(attempt, InDoubt)
+
+    def submit_all(self, payments: Iterable[SignedPayment]) -> list[TollgateError | None]:
+        """Submits in batches. For each payment, returns None if it was accepted, or what `submit` would raise.
+
+        It takes all of `payments` before it sends any. So if making one raises an error, nothing was sent.
+        """
+        return [outcome for batch in list(_batches(payments)) for outcome in self._submit_batch(batch)]
 
     def is_accepted(self, payment_id: str) -> bool:
         """False means not so far: a payment in doubt may still be accepted."""
         check_hex(payment_id, "a payment ID")
-        return bool(self._look_up(f"/v1/payments/{payment_id}")["status"] == "accepted")
+
+        def read(reply: Json) -> bool:
+            match reply:
+                case {"id": about, "status": "accepted" | "not_found" as status} if about == payment_id:
+                    return bool(status == "accepted")
+            raise unexpected(reply)
+
+        return self._look_up(f"/v1/payments/{payment_id}", read)
 
     def coin(self, coin_id: CoinId | str) -> Coin | Absent:
         """The coin, if it is unspent."""
-        coin_id = CoinId.parse(str(coin_id))
-        reply = self._look_up(f"/v1/coins/{coin_id}")
-        if reply["status"] == "unspent":
-            return Coin(coin_id, reply["owner"], int(reply["amount"]))
-        return Absent(reply["status"])
+        wanted = CoinId.parse(str(coin_id))
+
+        def read(reply: Json) -> Coin | Absent:
+            match reply if reply.get("id") == str(wanted) else None:
+                case {"status": "unspent", "owner": str(owner), "amount": str(amount)}:
+                    return Coin(wanted, owner, int(amount))
+                case {"status": "spent" | "not_found" as status}:
+                    return Absent(status)
+            raise unexpected(reply)
+
+        return self._look_up(f"/v1/coins/{wanted}", read)
 
     def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.
 
-        After `Rejected`, go on from the last head without the next receipt. After `InDoubt`, go on with it
-        and the rest in the same order, which makes the same links.
+        After `Rejected`, go on from the last head without the next receipt. After `BadHead`, find out what
+        became of the head. After any other error, or if you stop early, later links may have been accepted:
+        go on from the last head with the remaining receipts in the same order, which makes the same links.
         """
         links = self._links(head, receipts, keys)
         window: deque[SignedPayment] = deque()
+        unbuilt: Exception | None = None
 
         def accepted_prefix(send: Send) -> int:
             failures = _send_batch(send, window)
-            if failures[0] is not None:
-                raise failures[0]
-            return next((i for i, failed in enumerate(failures) if failed is not None), len(window))
+            match failures[0]:
+                case Rejected(input=0) as rejected:
+                    raise BadHead(f"{window[0].payment.inputs[0].id}: {rejected}") from rejected
+                case Exception() as failed if None not in failures:
+                    raise failed
+            # A link is accepted only after its parent, so the last ack speaks for all before it.
+            return len(failures) - failures[::-1].index(None)
 
         while True:
-            window.extend(islice(links, _BATCH_PAYMENTS - len(window)))
+            try:
+                while len(window) < _BATCH_PAYMENTS and (link := next(links, None)):
+                    window.append(link)
+            except Exception as error:  # noqa: BLE001 - It is raised in its turn, after the links before it.
+                unbuilt = error
             if not window:
-                return
+                break
             for _ in range(self._transport.persist(accepted_prefix, InDoubt)):
                 yield window.popleft().payment.coins[0]
+        if unbuilt:
+            raise unbuilt
 
     def _links(
         self, head: Coin, receipts: Iterable[Coin], keys: Iterable[SecretKey]
@@ -128,34 +169,61 @@ class Client:
             head = link.coins[0]
             yield link.sign(self.ledger, *keys)
 
-    def _submit_batch(self, payments: Sequence[SignedPayment]) -> list[Rejected | InDoubt | None]:
+    def _submit_batch(self, payments: Sequence[SignedPayment]) -> list[TollgateError | None]:
         final: dict[int, Rejected | None] = {}
+        setbacks: dict[int, Setback] = {}
 
         def submit_the_rest(send: Send) -> None:
             rest = [i for i in range(len(payments)) if i not in final]
-            failures = dict(zip(rest, _send_batch(send, (payments[i] for i in rest)), strict=True))
-            final.update({i: failed for i, failed in failures.items() if not isinstance(failed, Setback)})
-            if setbacks := [failed for failed in failures.values() if isinstance(failed, Setback)]:
-                raise max(setbacks, key=lambda setback: setback.pause_s)
+            for i, failed in zip(rest, _send_batch(send, [payments[i] for i in rest]), strict=True):
+                if isinstance(failed, Setback):
+                    setbacks[i] = failed
+                else:
+                    final[i] = failed
+            if len(final) < len(payments):
+                raise max((setbacks[i] for i in rest if i not in final), key=lambda it: it.pause_s)
 
-        doubt = None
+        ending: TollgateError | None = None
         try:
             self._transport.persist(submit_the_rest, InDoubt)
-        except InDoubt as error:
-            doubt = error
-        return [final.get(i, doubt) for i in range(len(payments))]
+        except (InDoubt, Denied, RequestError) as error:
+            ending = error
 
-    def _look_up(self, path: str) -> Json:
-        return self._transport.persist(lambda send: send(path, None), Unavailable)
+        def outcome(i: int) -> TollgateError | None:
+            if i not in final and i in setbacks and isinstance(ending, InDoubt):
+                return InDoubt(setbacks[i].why, setbacks[i].code)
+            return final.get(i, ending)
+
+        return [outcome(i) for i in range(len(payments))]
+
+    def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
+        return self._transport.persist(lambda send: read(send(path, None)), Unavailable)
 
 
 def _submission(payment: SignedPayment) -> Json:
     return {"encoded": payment.encode().hex()}
 
 
-def _send_batch(send: Send, payments: Iterable[SignedPayment]) -> list[Rejected | Setback | None]:
-    outcomes = send("/v1/batches", {"payments": [_submission(payment) for payment in payments]})["outcomes"]
-    return [None if outcome["status"] == "accepted" else failure(outcome["error"]) for outcome in outcomes]
+def _send_batch(send: Send, payments: Sequence[SignedPayment]) -> list[Rejected | Setback | None]:
+    try:
+        reply = send("/v1/batches", {"payments": [_submission(payment) for payment in payments]})
+    except Rejected as rejected:
+        # A node rejects payments one by one, and never a batch.
+        raise unexpected(rejected) from rejected
+    outcomes = reply.get("outcomes")
+    if not isinstance(outcomes, list) or len(outcomes) != len(payments):
+        raise unexpected(reply)
+    return list(map(_read_outcome, outcomes, payments))
+
+
+def _read_outcome(outcome: Any, payment: SignedPayment) -> Rejected | Setback | None:
+    match outcome:
+        case {"status": "accepted", "id": about} if about == payment.id:
+            return None
+        # A payment that the node cannot decode has no ID.
+        case {"status": "rejected" | "retry", "error": error} if outcome.get("id", payment.id) == payment.id:
+            return failure(error)
+    return unexpected(outcome)
 
 
 def _batches(payments: Iterable[SignedPayment]) -> Iterator[list[SignedPayment]]:

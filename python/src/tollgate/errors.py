@@ -20,12 +20,28 @@ class InvalidPayment(Rejected, ValueError):
     """The payment breaks a rule, so it was never sent. A node would reject it with the same code."""
 
 
-class InDoubt(TollgateError):
-    """The deadline passed. The payment may have been accepted, or may yet be: submit the same one again."""
+class _Unanswered(TollgateError):
+    def __init__(self, message: str, code: str | None = None) -> None:
+        super().__init__(message, code)
+        self.message, self.code = message, code
+
+    def __str__(self) -> str:
+        return self.message
 
 
-class Unavailable(TollgateError):
-    """The deadline passed on a look-up."""
+class InDoubt(_Unanswered):
+    """The deadline passed. The payment may have been accepted, or may yet be: submit the same one again.
+
+    `code` is the last reason to retry that a node gave, such as `parent_unseen`, or None if none answered.
+    """
+
+
+class Unavailable(_Unanswered):
+    """The deadline passed on a look-up. `code` is as for `InDoubt`."""
+
+
+class BadHead(TollgateError):
+    """A sweep's head cannot be spent, so leaving out receipts will not help."""
 
 
 class Denied(TollgateError):
@@ -33,7 +49,7 @@ class Denied(TollgateError):
 
 
 class RequestError(TollgateError):
-    """A node could not understand the request."""
+    """A node could not understand the request. An earlier try may have got through, so a payment is in doubt."""
 
 
 class InsufficientFunds(TollgateError):

@@ -1,5 +1,6 @@
 """Signing keys, and the exact message that they sign. Public keys and IDs are lowercase hexadecimal."""
 
+import hmac
 import os
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,7 +8,10 @@ from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .addresses import format_address
+
 _DOMAIN = b"tollgate/payment/v1"
+_INVOICE_DOMAIN = b"tollgate/invoice/v1"
 
 
 @dataclass(frozen=True)
@@ -43,6 +47,17 @@ class SecretKey:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
             print(self._key.private_bytes_raw().hex(), file=file, flush=True)
             os.fsync(file)
+
+    @property
+    def address(self) -> str:
+        """What others pay to."""
+        return format_address(self.public)
+
+    def for_invoice(self, invoice: str) -> Self:
+        """The key that is paid for one invoice and for nothing else, so that its coins prove what they paid for."""
+        return type(self)(
+            hmac.digest(self._key.private_bytes_raw(), _INVOICE_DOMAIN + invoice.encode(), "sha256")
+        )
 
     def sign(self, ledger: Ledger, digest: bytes) -> bytes:
         return self._key.sign(ledger.signed_message(digest))

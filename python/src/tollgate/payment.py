@@ -10,6 +10,7 @@ from enum import IntEnum
 from functools import cached_property
 from typing import Self
 
+from .addresses import is_weak, parse_address
 from .errors import InvalidPayment
 from .keys import Ledger, SecretKey
 
@@ -69,6 +70,11 @@ class Output:
     def __post_init__(self) -> None:
         _check_holding(self.owner, self.amount)
 
+    @classmethod
+    def to(cls, address: str, amount: int) -> Self:
+        """Use this for any payee but yourself: an address has a checksum, and a bare key has none."""
+        return cls(parse_address(address), amount)
+
 
 @dataclass(frozen=True)
 class Coin:
@@ -117,6 +123,8 @@ class Payment:
         _check_sizes(len(self.reference), len(self.inputs), len(self.outputs))
         self._check_shape()
         self._check_amounts()
+        if any(is_weak(output.owner) for output in self.outputs):
+            raise InvalidPayment("weak_owner", "an output's owner is a key that anybody can sign for")
 
     @cached_property
     def body(self) -> bytes:
