@@ -13,6 +13,8 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
+- [overdue-children.md](overdue-children.md): a new shard that has a majority while its parent has none.
+- [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.
 
 ## Finding out whether it is
 
