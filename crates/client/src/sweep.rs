@@ -47,8 +47,8 @@ pub struct Swept {
 pub enum SweepError {
     #[error("link {}: {}", .0.links, .1)]
     Invalid(Swept, InvalidPayment),
-    #[error("link {}: {}", .0.links, .1)]
-    Unsigned(Swept, SignError),
+    #[error("link {}: no secret key was given for {}", .0.links, .1)]
+    MissingKey(Swept, PublicKey),
     /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head
     /// with the remaining receipts in the same order: that makes the same links.
     #[error("link {}: {}", .0.links, .1)]
@@ -118,7 +118,10 @@ fn signed_links(
         let keys = keys.clone();
         let sign_one = move |(before, link): (Swept, Payment)| {
             let signers: Vec<_> = link.inputs().filter_map(|input| keys.get(&input.owner)).collect();
-            link.sign(&ledger, &signers).map_err(|error| SweepError::Unsigned(before, error))
+            link.sign(&ledger, &signers).map_err(|error| match error {
+                SignError::MissingKey(owner) => SweepError::MissingKey(before, owner),
+                SignError::Invalid(invalid) => SweepError::Invalid(before, invalid),
+            })
         };
         tokio::task::spawn_blocking(move || chunk.into_iter().map(|link| link.and_then(&sign_one)).collect())
     };

@@ -96,6 +96,7 @@ pub enum Event {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Holdings {
     coins: Vec<Input>,
+    #[serde(default)]
     history: Vec<Event>,
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]

@@ -87,7 +87,7 @@ async fn a_receipt_without_its_key_ends_the_chain_after_the_links_before_it() {
     let (head, mut receipts) = coins(&cluster);
     receipts[5] = cluster.give(key(3).public(), &[2])[0];
     let outcome = sweep(&client(&[cluster.healthy().await]), head, &receipts).await;
-    let Err(SweepError::Unsigned(swept, _)) = outcome else { panic!("{outcome:?}") };
+    let Err(SweepError::MissingKey(swept, _)) = outcome else { panic!("{outcome:?}") };
     assert_eq!(swept.links, 5);
     assert!(cluster.0.lock().unspent.contains_key(&swept.head.coin));
 }
