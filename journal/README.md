@@ -13,7 +13,6 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
-- [overdue-children.md](overdue-children.md): a new shard that has a majority while its parent has none.
 - [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.
 
 ## Finding out whether it is
@@ -48,6 +47,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [disk-io.md](disk-io.md): keeping the log's syncs quick beside large files.
 - [history-store.md](history-store.md): why sorted runs of our own replaced a library.
 - [flush-policy.md](flush-policy.md): a budget of packets, and when to send through relays.
+- [node-certificates.md](node-certificates.md): binding a certificate to a node ID, and a separate key for the public API.
 - [links.md](links.md): dialling, noticing death, and certificates between nodes.
 
 ## Running and building it

@@ -61,7 +61,7 @@ messages at 100,000 requests a second a node, reads of 64 KiB cost 1.36â€“1.63 Â
 
 Nodes do not check each other's host names, only that the cluster's authority signed a node certificate:
 the way to a peer may lead through proxies, and a joining node has no ID yet. That is enough because the
-authority signs nothing else. Revocation is a plain list of names and serials rather than a signed CRL,
+authority signs nothing else. (That was a wrong guess: see [node-certificates.md](node-certificates.md).) Revocation is a plain list of names and serials rather than a signed CRL,
 which would need the authority's key at hand, and it also closes links that are already open.
 
 ## Three tests that were wrong

@@ -68,7 +68,7 @@ impl Handler for Node {
     fn deliver(&self, messages: vec::Drain<'_, Message>) {
         let (mut batch, mut round_trips_us) = (self.mesh.wait().batch(), self.round_trips_us.lock());
         let now_us = START.elapsed().as_micros() as u64;
-        for Message { from, lane_key, mut payload } in messages {
+        for Message { from, lane_key, mut payload, .. } in messages {
             match lane_key {
                 REQUEST => batch.send(from, REPLY, OPTIONS, |bytes| bytes.extend_from_slice(&payload)),
                 _ => *round_trips_us += now_us - payload.get_u64(),
@@ -76,7 +76,7 @@ impl Handler for Node {
         }
     }
 
-    fn answer(&self, _: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>> {
+    fn answer(&self, _: String, _: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>> {
         Box::pin(async { Vec::new() })
     }
 }

@@ -45,6 +45,8 @@ use tollgate_topology::NodeId;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Message {
     pub from: NodeId,
+    /// Then no certificate proves `from`: it is only the relay's word.
+    pub relayed: bool,
     pub lane_key: u8,
     /// The mesh stops reading while 64 MiB of payloads are alive, so a queue of messages needs no bound
     /// of its own. Decode a payload and drop it; never keep a slice of it.
@@ -56,8 +58,8 @@ pub trait Handler: Send + Sync + 'static {
     /// Takes what one read brought. It runs on the runtime, so it must not block.
     fn deliver(&self, messages: vec::Drain<'_, Message>);
 
-    /// Answers a [`call`].
-    fn answer(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>>;
+    /// Answers a [`call`] from the holder of the certificate named `caller`.
+    fn answer(&self, caller: String, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>>;
 }
 
 /// One node's end of the mesh. Share it in an `Arc`; dropping it closes the port and every link.

@@ -60,6 +60,7 @@ impl Hub {
         let Config { ledger, node, .. } = self.config;
         let greeted = async {
             let mut session = Session::dial(&self.identity, self.own_ip, &address).await?;
+            self.identity.check_id(&session.peer, peer.node).map_err(invalid)?;
             session
                 .greet(Hello { ledger, from: node, to: peer.node, address: self.config.address.clone() })
                 .await?;
@@ -93,7 +94,7 @@ impl Hub {
             Err(error) = receive(self, peer.node, &link, socket) => error,
             Err(error) = self.relieve(peer, &link) => error,
             error = self.watch(peer, &link) => error,
-            refusal = self.identity.until_refused(&session.peer) => invalid(refusal),
+            refusal = self.identity.until_refused(&session.peer, peer.node) => invalid(refusal),
         };
         match error.kind() {
             io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => {

@@ -71,8 +71,12 @@ impl Port {
 
     async fn welcome(&self, mut session: Session, hello: Hello) -> io::Result<()> {
         let (ledger, node) = (self.hub.config.ledger, self.hub.config.node);
-        if (hello.ledger, hello.to) != (ledger, node) {
-            let reason = format!("this is {node} of ledger {ledger}, not {} of {}", hello.to, hello.ledger);
+        let refusal = if (hello.ledger, hello.to) != (ledger, node) {
+            Some(format!("this is {node} of ledger {ledger}, not {} of {}", hello.to, hello.ledger))
+        } else {
+            self.hub.identity.check_id(&session.peer, hello.from).err().map(|refusal| refusal.to_string())
+        };
+        if let Some(reason) = refusal {
             session.reply(Reply::Refused(reason.clone())).await?;
             return Err(invalid(reason));
         }
@@ -86,7 +90,8 @@ impl Port {
         let Ok(_permit) = self.calls.try_acquire() else {
             return session.reply(Reply::Refused("too many calls at once".into())).await;
         };
-        let answer = timeout(CALL_WITHIN, self.hub.handler.answer(request)).await?;
+        let answer =
+            timeout(CALL_WITHIN, self.hub.handler.answer(session.peer.name.clone(), request)).await?;
         session.reply(Reply::Answer(answer.into())).await
     }
 

@@ -106,7 +106,12 @@ fn sort(
         }
         match (header.kind, batch.peer(from)) {
             (Kind::Urgent | Kind::Lazy, _) => {
-                messages.push(Message { from, lane_key, payload: burst.slice(payload) });
+                messages.push(Message {
+                    from,
+                    relayed: from != peer,
+                    lane_key,
+                    payload: burst.slice(payload),
+                });
             }
             (Kind::Probe, Some(_)) => batch.signal(Kind::Echo, peer, from),
             (Kind::Echo, Some(writer)) => {

@@ -24,7 +24,7 @@ pub struct Config {
     pub zone: String,
     pub role: Role,
     pub data_dir: PathBuf,
-    /// The folder of `ca.pem`, `node.pem` and `node.key`. The certificate gives the node its name.
+    /// The folder of `ca.pem`, `node.pem`, `node.key`, `api.pem` and `api.key`. `node.pem` names the node.
     pub certificates: PathBuf,
     /// The name by which other machines know this one. With it, the node listens on every address by default.
     pub host: Option<String>,
@@ -199,7 +199,7 @@ impl Config {
         }
     }
 
-    /// The names that its certificate needs.
+    /// The names that the certificate of its API needs.
     pub fn hosts(&self) -> Vec<String> {
         let (api, peer) = (self.api_address(), self.peer_address());
         let hosts = [host_of(&api), host_of(&peer), Some("localhost"), Some("127.0.0.1")];

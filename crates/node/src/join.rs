@@ -45,9 +45,17 @@ async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> R
     borsh::from_slice(&reply).context("the seed's answer cannot be read")
 }
 
-/// The seed's side.
-pub async fn answer(lanes: &Lanes, request: &[u8]) -> Vec<u8> {
-    let Ok((profile, token)) = borsh::from_slice(request) else { return Vec::new() };
+/// The seed's side. `caller` is the name in the joiner's certificate, to which its new ID will be bound.
+pub async fn answer(lanes: &Lanes, caller: &str, request: &[u8]) -> Vec<u8> {
+    let Ok((profile, token)) = borsh::from_slice::<(Profile, u64)>(request) else { return Vec::new() };
+    if profile.name != caller {
+        tracing::warn!(
+            caller,
+            name = profile.name,
+            "refused a join under another name than the certificate's"
+        );
+        return Vec::new();
+    }
     let outcome = lanes.command(Command::Join { profile, token }).await;
     borsh::to_vec(&outcome).expect("a vector takes any bytes")
 }

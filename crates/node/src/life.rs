@@ -102,7 +102,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
     let (lanes, meters) = (Lanes::new(threads.lanes), Arc::new(Meters::default()));
     let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
     let mesh = tollgate_mesh::Config { ledger: ledger.id, node: id, address, tuning };
-    identity.set_revoked(view.revoked_names().map(String::from));
+    upkeep::trust(&identity, &view);
     let node = Arc::new(Node {
         id,
         incarnation: Incarnation(rand::random()),

@@ -95,13 +95,17 @@ impl Snapshot {
 
     fn encode_process(&self, page: &mut Page) -> fmt::Result {
         let stats = self.stats();
-        let expires = self.node.identity.certificate().expires.duration_since(SystemTime::UNIX_EPOCH);
+        let expires = self.node.identity.expires().duration_since(SystemTime::UNIX_EPOCH);
         page.gauge("ready", "Whether the node is ready", stats.ready.into())?;
         page.seconds("uptime_seconds", "Since the node started", stats.uptime_s)?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
         page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
         page.gauge("memory_limit_bytes", "Near this, growth is refused", stats.memory_limit_bytes)?;
-        page.gauge("certificate_expiry_seconds", "As a Unix time", expires.unwrap_or_default().as_secs())
+        page.gauge(
+            "certificate_expiry_seconds",
+            "The earlier of two, as a Unix time",
+            expires.unwrap_or_default().as_secs(),
+        )
     }
 
     fn encode_questions(&self, page: &mut Page) -> fmt::Result {

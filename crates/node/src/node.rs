@@ -100,7 +100,7 @@ impl Handler for Lanes {
         self.post_from_peers(messages);
     }
 
-    fn answer(&self, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
-        Box::pin(async move { join::answer(self, &request).await })
+    fn answer(&self, caller: String, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
+        Box::pin(async move { join::answer(self, &caller, &request).await })
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_directory::{Memory, Standing, Traffic, View};
-use tollgate_pki::Credentials;
+use tollgate_pki::{Credentials, Identity};
 
 use crate::{DataDir, footprint::Footprint, node::Node, process};
 
@@ -61,8 +61,14 @@ fn adopt(node: &Node, view: &View) {
     // A replaced node's address is its successor's.
     let members = view.nodes.iter().filter(|it| !it.standing.is_retired());
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
-    node.identity.set_revoked(view.revoked_names().map(String::from));
+    trust(&node.identity, view);
     node.keyring.write().replace(&view.credentials);
+}
+
+/// Tells the peer port which certificates are revoked, and which may speak for each node ID.
+pub fn trust(identity: &Identity, view: &View) {
+    identity.set_revoked(view.revoked_names().map(String::from));
+    identity.set_names(view.nodes.iter().map(|it| (it.id, it.profile.name.clone())));
 }
 
 /// Not for a mere election: in a large cluster there is always one, and the view is long.

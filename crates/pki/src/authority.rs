@@ -10,7 +10,7 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SerialNumber,
 };
 
-use crate::{ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, files};
+use crate::{ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, credentials::Pair, files};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -51,22 +51,26 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// Makes a key and a certificate for the node called `name`, by which it can later be revoked.
+    /// Makes the keys and certificates of the node called `name`, by which it can later be revoked.
     /// `hosts` are the host names and IP addresses at which clients reach its public API.
     pub fn issue(&self, name: &str, hosts: &[String], expires: SystemTime) -> Result<Credentials, Error> {
-        let names = hosts.iter().cloned().chain([ANY_NODE.to_owned()]).collect();
-        let mut params = params(name, names, expires)?;
-        params.is_ca = IsCa::ExplicitNoCa;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        params.use_authority_key_identifier_extension = true;
-        let key = new_key()?;
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        // Without `ClientAuth` the API's key cannot dial a peer, and without `ANY_NODE` it cannot answer one.
+        let hosts = hosts.iter().filter(|host| !host.eq_ignore_ascii_case(ANY_NODE)).cloned().collect();
         Ok(Credentials {
             authority_pem: self.certificate_pem.clone(),
-            certificate_pem: params.signed_by(&key, &self.issuer)?.pem(),
-            key_pem: key.serialize_pem(),
+            node: self.sign(params(name, vec![ANY_NODE.into()], expires)?, vec![ServerAuth, ClientAuth])?,
+            api: self.sign(params(name, hosts, expires)?, vec![ServerAuth])?,
         })
+    }
+
+    fn sign(&self, mut params: CertificateParams, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<Pair, Error> {
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = uses;
+        params.use_authority_key_identifier_extension = true;
+        let key = new_key()?;
+        Ok(Pair { chain_pem: params.signed_by(&key, &self.issuer)?.pem(), key_pem: key.serialize_pem() })
     }
 }
 

@@ -1,6 +1,10 @@
 //! What a certificate says about its holder.
 
-use std::time::SystemTime;
+use std::{path::Path, time::SystemTime};
+
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+
+use crate::{Error, NODE_FILE, files};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Certificate {
@@ -12,6 +16,16 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// The node's certificate in a node's folder, whatever the state of the other files there.
+    pub fn load(folder: &Path) -> Result<Self, Error> {
+        Self::from_pem(&files::read(&folder.join(NODE_FILE))?)
+    }
+
+    pub(crate) fn from_pem(pem: &str) -> Result<Self, Error> {
+        let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+        der.and_then(|der| Self::parse(&der)).ok_or(Error::Malformed("node's certificate"))
+    }
+
     /// Reads DER, and checks no signature.
     pub(crate) fn parse(der: &[u8]) -> Option<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
@@ -21,4 +35,9 @@ impl Certificate {
             expires: certificate.validity().not_after.to_datetime().into(),
         })
     }
+}
+
+/// Also for a certificate of another authority's, which may have no name.
+pub(crate) fn expiry(der: &[u8]) -> Option<SystemTime> {
+    Some(x509_parser::parse_x509_certificate(der).ok()?.1.validity().not_after.to_datetime().into())
 }

@@ -8,50 +8,68 @@ use rustls::{
     sign::CertifiedKey,
 };
 
-use crate::{AUTHORITY_FILE, Certificate, Error, NODE_FILE, NODE_KEY_FILE, files, provider};
+use crate::{
+    API_FILE, API_KEY_FILE, AUTHORITY_FILE, Certificate, Error, NODE_FILE, NODE_KEY_FILE, files, provider,
+};
 
-/// A node's key and certificate, and the authorities that it trusts: one, or two while the first is
+/// A node's keys and certificates, and the authorities that it trusts: one, or two while the first is
 /// being replaced.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     pub(crate) authority_pem: String,
-    pub(crate) certificate_pem: String,
-    pub(crate) key_pem: String,
+    pub(crate) node: Pair,
+    pub(crate) api: Pair,
+}
+
+/// A key, and its certificate followed by those of any intermediate authorities.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Pair {
+    pub chain_pem: String,
+    pub key_pem: String,
+}
+
+impl Pair {
+    fn load(chain: &Path, key: &Path) -> Result<Self, Error> {
+        Ok(Self { chain_pem: files::read(chain)?, key_pem: files::read(key)? })
+    }
+
+    fn save(&self, chain: &Path, key: &Path) -> Result<(), Error> {
+        files::write_private(key, &self.key_pem)?;
+        files::write_public(chain, &self.chain_pem)
+    }
+
+    /// Fails if the key is not the certificate's.
+    pub fn certified_key(&self, what: &'static str) -> Result<CertifiedKey, Error> {
+        let chain = CertificateDer::pem_slice_iter(self.chain_pem.as_bytes()).collect();
+        let (Ok(chain), Ok(key)) = (chain, PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())) else {
+            return Err(Error::Malformed(what));
+        };
+        CertifiedKey::from_der(chain, key, &provider()).map_err(|cause| Error::Mismatch(what, cause))
+    }
 }
 
 impl Credentials {
     pub fn load(folder: &Path) -> Result<Self, Error> {
         Ok(Self {
             authority_pem: files::read(&folder.join(AUTHORITY_FILE))?,
-            certificate_pem: files::read(&folder.join(NODE_FILE))?,
-            key_pem: files::read(&folder.join(NODE_KEY_FILE))?,
+            node: Pair::load(&folder.join(NODE_FILE), &folder.join(NODE_KEY_FILE))?,
+            api: Pair::load(&folder.join(API_FILE), &folder.join(API_KEY_FILE))?,
         })
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
         files::write_public(&folder.join(AUTHORITY_FILE), &self.authority_pem)?;
-        files::write_private(&folder.join(NODE_KEY_FILE), &self.key_pem)?;
-        files::write_public(&folder.join(NODE_FILE), &self.certificate_pem)
+        self.node.save(&folder.join(NODE_FILE), &folder.join(NODE_KEY_FILE))?;
+        self.api.save(&folder.join(API_FILE), &folder.join(API_KEY_FILE))
     }
 
     pub fn authority_pem(&self) -> &str {
         &self.authority_pem
     }
 
+    /// The one that other nodes are shown.
     pub fn certificate(&self) -> Result<Certificate, Error> {
-        Certificate::parse(&self.der()?).ok_or(Error::Malformed("node's certificate"))
-    }
-
-    pub(crate) fn der(&self) -> Result<CertificateDer<'static>, Error> {
-        CertificateDer::from_pem_slice(self.certificate_pem.as_bytes())
-            .map_err(|_| Error::Malformed("node's certificate"))
-    }
-
-    /// Fails if the key is not the certificate's.
-    pub(crate) fn certified_key(&self) -> Result<CertifiedKey, Error> {
-        let key = PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
-            .map_err(|_| Error::Malformed("node's key"))?;
-        Ok(CertifiedKey::from_der(vec![self.der()?], key, &provider())?)
+        Certificate::from_pem(&self.node.chain_pem)
     }
 
     pub(crate) fn roots(&self) -> Result<RootCertStore, Error> {

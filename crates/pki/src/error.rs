@@ -2,16 +2,22 @@
 
 use std::{io, path::PathBuf};
 
+use tollgate_topology::NodeId;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use {}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
-    #[error("the {0} is not valid PEM of that kind")]
+    #[error("cannot read the {0}: not valid PEM of that kind")]
     Malformed(&'static str),
     #[error("cannot make the certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("the node's certificate, its key and the authority do not work together: {0}")]
     Unusable(#[from] rustls::Error),
+    #[error("the {0} do not belong together: {1}")]
+    Mismatch(&'static str, rustls::Error),
+    #[error("this node is {old}, and the new certificate is that of {new}")]
+    Renamed { old: String, new: String },
 }
 
 /// Why a peer that finished the TLS handshake is not welcome.
@@ -23,4 +29,6 @@ pub enum Refusal {
     Expired(String),
     #[error("the certificate of {0} is revoked")]
     Revoked(String),
+    #[error("{node} is {name}, and the certificate is that of {shown}")]
+    Impostor { node: NodeId, name: String, shown: String },
 }

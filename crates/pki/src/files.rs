@@ -12,8 +12,12 @@ use crate::Error;
 /// The authority's certificate, which nodes and clients trust.
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const AUTHORITY_KEY_FILE: &str = "ca.key";
+/// What a node shows to other nodes.
 pub const NODE_FILE: &str = "node.pem";
 pub const NODE_KEY_FILE: &str = "node.key";
+/// What it shows to clients.
+pub const API_FILE: &str = "api.pem";
+pub const API_KEY_FILE: &str = "api.key";
 
 /// Replaces a file, all at once, with one that only its owner could ever read.
 pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {

@@ -1,7 +1,7 @@
 //! A running node's side of TLS.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -16,23 +16,31 @@ use rustls::{
     version::TLS13,
 };
 use tokio::sync::watch;
+use tollgate_topology::NodeId;
 
-use crate::{Certificate, Credentials, Error, Refusal, provider};
+use crate::{Certificate, Credentials, Error, Refusal, certificate::expiry, provider};
 
 /// Timers do not follow the wall clock, so a wait for an expiry looks at the clock this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
 
-/// Clones share one certificate and one list of revoked ones.
+/// Clones share the credentials, and what is known of peers.
 #[derive(Clone)]
 pub struct Identity {
     current: watch::Sender<Configs>,
-    revoked: watch::Sender<BTreeSet<String>>,
+    peers: watch::Sender<Peers>,
+}
+
+#[derive(Default)]
+struct Peers {
+    revoked: BTreeSet<String>,
+    names: BTreeMap<NodeId, String>,
 }
 
 /// All that follows from one set of credentials.
 struct Configs {
     certificate: Certificate,
-    key: Arc<CertifiedKey>,
+    expires: SystemTime,
+    api_key: Arc<CertifiedKey>,
     peer_server: Arc<ServerConfig>,
     peer_client: Arc<ClientConfig>,
 }
@@ -41,13 +49,17 @@ impl Identity {
     /// Refuses credentials that peers would refuse.
     pub fn new(credentials: &Credentials) -> Result<Self, Error> {
         let current = watch::Sender::new(Configs::new(credentials)?);
-        Ok(Self { current, revoked: watch::Sender::default() })
+        Ok(Self { current, peers: watch::Sender::default() })
     }
 
     /// Shows these credentials in every later handshake, and leaves connections open. An error changes
     /// nothing, so it is safe to try files that are half replaced.
     pub fn replace(&self, credentials: &Credentials) -> Result<(), Error> {
-        self.current.send_replace(Configs::new(credentials)?);
+        let (old, new) = (self.certificate().name, Configs::new(credentials)?);
+        if old != new.certificate.name {
+            return Err(Error::Renamed { old, new: new.certificate.name });
+        }
+        self.current.send_replace(new);
         Ok(())
     }
 
@@ -55,9 +67,19 @@ impl Identity {
     /// revokes every certificate with that name.
     pub fn set_revoked(&self, entries: impl IntoIterator<Item = String>) {
         let entries = entries.into_iter().collect();
-        if *self.revoked.borrow() != entries {
-            self.revoked.send_replace(entries);
-        }
+        self.peers.send_if_modified(|peers| std::mem::replace(&mut peers.revoked, entries) != peers.revoked);
+    }
+
+    /// Says which certificate name each node ID belongs to. List retired nodes too: any certificate may use
+    /// an ID that is not listed, since a node with an old view must be able to hear of newer nodes.
+    pub fn set_names(&self, names: impl IntoIterator<Item = (NodeId, String)>) {
+        let names = names.into_iter().collect();
+        self.peers.send_if_modified(|peers| std::mem::replace(&mut peers.names, names) != peers.names);
+    }
+
+    /// When the first of the node's and the API's certificates expires.
+    pub fn expires(&self) -> SystemTime {
+        self.current.borrow().expires
     }
 
     pub fn certificate(&self) -> Certificate {
@@ -94,19 +116,27 @@ impl Identity {
         Ok(peer)
     }
 
-    /// Waits until an admitted peer's certificate expires or is revoked.
-    pub async fn until_refused(&self, peer: &Certificate) -> Refusal {
-        let mut revoked = self.revoked.subscribe();
+    /// Refuses an admitted peer that says it is `node`, if that ID is known to be another's.
+    pub fn check_id(&self, peer: &Certificate, node: NodeId) -> Result<(), Refusal> {
+        match self.peers.borrow().names.get(&node).filter(|name| **name != peer.name) {
+            Some(name) => Err(Refusal::Impostor { node, name: name.clone(), shown: peer.name.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until an admitted peer's certificate expires, is revoked, or proves not to be that of `node`.
+    pub async fn until_refused(&self, peer: &Certificate, node: NodeId) -> Refusal {
+        let mut peers = self.peers.subscribe();
         loop {
-            match self.time_left(peer) {
-                Ok(left) => _ = tokio::time::timeout(left.min(CLOCK_CHECK), revoked.changed()).await,
+            match self.check_id(peer, node).and_then(|()| self.time_left(peer)) {
+                Ok(left) => _ = tokio::time::timeout(left.min(CLOCK_CHECK), peers.changed()).await,
                 Err(refusal) => return refusal,
             }
         }
     }
 
     fn time_left(&self, peer: &Certificate) -> Result<Duration, Refusal> {
-        let revoked = self.revoked.borrow();
+        let revoked = &self.peers.borrow().revoked;
         if revoked.contains(&peer.name) || revoked.contains(&peer.serial) {
             return Err(Refusal::Revoked(peer.name.clone()));
         }
@@ -116,7 +146,7 @@ impl Identity {
 
 impl ResolvesServerCert for Identity {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.current.borrow().key.clone())
+        Some(self.current.borrow().api_key.clone())
     }
 }
 
@@ -128,15 +158,18 @@ impl fmt::Debug for Identity {
 
 impl Configs {
     fn new(credentials: &Credentials) -> Result<Self, Error> {
-        let key = Arc::new(credentials.certified_key()?);
+        let key = credentials.node.certified_key("node's key and certificate")?;
+        // Any authority may have signed this one. Which to trust is up to the clients.
+        let api_key = Arc::new(credentials.api.certified_key("API's key and certificate")?);
+        let api_expires = expiry(api_key.end_entity_cert()?).ok_or(Error::Malformed("API's certificate"))?;
         let roots = Arc::new(credentials.roots()?);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()
             .map_err(|_| Error::Malformed("authority's certificate"))?;
-        verifier.verify_client_cert(&credentials.der()?, &[], UnixTime::now())?;
+        verifier.verify_client_cert(key.end_entity_cert()?, &[], UnixTime::now())?;
 
         // Sessions are never resumed, so that every link proves its certificate afresh.
-        let shown = Arc::new(SingleCertAndKey::from(key.clone()));
+        let shown = Arc::new(SingleCertAndKey::from(key));
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
@@ -149,6 +182,13 @@ impl Configs {
         client.resumption = Resumption::disabled();
 
         let certificate = credentials.certificate()?;
-        Ok(Self { certificate, key, peer_server: Arc::new(server), peer_client: Arc::new(client) })
+        let expires = certificate.expires.min(api_expires);
+        Ok(Self {
+            certificate,
+            expires,
+            api_key,
+            peer_server: Arc::new(server),
+            peer_client: Arc::new(client),
+        })
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! A cluster has one [`Authority`], which stays with the operator and signs nothing but nodes'
 //! [`Credentials`]. Clients and admins use tokens instead, so nothing of theirs can open the peer port.
+//! The public API has a key of its own, which cannot open it either.
 //! A running node holds an [`Identity`]: TLS configurations whose certificate can be replaced, and a
-//! list of revoked certificates that can change, without closing a listener.
+//! list of revoked certificates that can change, without closing a listener. It also knows which
+//! certificate name each node ID belongs to.
 
 mod authority;
 mod certificate;
@@ -18,11 +20,13 @@ pub use authority::Authority;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use error::{Error, Refusal};
-pub use files::{AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private};
+pub use files::{
+    API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private,
+};
 pub use identity::Identity;
 use rustls::crypto::{CryptoProvider, ring};
 
-/// A name in every node's certificate. Nodes ask it of each other instead of a host name, since the
+/// The one host name in every node's certificate, and in no API's. Nodes ask it of each other instead of a host name, since the
 /// way to a peer may lead through proxies and translated addresses.
 pub const ANY_NODE: &str = "node.tollgate.invalid";
 

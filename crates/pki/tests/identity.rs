@@ -13,8 +13,10 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_pki::{
-    AUTHORITY_FILE, AUTHORITY_KEY_FILE, Authority, Certificate, Credentials, Identity, NODE_KEY_FILE, Refusal,
+    ANY_NODE, API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Authority, Certificate,
+    Credentials, Identity, NODE_KEY_FILE, Refusal,
 };
+use tollgate_topology::NodeId;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -46,7 +48,7 @@ fn a_saved_authority_goes_on_issuing_and_keys_stay_private() {
     credentials.save(folder).unwrap();
 
     assert_eq!(Credentials::load(folder).unwrap(), credentials);
-    for file in [AUTHORITY_KEY_FILE, NODE_KEY_FILE] {
+    for file in [AUTHORITY_KEY_FILE, NODE_KEY_FILE, API_KEY_FILE] {
         assert_eq!(fs::metadata(folder.join(file)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     let identity = Identity::new(&credentials).unwrap();
@@ -61,29 +63,48 @@ async fn the_api_shows_the_latest_certificate_for_its_own_hosts() {
     let authority = Authority::generate().unwrap();
     let identity = Identity::new(&issue(&authority, "first")).unwrap();
     let api = identity.api_server_config();
-    assert_eq!(visit(&api, &authority, "pay.example").await.unwrap().name, "first");
+    let first = visit(&api, &authority, "pay.example").await.unwrap();
+    assert_ne!(first, identity.certificate());
     assert_eq!(visit(&api, &authority, "other.example").await, None);
+    assert_eq!(visit(&api, &authority, ANY_NODE).await, None, "it could pose as a peer");
 
-    identity.replace(&issue(&authority, "second")).unwrap();
-    assert_eq!(visit(&api, &authority, "10.0.0.1").await.unwrap().name, "second");
+    identity.replace(&issue(&authority, "first")).unwrap();
+    assert_ne!(visit(&api, &authority, "10.0.0.1").await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn the_api_may_have_a_certificate_from_another_authority() {
+    let (cluster, public) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let (folder, bought) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    issue(&cluster, "n1").save(folder.path()).unwrap();
+    let sooner = public.issue("shop", &["pay.example".into()], SystemTime::now() + HOUR / 2).unwrap();
+    sooner.save(bought.path()).unwrap();
+    for file in [API_FILE, API_KEY_FILE] {
+        fs::copy(bought.path().join(file), folder.path().join(file)).unwrap();
+    }
+    let identity = Identity::new(&Credentials::load(folder.path()).unwrap()).unwrap();
+    let shown = visit(&identity.api_server_config(), &public, "pay.example").await.unwrap();
+    assert_eq!(identity.expires(), shown.expires);
 }
 
 #[test]
 fn unusable_credentials_replace_nothing() {
     let authority = Authority::generate().unwrap();
     let identity = Identity::new(&issue(&authority, "first")).unwrap();
+    let before = identity.certificate();
     let (folder, foreign) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     issue(&Authority::generate().unwrap(), "foreign").save(foreign.path()).unwrap();
 
-    for file in [NODE_KEY_FILE, AUTHORITY_FILE] {
+    for file in [NODE_KEY_FILE, AUTHORITY_FILE, API_FILE, API_KEY_FILE] {
         for text in [fs::read_to_string(foreign.path().join(file)).unwrap(), "nonsense".into()] {
-            issue(&authority, "second").save(folder.path()).unwrap();
+            issue(&authority, "first").save(folder.path()).unwrap();
             fs::write(folder.path().join(file), text).unwrap();
             assert!(identity.replace(&Credentials::load(folder.path()).unwrap()).is_err());
         }
     }
-    assert!(identity.replace(&authority.issue("expired", &[], SystemTime::now() - HOUR).unwrap()).is_err());
-    assert_eq!(identity.certificate().name, "first");
+    assert!(identity.replace(&authority.issue("first", &[], SystemTime::now() - HOUR).unwrap()).is_err());
+    assert!(identity.replace(&issue(&authority, "second")).is_err(), "peers know it by another name");
+    assert_eq!(identity.certificate(), before);
 }
 
 #[tokio::test]
@@ -91,5 +112,5 @@ async fn an_admitted_peer_is_refused_once_its_certificate_expires() {
     let identity = Identity::new(&issue(&Authority::generate().unwrap(), "n1")).unwrap();
     let peer =
         Certificate { expires: SystemTime::now() + Duration::from_millis(20), ..identity.certificate() };
-    assert_eq!(identity.until_refused(&peer).await, Refusal::Expired("n1".into()));
+    assert_eq!(identity.until_refused(&peer, NodeId(1)).await, Refusal::Expired("n1".into()));
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use tollgate_node::check_name;
 use tollgate_node::config::{Config, merge};
-use tollgate_pki::{Authority, Credentials};
+use tollgate_pki::{Authority, Certificate, Credentials};
 use toml::Table;
 
 use crate::settings::SettingFlags;
@@ -17,7 +17,7 @@ pub const SHARED_SETTINGS: &str = "shared.toml";
 const NODE_SETTINGS: &str = "node.toml";
 pub const CERTIFICATE_LIFE: &str = "2years";
 
-/// Prepare a folder for one more node: its certificate and node.toml
+/// Prepare a folder for one more node: its certificates and node.toml
 ///
 /// Copy the folder to the new machine and run `tollgate node` in it. The node joins by itself, and the
 /// cluster moves work to it.
@@ -34,9 +34,9 @@ pub struct NewArgs {
     settings: SettingFlags,
 }
 
-/// Replace the key and certificate in a node's folder
+/// Replace the keys and certificates in a node's folder
 ///
-/// A running node takes up node.pem and node.key within a second of their changing, with no downtime.
+/// A running node takes up node.pem, node.key, api.pem and api.key within a second of their changing, with no downtime.
 #[derive(clap::Args)]
 pub struct RenewArgs {
     /// The folder of its node.toml
@@ -79,7 +79,7 @@ pub fn new(args: NewArgs) -> Result<()> {
 
 pub fn renew(args: RenewArgs) -> Result<()> {
     let config = Config::load(Some(&args.folder.join(NODE_SETTINGS)), Table::new())?;
-    let name = Credentials::load(&config.certificates)?.certificate()?.name;
+    let name = Certificate::load(&config.certificates)?.name;
     let credentials = args.authority.issue(&name, &config)?;
     credentials.save(&config.certificates)?;
     let expires = humantime::format_rfc3339_seconds(credentials.certificate()?.expires);

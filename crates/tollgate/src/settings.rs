@@ -25,7 +25,7 @@ pub struct SettingFlags {
     /// Where to keep the replicas [default: `data`, beside node.toml]
     #[arg(long, value_name = "DIR", value_parser = from_here)]
     data_dir: Option<PathBuf>,
-    /// The folder of ca.pem, node.pem and node.key [default: that of node.toml]
+    /// The folder of ca.pem, node.pem, node.key, api.pem and api.key [default: that of node.toml]
     #[arg(long, value_name = "DIR", value_parser = from_here)]
     certificates: Option<PathBuf>,
     /// Where to listen for clients [default: port 7400]

@@ -42,7 +42,7 @@ impl Handler for Inbox {
         self.0.lock().extend(messages);
     }
 
-    fn answer(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>> {
+    fn answer(&self, _: String, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>> {
         Box::pin(async move { request.to_ascii_uppercase() })
     }
 }
@@ -60,6 +60,7 @@ pub async fn cluster<const N: usize>(routing: Routing) -> (Authority, [Node; N])
     }
     for node in &nodes {
         node.mesh.set_addresses(nodes.iter().map(Node::entry));
+        node.identity.set_names(nodes.iter().map(|it| (it.id, it.identity.certificate().name)));
     }
     (authority, nodes.try_into().ok().unwrap())
 }
@@ -74,10 +75,14 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 
 impl Node {
     pub async fn start(authority: &Authority, ledger: LedgerId, id: u8, routing: Routing) -> Self {
+        Self::start_with(&credentials(authority, &format!("n{id}")), ledger, id, routing).await
+    }
+
+    pub async fn start_with(credentials: &Credentials, ledger: LedgerId, id: u8, routing: Routing) -> Self {
         let socket = TcpListener::bind((IpAddr::from([127, 77, 0, id]), 0)).await.unwrap();
         let (id, listener) = (NodeId(id.into()), socket.local_addr().unwrap());
         let proxy = Proxy::start(listener).await;
-        let identity = Identity::new(&credentials(authority, &id.to_string())).unwrap();
+        let identity = Identity::new(credentials).unwrap();
         let tuning = Tuning { routing, ..Tuning::default() };
         let config = Config { ledger, node: id, address: proxy.address.clone(), tuning };
         let inbox = Arc::<Inbox>::default();

@@ -18,7 +18,12 @@ async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
         batch.send(b.id, lane_key, [LAZY, REQUEST][usize::from(lane_key % 2)], |bytes| bytes.push(lane_key));
     }
     drop(batch);
-    let sent = (0..100).map(|lane_key| Message { from: a.id, lane_key, payload: vec![lane_key].into() });
+    let sent = (0..100).map(|lane_key| Message {
+        from: a.id,
+        relayed: false,
+        lane_key,
+        payload: vec![lane_key].into(),
+    });
     assert_eq!(b.receive(100).await, sent.collect::<Vec<_>>());
     assert_eq!(a.mesh.stats().packets_sent, 1);
 

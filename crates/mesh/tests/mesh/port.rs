@@ -17,7 +17,9 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tollgate_mesh::{Routing, WIRE_VERSION, call};
-use tollgate_pki::{ANY_NODE, Authority, Credentials, Identity, NODE_FILE, NODE_KEY_FILE};
+use tollgate_pki::{
+    ANY_NODE, API_FILE, API_KEY_FILE, Authority, Credentials, Identity, NODE_FILE, NODE_KEY_FILE,
+};
 
 use crate::cluster::{LEDGER, Node, PATIENCE, REPLICATION, cluster, credentials, until};
 
@@ -115,12 +117,13 @@ async fn replacing_a_certificate_leaves_links_open() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
     a.reach(&b, REPLICATION).await;
     let dials = b.proxy.connections_from(a.listener.ip());
-    b.identity.replace(&credentials(&authority, "renewed")).unwrap();
+    let renewed = credentials(&authority, "n2");
+    b.identity.replace(&renewed).unwrap();
     a.reach(&b, REPLICATION).await;
     assert_eq!(b.proxy.connections_from(a.listener.ip()), dials);
 
     let stream = connect(&b, &authority, None).await;
-    assert_eq!(a.identity.admit(stream.get_ref().1).unwrap().name, "renewed");
+    assert_eq!(a.identity.admit(stream.get_ref().1).unwrap(), renewed.certificate().unwrap());
 }
 
 #[tokio::test]
@@ -175,4 +178,54 @@ async fn an_oversized_or_unknown_frame_closes_the_link() {
         timeout(PATIENCE / 2, last_words(&mut stream)).await.expect("closed before it fell idle");
     }
     assert_eq!(node.take_messages(), []);
+}
+
+#[tokio::test]
+async fn the_key_of_the_public_api_does_not_open_the_port() {
+    let (authority, [node]) = cluster(Routing::Direct).await;
+    let folder = tempfile::tempdir().unwrap();
+    credentials(&authority, "valid").save(folder.path()).unwrap();
+    for (api, peer) in [(API_FILE, NODE_FILE), (API_KEY_FILE, NODE_KEY_FILE)] {
+        std::fs::copy(folder.path().join(api), folder.path().join(peer)).unwrap();
+    }
+    let stolen = Credentials::load(folder.path()).unwrap();
+    let reply = reply_to(&call_opening(WIRE_VERSION), &node, &authority, Some(&stolen)).await;
+    assert!(reply.contains("UnsupportedCertificate"), "{reply}");
+}
+
+#[tokio::test]
+async fn a_certificate_can_neither_speak_nor_listen_for_another_node() {
+    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    let impostor = Node::start_with(&credentials(&authority, "n3"), LEDGER, 2, Routing::Direct).await;
+    impostor.mesh.set_addresses([a.entry()]);
+    impostor.fail_to_reach(a.id, &a).await;
+
+    a.mesh.set_addresses([impostor.entry()]);
+    a.fail_to_reach(b.id, &impostor).await;
+}
+
+#[tokio::test]
+async fn a_stranger_loses_its_link_once_its_id_proves_to_be_anothers() {
+    let (authority, [a]) = cluster(Routing::Direct).await;
+    let stranger = Node::start(&authority, LEDGER, 9, Routing::Direct).await;
+    stranger.mesh.set_addresses([a.entry()]);
+    stranger.reach(&a, REPLICATION).await;
+    a.identity.set_names([(stranger.id, "another".to_owned())]);
+    // It keeps sending, so that the link cannot close for being idle.
+    until("the link closes, and a new one is refused", || {
+        stranger.send(&a, REPLICATION, b"still here");
+        stranger.mesh.stats().messages_dropped > 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_frame_that_names_another_sender_counts_as_relayed() {
+    let (authority, [node]) = cluster(Routing::Direct).await;
+    let mut stream = connect(&node, &authority, Some(&credentials(&authority, "n2"))).await;
+    stream.write_all(&opening(WIRE_VERSION, (0u8, LEDGER, 2u32, node.id, "nowhere:1"))).await.unwrap();
+    for (from, relayed) in [(2u32, false), (3, true)] {
+        stream.write_all(&borsh::to_vec(&(1u32, 0u8, 0u8, from, node.id, 42u8)).unwrap()).await.unwrap();
+        assert_eq!(node.receive(1).await[0].relayed, relayed);
+    }
 }

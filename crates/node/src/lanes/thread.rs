@@ -7,7 +7,7 @@ use std::time::{Instant, SystemTime};
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
 use tollgate_directory::{Genesis, Origin, Outcome};
-use tollgate_lane::{Config, Inspection, Lane, Output};
+use tollgate_lane::{Config, Inspection, Lane, Message, Output};
 use tollgate_mesh::Options;
 use tollgate_replica::disk::Corrupt;
 use tollgate_storage::LaneDisk;
@@ -75,9 +75,9 @@ impl Runner<'_> {
     fn take(&mut self, now: Now, input: Input) {
         match input {
             Input::Asks(asks) => self.ask(now, asks),
-            Input::FromPeer(message) => match borsh::from_slice(&message.payload) {
+            Input::FromPeer(message) => match decode(&message) {
                 Ok(decoded) => self.lane.receive(now, message.from, decoded),
-                Err(error) => tracing::warn!(from = %message.from, %error, "dropping an unreadable message"),
+                Err(error) => tracing::warn!(from = %message.from, %error, "dropping a message"),
             },
             Input::FromLane(message) => self.lane.receive(now, self.node.id, message),
             Input::Disk(done) => self.lane.disk_done(now, done),
@@ -157,8 +157,34 @@ impl Runner<'_> {
     }
 }
 
+/// Only a direct link proves who sent a message, so votes and log entries must not come any other way.
+fn decode(message: &tollgate_mesh::Message) -> anyhow::Result<Message> {
+    let decoded: Message = borsh::from_slice(&message.payload)?;
+    anyhow::ensure!(!message.relayed || decoded.may_relay(), "one of this kind is never relayed");
+    Ok(decoded)
+}
+
 fn reply<T>(callers: &mut BTreeMap<u64, oneshot::Sender<T>>, replies: &mut Vec<(u64, T)>) {
     for (tag, reply) in replies.drain(..) {
         callers.remove(&tag).map(|caller| caller.send(reply));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_topology::{GroupId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_cannot_pass_on_what_only_travels_directly() {
+        let is_taken = |message: &Message, relayed| {
+            let payload = borsh::to_vec(message).unwrap().into();
+            decode(&tollgate_mesh::Message { from: NodeId(2), relayed, lane_key: 0, payload }).is_ok()
+        };
+        let group = GroupId::shard(0, 0);
+        assert!(is_taken(&Message::Probe { group, term: 1, lane: 0 }, true));
+        assert!(is_taken(&Message::Full(group), false));
+        assert!(!is_taken(&Message::Full(group), true));
     }
 }

@@ -2,13 +2,19 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 use std::time::SystemTime;
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::net::TcpListener;
 use tollgate_admin::{Access, Admin, CredentialInfo, NodeState};
 use tollgate_client::{Client, Connection, ConnectionError, Endpoint, Error};
 use tollgate_local::Spec;
+use tollgate_mesh::{Handler, Mesh, Message, Options};
 use tollgate_payment::{Answer, PaymentId, Question, RetryReason, Status};
 use tollgate_pki::{Authority, Credentials, Identity};
+use tollgate_topology::NodeId;
 
 use crate::support::{Cluster, eventually};
 
@@ -87,6 +93,7 @@ async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
     assert!(!log.contains("tg_") && !log.contains("PRIVATE KEY"));
     for secret in [
         node.dir().join("node.key"),
+        node.dir().join("api.key"),
         cluster.local.issuer_path(),
         cluster.local.admin_dir().join("admin.token"),
     ] {
@@ -186,4 +193,49 @@ async fn a_node_is_added_drained_and_removed_and_its_certificate_then_fails() {
     cluster.local.node_mut(0).kill();
     cluster.clients.remove(0);
     cluster.assert_spendable(&coins).await;
+}
+
+/// What a thief has who has broken into the first node.
+fn stolen_identity(cluster: &Cluster) -> Identity {
+    Identity::new(&Credentials::load(cluster.local.node(0).dir()).unwrap()).unwrap()
+}
+
+struct Deaf;
+
+impl Handler for Deaf {
+    fn deliver(&self, _: std::vec::Drain<'_, Message>) {}
+
+    fn answer(&self, _: String, _: Bytes) -> BoxFuture<'_, Vec<u8>> {
+        Box::pin(async { Vec::new() })
+    }
+}
+
+#[tokio::test]
+async fn one_nodes_certificate_cannot_speak_for_another() {
+    let cluster = Cluster::start().await;
+    let victim = cluster.local.node(2);
+    let listener = TcpListener::bind((cluster.local.node(0).peer_listen.ip(), 0)).await.unwrap();
+    let (ledger, address) = (cluster.ledger.id, listener.local_addr().unwrap().to_string());
+    let config = tollgate_mesh::Config { ledger, node: NodeId(2), address, tuning: Default::default() };
+    let impostor = Mesh::start(config, listener, stolen_identity(&cluster), Arc::new(Deaf)).unwrap();
+    impostor.set_addresses([(NodeId(3), victim.peer_address.to_string())]);
+    let is_refused = async || {
+        impostor.send(NodeId(3), 0, Options { urgent: true, may_relay: false }, |_| {});
+        assert_eq!(impostor.stats().links_up, 0);
+        victim.log_tail(50).contains("n2 is node-2, and the certificate is that of node-1").then_some(())
+    };
+    eventually("the refusal", is_refused).await;
+}
+
+#[tokio::test]
+async fn a_certificate_joins_only_under_its_own_name() {
+    let cluster = Cluster::start().await;
+    let settings = toml::toml! { peer_listen = "127.0.0.1:1" };
+    let profile = tollgate_node::config::Config::from_table(settings).unwrap().profile("alias");
+    let (seed, request) = (cluster.local.node(1), borsh::to_vec(&(profile, 7u64)).unwrap());
+    let (thief, from) = (stolen_identity(&cluster), cluster.local.node(0).peer_listen.ip());
+    tollgate_mesh::call(&thief, from, &seed.peer_address.to_string(), &request).await.unwrap();
+    assert_eq!(cluster.admin(1).status().await.unwrap().nodes.len(), 3);
+    let is_logged = async || seed.log_tail(50).contains("refused a join under another name").then_some(());
+    eventually("the refusal", is_logged).await;
 }
