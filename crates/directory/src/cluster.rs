@@ -51,7 +51,7 @@ pub(crate) struct Host<'a> {
     pub zone: usize,
     /// Replicas belong on it, even while it is briefly down.
     pub wanted: bool,
-    /// Its replicas are to be dropped, not moved.
+    /// It is not expected back, so its replicas are replaced ahead of any other move.
     pub lost: bool,
     /// It may be given leaderships.
     pub steady: bool,
@@ -223,8 +223,7 @@ impl Group<'_> {
 
     /// Its members once the move under way is over.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
-        let membership = &self.route.membership;
-        membership.nodes().filter(|&node| membership.leaving.is_none_or(|leaving| leaving.node != node))
+        self.route.membership.new_voters().map(|replica| replica.node)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -135,9 +135,7 @@ fn check_drain(leaver: &Host, cluster: &Cluster) -> Result<(), Refusal> {
 }
 
 fn check_removal(node: NodeId, cluster: &Cluster) -> Result<(), Refusal> {
-    let has_majority_up = |group: &Group| {
-        2 * group.voters().filter(|&it| cluster.hosts[it].is_up()).count() > group.voters().count()
-    };
+    let has_majority_up = |group: &Group| group.route.membership.has_quorum(|it| cluster.hosts[it].is_up());
     match cluster.groups_on(node).count() {
         replicas @ 1.. if cluster.hosts[node].is_up() => Err(Refusal::NotDrained(replicas as u32)),
         // Two dead partners must not keep each other from being removed.

@@ -162,6 +162,13 @@ impl<D: Disk> raft::Storage for Log<D> {
 }
 
 fn conf_state(membership: &Membership) -> ConfState {
+    if membership.is_joint() {
+        return ConfState {
+            voters: membership.new_voters().map(ReplicaId::to_raft).collect(),
+            voters_outgoing: membership.old_voters().map(ReplicaId::to_raft).collect(),
+            ..ConfState::default()
+        };
+    }
     let learners = membership.learner().map(|learner| learner.id.to_raft());
     ConfState::from((membership.voters().map(ReplicaId::to_raft), learners))
 }

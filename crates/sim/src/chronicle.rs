@@ -36,10 +36,6 @@ pub struct Group {
     audits: BTreeMap<u64, (Audit, BTreeSet<NodeId>)>,
 }
 
-pub fn is_majority(membership: &Membership, counts: impl Fn(NodeId) -> bool) -> bool {
-    2 * membership.voters().filter(|voter| counts(voter.node)).count() > membership.voters().count()
-}
-
 impl Chronicle {
     pub fn synced(&mut self, node: NodeId, group: GroupId, Position { term, index }: Position) {
         self.synced.entry((group, index, term)).or_default().insert(node);
@@ -91,7 +87,7 @@ impl Chronicle {
             let memberships = [&group.earlier_membership, &group.membership, &membership];
             let mut candidates = self.synced.range((id, index, 0)..(id, index + 1, 0));
             let durable = candidates
-                .any(|(_, nodes)| memberships.iter().any(|it| is_majority(it, |node| nodes.contains(&node))));
+                .any(|(_, nodes)| memberships.iter().any(|it| it.has_quorum(|node| nodes.contains(&node))));
             assert!(durable, "entry {index} of {id} was applied before a majority had synced it");
         }
         (group.applied, group.range) = (applied, range);
@@ -105,8 +101,13 @@ impl Chronicle {
     /// without a majority that remembers.
     pub fn try_to_forget(&mut self, node: NodeId) -> bool {
         let bears_it = |group: &Group| {
-            let others = group.forgetful.keys().filter(|replica| replica.node != node).count();
-            group.membership.on(node).is_none() || 2 * (others + 1) < group.membership.voters().count()
+            let members = &group.membership;
+            let margin =
+                |id: ReplicaId| if id.node == node || group.forgetful.contains_key(&id) { -1 } else { 1 };
+            // The learner's promotion may be on its way already, so the voters after the move must bear it too.
+            members.on(node).is_none()
+                || members.old_voters().map(margin).sum::<i32>() > 0
+                    && members.new_voters().map(margin).sum::<i32>() > 0
         };
         let bearable = self.groups.values().all(bears_it);
         for group in self.groups.values_mut().filter(|_| bearable) {

@@ -10,7 +10,7 @@ use tollgate_replica::Status;
 use tollgate_topology::{GroupId, IdRange, NodeId};
 
 use crate::agenda::Time;
-use crate::chronicle::{Group, is_majority};
+use crate::chronicle::Group;
 use crate::script::{LOOK_EVERY, Unmet};
 use crate::server::Server;
 use crate::world::World;
@@ -82,7 +82,7 @@ impl World {
                 if waiting_for.iter().copied().any(is_gone))
         };
         let is_away = |node| is_gone(node) || (!self.chronicle.is_current(node) && waits_for_the_dead(node));
-        is_majority(&group.membership, |node| !is_away(node))
+        group.membership.has_quorum(|node| !is_away(node))
             || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
     }
 

@@ -30,6 +30,8 @@ pub enum Fault {
     Wipe,
     /// A crash for good. Another machine is bought.
     Death,
+    /// Every machine of a zone, in the middle of a move.
+    ZoneLoss,
     /// A graceful stop.
     Restart,
     Pause,
@@ -58,6 +60,7 @@ impl Fault {
         Self::DamagedLog,
         Self::Wipe,
         Self::Death,
+        Self::ZoneLoss,
         Self::Restart,
         Self::Pause,
         Self::Isolation,
@@ -110,6 +113,8 @@ impl World {
             tracing::info!(step, "aiming");
             let fault = self.aimed.remove(0);
             self.strike(fault, server);
+        } else if marks.keys().any(|mark| mark.starts_with("move: a ")) {
+            self.consider_zone_loss();
         }
     }
 
@@ -148,6 +153,7 @@ impl World {
                     self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
+            Fault::ZoneLoss => _ = self.prepare_zone_loss(),
             Fault::Restart => {
                 self.feed_all(victim, || Input::HandOver);
                 self.later(outage, Sequel::Restart(victim));
@@ -193,11 +199,11 @@ impl World {
         }
     }
 
-    fn outage(&mut self) -> Duration {
+    pub fn outage(&mut self) -> Duration {
         if self.dice.chance(0.3) { self.dice.millis(1.0..=200.0) } else { self.dice.up_to(self.mix.outage) }
     }
 
-    fn crash_for(&mut self, server: usize, outage: Duration) {
+    pub fn crash_for(&mut self, server: usize, outage: Duration) {
         self.crash(server);
         self.later(outage, Sequel::Start(server));
     }

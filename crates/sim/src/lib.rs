@@ -30,6 +30,7 @@ mod script;
 mod server;
 mod workload;
 mod world;
+mod zone_loss;
 
 pub use attacks::Attack;
 pub use report::{Report, Violation, run, run_all, run_attack};

@@ -75,13 +75,14 @@ fn main() -> anyhow::Result<ExitCode> {
     if args.reached {
         report.reached.iter().for_each(|(branch, count)| println!("{count:>12}  {branch}"));
     }
-    let Report { seeds, accepted, faults, violations, simulated_s, .. } = report;
+    let Report { seeds, accepted, faults, violations, lost_majorities, simulated_s, .. } = report;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         println!(
             "{seeds} seeds, {simulated_s} simulated seconds, {accepted} payments accepted, {faults} faults"
         );
+        println!("{lost_majorities} runs lost a majority for good");
         println!("{violations} violations");
     }
     Ok(if violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -1,8 +1,9 @@
 //! Running seeds, and adding up what came of them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{fmt, ops::Range};
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -15,6 +16,9 @@ pub struct Report {
     pub accepted: u64,
     pub faults: u64,
     pub violations: usize,
+    /// Runs in which some group lost its majority for good. They are checked for right answers, but not for progress.
+    pub lost_majorities: usize,
+    pub lost_majority_seeds: BTreeSet<u64>,
     pub events: u64,
     pub simulated_s: u64,
     /// The same whenever the same code runs the same seeds.
@@ -58,6 +62,8 @@ fn judge(seed: u64, mut world: World, play: impl FnOnce(&mut World)) -> Report {
         accepted: world.books.accepted().len() as u64,
         faults: world.faults,
         violations: violation.iter().len(),
+        lost_majorities: world.was_excused.into(),
+        lost_majority_seeds: world.was_excused.then_some(seed).into_iter().collect(),
         events: world.events,
         simulated_s: world.agenda.now().as_secs(),
         fingerprint: world.fingerprint.finalize(),
@@ -84,6 +90,8 @@ impl Report {
         self.accepted += other.accepted;
         self.faults += other.faults;
         self.violations += other.violations;
+        self.lost_majorities += other.lost_majorities;
+        self.lost_majority_seeds.extend(other.lost_majority_seeds);
         self.events += other.events;
         self.simulated_s += other.simulated_s;
         self.fingerprint ^= other.fingerprint;

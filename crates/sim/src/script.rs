@@ -7,7 +7,6 @@ use tollgate_payment::Kind;
 use tollgate_replica::Status;
 use tollgate_topology::{GroupId, Membership, NodeId};
 
-use crate::chronicle::is_majority;
 use crate::server::Server;
 use crate::world::World;
 
@@ -38,9 +37,7 @@ impl World {
         }
         self.cuts.extend(self.mix.headless.then_some(self.silence(GroupId::DIRECTORY)));
         self.clients.hushed = true;
-        if self.expect_progress().is_none() {
-            self.note("script: a majority was lost for good");
-        }
+        self.was_excused = self.expect_progress().is_none();
     }
 
     /// `None` if it cannot be expected.
@@ -70,7 +67,7 @@ impl World {
         let exists = |node| self.server_of(node).is_some();
         let is_lost = |members: &Membership| {
             !members.nodes().all(exists)
-                && !is_majority(members, |node| exists(node) && self.chronicle.is_current(node))
+                && !members.has_quorum(|node| exists(node) && self.chronicle.is_current(node))
         };
         let group = &self.chronicle.groups[&id];
         let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);

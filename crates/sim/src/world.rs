@@ -52,8 +52,12 @@ pub struct World {
     pub books: Books,
     pub chronicle: Chronicle,
     pub is_stormy: bool,
+    /// The run ended without progress, because some group had lost its majority for good.
+    pub was_excused: bool,
     /// Faults that wait for a step to strike at.
     pub aimed: Vec<Fault>,
+    /// A zone is to be lost during the next moves.
+    pub is_zone_loss_due: bool,
     /// The steps that were taken just now, and how often each step and rare branch has been in all.
     pub steps: Vec<&'static str>,
     pub steps_taken: BTreeMap<&'static str, u64>,
@@ -87,7 +91,9 @@ impl World {
             books: Books::default(),
             chronicle: Chronicle::default(),
             is_stormy: true,
+            was_excused: false,
             aimed: Vec::new(),
+            is_zone_loss_due: false,
             steps: Vec::new(),
             steps_taken: BTreeMap::new(),
             faults: 0,

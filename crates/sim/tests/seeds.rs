@@ -18,10 +18,13 @@ const MUST_BE_REACHED: &[&str] = &[
     "directory: dropping a lost replica",
     "directory: node back after being given up",
     "directory: node replaced by a join",
+    "directory: replacing a silent replica",
     "fault: a disk lost",
     "fault: a disk rolled back",
     "fault: a synced write taken for torn",
     "fault: caught up after a torn write",
+    "fault: a zone lost after a promotion",
+    "fault: a zone lost during a copy",
     "fault: rolled back to before a move",
     "fault: rolled back to before a split",
     "greeting: a letter of another start dropped",
@@ -60,7 +63,7 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert_eq!(report.failures, []);
     let missed: Vec<_> = MUST_BE_REACHED.iter().filter(|it| !report.reached.contains_key(*it)).collect();
     assert!(missed.is_empty(), "never reached: {missed:?}");
-    let excused = report.reached.get("script: a majority was lost for good").unwrap_or(&0);
+    let excused = report.lost_majorities as u64;
     assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
 }
 

@@ -67,6 +67,7 @@ impl Membership {
         self.members.iter().map(|member| member.id.node)
     }
 
+    /// While the membership is joint, these are the voters of both configurations.
     pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
         self.members.iter().filter(|member| member.voter).map(|member| member.id)
     }
@@ -77,6 +78,30 @@ impl Membership {
 
     pub fn is_moving(&self) -> bool {
         self.leaving.is_some() || self.learner().is_some()
+    }
+
+    /// Whether a move has promoted its learner, and has yet to remove the voter that it replaces. Every decision then
+    /// needs a majority of the old voters and one of the new (Raft's joint consensus).
+    pub fn is_joint(&self) -> bool {
+        self.leaving.is_some() && self.learner().is_none()
+    }
+
+    /// The voters without the member that the move under way brings in.
+    pub fn old_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let newcomer = self.voters().max_by_key(|id| id.serial).filter(|_| self.is_joint());
+        self.voters().filter(move |&id| Some(id) != newcomer)
+    }
+
+    /// The voters once the move under way is over.
+    pub fn new_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.members.iter().map(|member| member.id).filter(|&id| Some(id) != self.leaving)
+    }
+
+    /// Whether the chosen nodes could elect a leader and commit an entry by themselves.
+    pub fn has_quorum(&self, is_chosen: impl Fn(NodeId) -> bool) -> bool {
+        let margin = |id: ReplicaId| if is_chosen(id.node) { 1 } else { -1 };
+        self.old_voters().map(margin).sum::<i32>() > 0
+            && (!self.is_joint() || self.new_voters().map(margin).sum::<i32>() > 0)
     }
 
     /// An empty membership is older than any other.

@@ -15,10 +15,12 @@ pub struct Order {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Step {
-    /// Adds a replica on `to`, and once it votes removes the one on `from`. From its first log entry on,
-    /// the group's leaders finish or undo the move by themselves.
+    /// Adds a replica on `to`, and once it is whole swaps it for the one on `from`. From its first log entry on,
+    /// the group's leaders finish or undo the move by themselves. If a move to `to` is under way already, it
+    /// replaces `from` instead, provided that `from` is silent.
     Move { from: Option<NodeId>, to: NodeId },
-    /// Removes the replica on a node that is given up for dead, if it is silent and the others are up to date.
+    /// Removes a voter without a successor, if it is silent and the others are up to date. Only for a node whose disk
+    /// is known to be gone: one that is merely silent may come back with a copy that the group needs.
     Drop(NodeId),
     /// Hands leadership to the voter on this node.
     Lead(NodeId),

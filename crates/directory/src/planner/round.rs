@@ -36,11 +36,10 @@ impl<'a> Round<'a> {
         let mut round =
             Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(Busy::default()) };
         for group in &cluster.groups {
-            let copying = group
-                .route
-                .membership
-                .learner()
-                .map(|learner| Step::Move { from: None, to: learner.id.node });
+            // A learner that is whole may wait long for a missing voter, and must not keep repairs waiting too.
+            let learner = group.route.membership.learner().map(|learner| learner.id.node);
+            let copying =
+                learner.filter(|&to| !cluster.is_serving(group, to)).map(|to| Step::Move { from: None, to });
             if let Some((leader, step)) = group.leader.zip(copying.or(round.step_of(group))) {
                 round.count(leader, step);
             }
@@ -70,8 +69,9 @@ impl<'a> Round<'a> {
         let Some(leader) = self.free_leader(group) else { return false };
         let limit = self.cluster.settings.moves_per_node;
         let has_room = match step {
-            // A move waits for every voter that stays, so dropping a dead one is what lets it finish.
+            // Neither of these copies anything, and a move that waits for a dead voter needs one of them to finish.
             Step::Drop(_) => true,
+            Step::Move { to, .. } if group.route.membership.on(to).is_some() => true,
             _ if group.route.membership.is_moving() => false,
             Step::Move { to, .. } => self.busy[leader].sending < limit && self.busy[to].receiving < limit,
             Step::Lead(_) | Step::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
@@ -106,7 +106,8 @@ impl<'a> Round<'a> {
             cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
         astray.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
-            (group.voters().count(), all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
+            let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
+            (copies, all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
         });
         let mut strain = Strain::new(cluster);
         for group in &cluster.groups {
@@ -122,36 +123,64 @@ impl<'a> Round<'a> {
 
     fn next_step(&self, group: &Group, goal: &[NodeId], leading: &Strain) -> Option<Step> {
         let (leader, hosts) = (self.free_leader(group)?, &self.cluster.hosts);
+        let members = &group.route.membership;
         let leaving: Vec<NodeId> = group.voters().filter(|node| !goal.contains(node)).collect();
+        let lost: Vec<NodeId> =
+            leaving.iter().copied().filter(|&it| hosts[it].lost && it != leader).collect();
 
-        // A dead voter goes before its successor comes, because a replica that restarts must hear from every voter.
-        if let Some(&lost) = leaving.iter().find(|&&node| hosts[node].lost && node != leader) {
+        // A replica that restarts must hear from every voter, so one whose disk is known to be gone goes at once.
+        // One that is only silent keeps its vote until its successor is whole.
+        if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.standing.is_retired()) {
             reached("directory: dropping a lost replica");
-            return Some(Step::Drop(lost));
+            return Some(Step::Drop(gone));
+        }
+        if let Some(learner) = members.learner() {
+            let is_repair = members.leaving.is_none_or(|leaving| hosts[leaving.node].lost);
+            return Some(Step::Move {
+                from: Some(*lost.first().filter(|_| !is_repair)?),
+                to: learner.id.node,
+            });
+        }
+        let short = group.voters().count() < hosts.replication;
+        if !lost.is_empty() {
+            reached("directory: replacing a silent replica");
+            return self.best_move(group, goal, if short { &[] } else { &lost }, leading);
         }
         if !self.is_healthy(group) {
             return None;
         }
         // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows. But repair
         // comes first: each leader of the directory plans afresh, and may hand it straight back.
-        let short = group.voters().count() < hosts.replication;
         let heirs = group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(heir) =
             heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader) && !short)
         {
             return Some(Step::Lead(heir));
         }
+        self.best_move(group, goal, if short { &[] } else { &leaving }, leading)
+    }
 
+    /// A move to a node of the goal, which replaces one of `leaving` if there are any.
+    fn best_move(
+        &self,
+        group: &Group,
+        goal: &[NodeId],
+        leaving: &[NodeId],
+        leading: &Strain,
+    ) -> Option<Step> {
+        let (leader, hosts) = (group.leader?, &self.cluster.hosts);
         let arriving = goal.iter().copied().filter(|&node| group.route.membership.on(node).is_none());
         let moves = arriving.filter(|&to| hosts[to].wanted && hosts[to].steady).map(|to| {
             let rank =
                 |&&from: &&NodeId| (hosts[from].zone != hosts[to].zone, hosts[from].wanted, from == leader);
-            (leaving.iter().min_by_key(rank).copied().filter(|_| !short), to)
+            (leaving.iter().min_by_key(rank).copied(), to)
         });
         let limit = self.cluster.settings.moves_per_node;
         let (from, to) = moves.min_by_key(|&(from, to)| {
+            let staying: Vec<NodeId> = group.voters().filter(|&node| Some(node) != from).collect();
             let receiving = self.busy[to].receiving;
             (
+                !hosts.admits(&staying, to),
                 receiving >= limit,
                 from.map(|from| hosts[from].wanted),
                 from == Some(leader),

@@ -28,7 +28,7 @@ fn a_dead_node_is_rebuilt_elsewhere_and_used_again_if_it_returns() {
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown, AlarmKind::UnderReplicated]);
 
     let work = model.run(40);
-    assert_eq!((work.drops, work.copies), (6, 6));
+    assert_eq!((work.drops, work.copies), (0, 6));
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
     assert_even_and_still(&mut model);
 
@@ -71,7 +71,8 @@ fn a_new_leader_gives_every_node_its_whole_grace_period() {
     assert_patient(&mut model, 2);
     model.start(1);
     assert_patient(&mut model, 50);
-    assert_eq!(model.run(30).drops, 6);
+    let work = model.run(30);
+    assert_eq!((work.drops, work.copies), (0, 6));
 }
 
 #[test]
@@ -81,7 +82,7 @@ fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
     assert_patient(&mut model, 300);
     model.join(profile(4, 1)).unwrap();
     model.settle();
-    assert_eq!((model.work.drops, model.work.copies), (13, 13));
+    assert_eq!((model.work.drops, model.work.copies), (0, 13));
     assert_even_and_still(&mut model);
 }
 
@@ -144,7 +145,7 @@ fn a_spare_node_takes_a_dead_one_s_seat() {
 }
 
 #[test]
-fn a_move_that_waits_for_a_dead_voter_ends_when_that_is_dropped() {
+fn a_move_that_waits_for_a_dead_voter_replaces_that_one_instead() {
     let mut model = Model::new(6);
     model.grow_to(12, 3);
     while !model.shards().any(|shard| shard.route.membership.leaving.is_some()) {
@@ -156,6 +157,7 @@ fn a_move_that_waits_for_a_dead_voter_ends_when_that_is_dropped() {
     model.stop(staying.node.0);
     model.run(70);
     model.settle();
+    assert_eq!(model.work.drops, 0);
     assert_even_and_still(&mut model);
 }
 

@@ -1,7 +1,7 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::eraftpb::{ConfChange, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
 use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
 
@@ -23,7 +23,11 @@ pub(super) enum Change {
         during: Incarnation,
         replaces: Option<ReplicaId>,
     },
+    /// The learner is to replace this voter instead.
+    Retarget(ReplicaId),
+    /// If the learner replaces a voter, this makes the membership joint.
     Promote(ReplicaId),
+    /// A joint membership can only lose its leaving voter, and then it is no longer joint.
     Remove(ReplicaId),
 }
 
@@ -37,8 +41,15 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     /// Raft takes each for a change of members, and so lets only one be under way.
     pub(super) fn propose_change(&mut self, change: Change) {
         tracing::info!(group = %self.group, ?change, "proposing");
+        let is_joint = self.membership().is_some_and(Membership::is_joint);
         // A refusal is like a lost order: the planner or the next tick tries again.
-        let _ = self.raft.propose_conf_change(encode(&change), ConfChange::default());
+        let _ = match change {
+            // The context says what changes. `raft` checks only that a change is empty just when it ends a joint one.
+            Change::Remove(_) if is_joint => {
+                self.raft.propose_conf_change(encode(&change), ConfChangeV2::default())
+            }
+            _ => self.raft.propose_conf_change(encode(&change), ConfChange::default()),
+        };
     }
 
     pub(super) fn apply(&mut self, io: &mut Io<D>, entries: &[Entry]) {
@@ -82,45 +93,60 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     fn change_membership(&mut self, io: &mut Io<D>, change: Change) {
         let state = self.state.as_mut().expect("it applies entries");
-        let (change_type, replica) = changed(&mut state.membership, change, state.applied);
-        if change_type == ConfChangeType::AddLearnerNode {
-            reached("move: a learner added");
+        let conf_change = changed(&mut state.membership, change, state.applied);
+        match change {
+            Change::AddLearner { .. } => reached("move: a learner added"),
+            Change::Promote(_) => reached("move: a learner promoted"),
+            _ => {}
         }
         let membership = state.membership.clone();
         self.heed(io, &membership);
         if self.removed.is_none() {
-            let change = ConfChange { change_type, node_id: replica.to_raft(), ..ConfChange::default() };
-            self.raft.apply_conf_change(&change).expect("the leader checked the change");
+            self.raft.apply_conf_change(&conf_change).expect("the leader checked the change");
             // Otherwise a restart would bring back the old members, who may no longer have a majority.
             self.save(io);
         }
     }
 }
 
-pub(super) fn changed(
-    membership: &mut Membership,
-    change: Change,
-    at: Position,
-) -> (ConfChangeType, ReplicaId) {
+/// Makes the change, and returns the same one in `raft`'s terms.
+pub(super) fn changed(membership: &mut Membership, change: Change, at: Position) -> ConfChangeV2 {
+    use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     membership.version += 1;
     membership.made_by = at;
-    match change {
+    let steps = match change {
         Change::AddLearner { node, during, replaces } => {
             let id = ReplicaId { serial: membership.version, node };
             membership.members.push(Member { id, voter: false, added_during: Some(during) });
             membership.leaving = replaces;
-            (ConfChangeType::AddLearnerNode, id)
+            vec![(AddLearnerNode, id)]
+        }
+        Change::Retarget(id) => {
+            membership.leaving = Some(id);
+            // Nothing changes for `raft`, but it would take an empty list for the end of a joint configuration.
+            vec![(AddLearnerNode, membership.learner().expect("the leader checked the change").id)]
         }
         Change::Promote(id) => {
             membership.members.iter_mut().for_each(|member| member.voter |= member.id == id);
-            (ConfChangeType::AddNode, id)
+            [(AddNode, id)].into_iter().chain(membership.leaving.map(|old| (RemoveNode, old))).collect()
         }
         Change::Remove(id) => {
+            let steps = if membership.is_joint() { Vec::new() } else { vec![(RemoveNode, id)] };
             membership.members.retain(|member| member.id != id);
             // Whoever went, the move is over: the group cannot spare another member.
             membership.leaving = None;
-            (ConfChangeType::RemoveNode, id)
+            steps
         }
         Change::Split { .. } | Change::Born => unreachable!("a split keeps the members"),
-    }
+    };
+    let single = |(change_type, id): (_, ReplicaId)| ConfChangeSingle {
+        change_type,
+        node_id: id.to_raft(),
+        ..ConfChangeSingle::default()
+    };
+    // `raft` could end a joint configuration by itself, but with an entry that does not say what it does, and even
+    // while the leader is the voter that leaves.
+    let transition =
+        if membership.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+    ConfChangeV2 { transition, changes: steps.into_iter().map(single).collect(), ..ConfChangeV2::default() }
 }

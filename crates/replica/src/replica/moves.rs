@@ -1,7 +1,9 @@
 //! A leader's part in changing its group: taking the directory's orders, and seeing a move through.
 //!
-//! A move is three entries: add a learner, promote it, remove the voter that it replaces. The membership
-//! shows how far it has got, so each tick whoever leads takes the next step, or undoes the move.
+//! A move is three entries: add a learner, promote it, remove the voter that it replaces. Between the last two the
+//! membership is joint, so the newcomer and the voter that leaves never count in the same majority, and losing both
+//! is like losing one. The membership shows how far the move has got, so each tick whoever leads takes the next
+//! step. A move can be undone until the promotion, and only goes forward after it.
 
 use std::time::Duration;
 
@@ -45,11 +47,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                 self.order = Some((order, since));
             }
         } else if let Some(learner) = membership.learner() {
-            self.advance_learner(io, learner);
+            self.advance_learner(io, learner, &membership);
         } else if membership.leaving == Some(self.id) {
             self.hand_over(io, &membership);
         } else if let Some(leaving) = membership.leaving {
-            self.remove_if_spare(io, leaving, &membership, ALIVE_FOR);
+            // A joint membership needs two majorities, so waiting in it for anybody could only do harm.
+            reached("move: a member removed");
+            self.propose_change(Change::Remove(leaving));
         }
     }
 
@@ -58,6 +62,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) =
             (self.state.as_ref().expect("it leads").range, self.open_split().is_some());
+        let silent_voter_on =
+            |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
         match step {
             Step::Move { .. } | Step::Drop(_) | Step::Split(_) if is_splitting => return false,
             Step::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
@@ -71,10 +77,22 @@ impl<M: Machine, D: Disk> Replica<M, D> {
                     replaces: from.and_then(replica_on),
                 });
             }
-            Step::Drop(node) => {
-                if let Some(dead) = replica_on(node).filter(|&id| id != self.id && !self.is_alive(io, id)) {
-                    // If one that stays has only just died, the one given up may be the group's last hope.
-                    return self.remove_if_spare(io, dead, membership, io.now - since);
+            Step::Move { from: Some(from), to }
+                if membership.learner().is_some_and(|it| it.id.node == to) =>
+            {
+                if let Some(silent) = silent_voter_on(from).filter(|&id| Some(id) != membership.leaving) {
+                    reached("move: turned into a repair");
+                    self.propose_change(Change::Retarget(silent));
+                }
+            }
+            Step::Drop(node) if !membership.is_joint() => {
+                if let Some(dead) = silent_voter_on(node) {
+                    // If one that stays has only just died, the one to be dropped may be the group's last hope.
+                    if !self.can_spare(io, dead, membership, io.now - since) {
+                        return false;
+                    }
+                    reached("move: a voter dropped");
+                    self.propose_change(Change::Remove(dead));
                 }
             }
             Step::Lead(node) => {
@@ -85,12 +103,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             Step::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
                 self.propose_change(Change::Split { at })
             }
-            Step::Move { .. } | Step::Split(_) => {}
+            Step::Move { .. } | Step::Drop(_) | Step::Split(_) => {}
         }
         true
     }
 
-    fn advance_learner(&mut self, io: &Io<D>, learner: &Member) {
+    fn advance_learner(&mut self, io: &Io<D>, learner: &Member, membership: &Membership) {
         let Some(serving) = &mut self.serving else { return };
         serving.heard.entry(learner.id).or_insert(io.now);
         // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
@@ -99,7 +117,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         if restarted || !serving.heard_within(learner.id, io.now, LEARNER_PATIENCE) {
             reached("move: undone");
             self.propose_change(Change::Remove(learner.id));
-        } else if self.is_caught_up(io, learner.id) {
+        } else if self.is_caught_up(io, learner.id)
+            && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
+        {
             // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
             self.lent_until = io.now;
             reached("move: a promotion proposed");
@@ -107,29 +127,18 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Removes `leaving` if the voters that stay, and were heard from `lately`, can do without it.
-    fn remove_if_spare(
-        &mut self,
-        io: &Io<D>,
-        leaving: ReplicaId,
-        membership: &Membership,
-        lately: Duration,
-    ) -> bool {
+    /// Whether the voters that stay, and were heard from `lately`, can do without `leaving`.
+    fn can_spare(&self, io: &Io<D>, leaving: ReplicaId, membership: &Membership, lately: Duration) -> bool {
         let is_heard = |id| self.serving.as_ref().is_some_and(|it| it.heard_within(id, io.now, lately));
         let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
         let ready = staying
             .iter()
             .filter(|&&id| id == self.id || (is_heard(id) && self.is_caught_up(io, id)))
             .count();
-        // While it lives, it waits for all of them, so that each knows the others. One that seems dead may only
-        // be unheard, and must not be the vote that commits this behind the back of a voter that stays.
-        let majority = membership.voters().count() / 2 + 1;
-        let needed = if self.is_alive(io, leaving) { staying.len() } else { majority };
-        if ready >= needed {
-            reached("move: a member removed");
-            self.propose_change(Change::Remove(leaving));
-        }
-        ready >= needed
+        // A live voter is not given up while another is missing. One that seems dead may only be unheard, and must
+        // not be the vote that commits this behind the back of a voter that stays.
+        let is_live = leaving == self.id || self.is_alive(io, leaving);
+        ready >= if is_live { staying.len() } else { membership.voters().count() / 2 + 1 }
     }
 
     fn hand_over(&mut self, io: &Io<D>, membership: &Membership) {

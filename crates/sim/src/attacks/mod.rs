@@ -4,6 +4,7 @@
 //! come right afterwards. Planted bugs show that the attacks can succeed.
 
 mod crowd;
+mod moves;
 mod resolver;
 mod snapshots;
 mod splits;
@@ -32,6 +33,14 @@ pub enum Attack {
     HiddenPromotion,
     /// Damage takes an acknowledged write off the end of a log, and the operator vouches for that disk
     DamagedLog,
+    /// One zone is lost while a planned move inside it has four voters
+    ZoneMidMove,
+    /// A node reboots for longer than the grace period, and then one disk is lost
+    SlowReboot,
+    /// A voter forgets a swap, and the other old voters know only that it had begun
+    HiddenSwap,
+    /// A voter that is to stay dies during a move, and then the one that was to leave is needed
+    DeathMidMove,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
     /// A leader's node greets itself, while the leader needs its own log for a majority
@@ -71,6 +80,7 @@ impl Attack {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
+            Self::ZoneMidMove | Self::SlowReboot | Self::HiddenSwap | Self::DeathMidMove => (3, 6),
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
@@ -93,7 +103,7 @@ impl Attack {
         Mix {
             replication,
             founders,
-            zones: 1,
+            zones: if matches!(self, Self::ZoneMidMove) { 3 } else { 1 },
             settings: Settings {
                 balancing: false,
                 grace_s: 30,
@@ -115,6 +125,10 @@ impl Attack {
             Self::SecondVote => second_vote(&mut stage),
             Self::HiddenPromotion => hidden_promotion(&mut stage),
             Self::DamagedLog => damaged_log(&mut stage),
+            Self::ZoneMidMove => moves::zone_mid_move(&mut stage),
+            Self::SlowReboot => moves::slow_reboot(&mut stage),
+            Self::HiddenSwap => moves::hidden_swap(&mut stage),
+            Self::DeathMidMove => moves::death_mid_move(&mut stage),
             Self::ReplayedRead => replayed_read(&mut stage),
             Self::SelfGreeting => self_greeting(&mut stage),
             Self::CrowdedCrash => crowd::play(&mut stage, Blow::Crash),
@@ -270,13 +284,13 @@ fn stranded_tail(stage: &mut Stage) {
     assert!(!stage.has_reached("rejoin: asked afresh"), "the tail held up the election");
 }
 
-/// Midway through a move the parent has four voters, so two nodes are a majority of the child alone.
+/// The parent is silenced, so two nodes are a majority of the child alone.
 fn missed_split(stage: &mut Stage) {
-    let ([leader, follower, laggard], [fourth, ..]) = (stage.members(), stage.outsiders::<3>());
+    let [leader, follower, laggard] = stage.members();
     stage.silence_directory();
-    stage.link_only(&[(leader, follower), (leader, fourth), (follower, fourth)]);
+    stage.link_only(&[(leader, follower)]);
     let child = stage.split();
-    stage.order(SHARD, Step::Move { from: Some(follower), to: fourth }, |it| it.voters().count() == 4);
+    stage.world.cuts.push(stage.world.silence(SHARD));
 
     stage.link_only(&[(follower, laggard)]);
     let (began, applied) = (stage.world.agenda.now(), stage.applied(child));

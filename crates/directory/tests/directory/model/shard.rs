@@ -42,11 +42,20 @@ impl Shard {
     /// Returns the child of a split.
     pub fn obey(&mut self, now: Now, order: Order, work: &mut Work) -> Option<Self> {
         let membership = &mut self.route.membership;
-        let is_busy = membership.is_moving() && !matches!(order.step, Step::Drop(_));
+        let learner = membership.learner().map(|learner| learner.id.node);
+        let is_busy = match order.step {
+            Step::Drop(_) => membership.is_joint(),
+            Step::Move { to, .. } if learner == Some(to) => false,
+            _ => membership.is_moving(),
+        };
         if (order.range, order.version) != (self.route.range, membership.version) || is_busy {
             return None;
         }
         match order.step {
+            Step::Move { from, to } if learner == Some(to) => {
+                membership.version += 1;
+                membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
+            }
             Step::Move { from, to } => {
                 assert!(membership.on(to).is_none(), "{order:?} names a member as the newcomer");
                 membership.version += 1;
@@ -83,7 +92,7 @@ impl Shard {
     pub fn advance(&mut self, now: Now, is_up: impl Fn(NodeId) -> bool) {
         let voters = self.voters();
         let alive: Vec<NodeId> = voters.iter().copied().filter(|&node| is_up(node)).collect();
-        if 2 * alive.len() <= voters.len() {
+        if !self.route.membership.has_quorum(&is_up) {
             self.route.leader = None;
             return;
         }
@@ -92,8 +101,9 @@ impl Shard {
         }
         let copied = self.copied_bytes(now) > self.coins * BYTES_PER_COIN + 10_000_000;
         let membership = &mut self.route.membership;
+        let can_swap = membership.leaving.is_none_or(|leaving| !is_up(leaving.node) || alive == voters);
         match membership.members.iter_mut().find(|member| !member.voter) {
-            Some(learner) if is_up(learner.id.node) && copied => {
+            Some(learner) if is_up(learner.id.node) && copied && can_swap => {
                 learner.voter = true;
                 membership.version += 1;
             }
@@ -103,10 +113,7 @@ impl Shard {
                 self.remove(id.node);
             }
             Some(_) => {}
-            None => {
-                let can_go = |leaving: &ReplicaId| !is_up(leaving.node) || alive == voters;
-                membership.leaving.filter(can_go).into_iter().for_each(|leaving| self.remove(leaving.node));
-            }
+            None => membership.leaving.into_iter().for_each(|leaving| self.remove(leaving.node)),
         }
     }
 
