@@ -110,6 +110,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         let mut host = Host::start(now, start, tuning.replica, random.next_u64(), disk, founding, blank)?;
         known.routes().for_each(|route| host.heed(route.group, &route.membership));
         host.set_bystanders(known.bystanders(origin.node));
+        host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());
 
         let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64(), via: None };
         Ok(Self {

@@ -65,7 +65,7 @@ impl World {
         }
     }
 
-    fn shards(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+    pub fn shards(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         self.chronicle
             .groups
             .iter()

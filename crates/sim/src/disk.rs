@@ -96,6 +96,11 @@ impl Drive {
         self.unfinished.contains_key(&group)
     }
 
+    /// The payments of which it holds a row of history, synced or not.
+    pub fn recorded(&self) -> impl Iterator<Item = &PaymentId> {
+        self.image.history.keys().chain(self.unsynced_history.keys())
+    }
+
     pub fn restore(&mut self, image: Image) {
         *self = Self { image, ..Self::default() };
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollgate_lane::{Audit, Phase, ReplicaStats};
-use tollgate_payment::Kind;
+use tollgate_payment::{Kind, PaymentId};
 use tollgate_replica::Status;
 use tollgate_topology::{GroupId, Membership, NodeId};
 
@@ -89,9 +89,12 @@ impl World {
     /// # Panics
     /// Unless no progress is promised.
     pub fn give_up(&self, violation: &str) -> Option<()> {
-        if !self.chronicle.groups.keys().any(|&id| self.has_lost_its_majority(id)) {
+        let mut groups = self.chronicle.groups.iter();
+        let Some((id, group)) = groups.find(|(id, _)| self.has_lost_its_majority(**id)) else {
             self.fail(violation);
-        }
+        };
+        tracing::info!(group = %id, now = ?group.membership, before = ?group.earlier_membership, "lost majority");
+        self.trace_replicas();
         None
     }
 
@@ -149,6 +152,20 @@ impl World {
                 return Err(format!("{node} has not caught up with {id}"));
             } else if let Some((node, _)) = here().find(|(node, _)| members.on(*node).is_none()) {
                 return Err(format!("{node} keeps a replica of {id}"));
+            }
+        }
+        self.no_stray_history()
+    }
+
+    /// No disk holds history of a shard that its node is not a member of.
+    pub fn no_stray_history(&self) -> Unmet {
+        for server in &self.servers {
+            let Some(node) = server.node else { continue };
+            let is_held = |payment: &PaymentId| {
+                self.shards().any(|(_, it)| it.range.contains(payment) && it.membership.on(node).is_some())
+            };
+            if let Some(payment) = server.drive.borrow().recorded().find(|payment| !is_held(payment)) {
+                return Err(format!("{node} keeps the history of {payment}"));
             }
         }
         Ok(())

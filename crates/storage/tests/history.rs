@@ -69,6 +69,23 @@ fn forgetting_spares_other_ranges_and_later_rows() {
 }
 
 #[test]
+fn forgetting_an_empty_range_writes_nothing() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    let empty = IdRange { first: 1 << 30, last: 1 << 31 };
+    let mut all = rows(0, 20);
+    all.retain(|(id, _)| !empty.contains(id));
+    node.insert(&all);
+    make_durable(&node);
+
+    let manifest = || std::fs::read(dir.path().join("history/manifest")).unwrap();
+    let before = manifest();
+    node.disk.submit(Job::ForgetHistory(empty));
+    make_durable(&node);
+    assert_eq!(manifest(), before);
+}
+
+#[test]
 fn runs_are_merged_and_forgotten_rows_freed() {
     let dir = tempdir().unwrap();
     let node = Node::open(dir.path()).unwrap();

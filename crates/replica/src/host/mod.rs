@@ -33,8 +33,10 @@ pub struct Host<M, D: Disk> {
     /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
     lending: BTreeMap<u64, (Letter, u64, Cursor)>,
     /// Groups whose checkpoint can go once this log job is synced.
-    burials: VecDeque<(u64, GroupId, Option<IdRange>)>,
-    /// Ranges whose history a replica has stopped needing.
+    burials: VecDeque<(u64, GroupId)>,
+    /// The ranges of the shards that the cluster was formed with. Every later shard lies in one, and shares its lane.
+    founding_ranges: Vec<IdRange>,
+    /// Ranges whose history is to be freed, but for the parts that some replica here still needs.
     unneeded: Vec<IdRange>,
 }
 
@@ -51,11 +53,12 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
             Done::CheckpointFinished { group, token } => {
                 let Some(replica) = self.replicas.get_mut(&group) else { return };
-                // A snapshot may have leapt over a split, leaving the child's history here without the child.
-                let replaced =
-                    replica.state.as_ref().filter(|_| replica.fetch.is_some() && group != GroupId::DIRECTORY);
-                self.unneeded.extend(replaced.map(|state| state.range));
+                let is_snapshot = replica.fetch.is_some();
                 replica.checkpoint_finished(io, token);
+                if is_snapshot {
+                    // It may have leapt over a split, leaving the child's history here without the child.
+                    self.sweep_history(group);
+                }
             }
             Done::PieceRead { group, token, read } => {
                 if let Some((letter, index, cursor)) = self.lending.remove(&token) {
@@ -88,6 +91,14 @@ impl<M: Machine, D: Disk> Host<M, D> {
     /// Names the nodes that a starting replica asks whether its group has moved on.
     pub fn set_bystanders(&mut self, nodes: Vec<NodeId>) {
         self.io.bystanders = nodes;
+    }
+
+    /// Called once, at the start. It also frees the history that a crash kept an earlier start from freeing.
+    pub fn set_founding_ranges(&mut self, ranges: Vec<IdRange>) {
+        self.founding_ranges = ranges;
+        for group in Vec::from_iter(self.replicas.keys().chain(self.tombstones.keys()).copied()) {
+            self.sweep_history(group);
+        }
     }
 
     /// Somebody's map has a leader of this term. A leader of an earlier one steps down into it, so that maps,
@@ -191,9 +202,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     fn logged(&mut self, sequence: u64) {
         self.io.logged = self.io.logged.max(sequence);
-        while let Some((_, group, range)) = self.burials.pop_front_if(|burial| burial.0 <= sequence) {
+        while let Some((_, group)) = self.burials.pop_front_if(|burial| burial.0 <= sequence) {
             self.io.disk.submit(Job::DeleteCheckpoint(group));
-            self.unneeded.extend(range);
+            self.sweep_history(group);
         }
         self.replicas.values_mut().for_each(|replica| replica.logged(&mut self.io));
     }
@@ -278,8 +289,16 @@ impl<M: Machine, D: Disk> Host<M, D> {
         let Some(mut replica) = self.replicas.remove(&group) else { return };
         replica.retire(&mut self.io);
         self.io.writes.push(LogWrite::Clear(group));
-        let range = replica.state.as_ref().filter(|_| group != GroupId::DIRECTORY).map(|it| it.restart_range);
-        self.burials.push_back((self.io.sequence, group, range));
+        self.burials.push_back((self.io.sequence, group));
+    }
+
+    /// Has all the history freed that this shard may have left here and that nothing needs. Nothing records what an
+    /// unfinished snapshot has written, so this goes by the widest range that the shard can ever have had.
+    fn sweep_history(&mut self, group: GroupId) {
+        let widest = self.founding_ranges.iter().find(|range| range.contains_prefix(group.first()));
+        if let Some(widest) = widest.filter(|it| group != GroupId::DIRECTORY && !self.unneeded.contains(it)) {
+            self.unneeded.push(*widest);
+        }
     }
 
     fn forget_history(&mut self) {

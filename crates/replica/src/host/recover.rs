@@ -73,6 +73,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             next_tick: now,
             lending: BTreeMap::new(),
             burials: Default::default(),
+            founding_ranges: Vec::new(),
             unneeded: Vec::new(),
         };
         host.recover(founding)?;

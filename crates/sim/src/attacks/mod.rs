@@ -41,6 +41,8 @@ pub enum Attack {
     HiddenSwap,
     /// A voter that is to stay dies during a move, and then the one that was to leave is needed
     DeathMidMove,
+    /// A learner is cut off, and perhaps restarted, when it has copied some of the history
+    UndoneMove,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
     /// A leader's node greets itself, while the leader needs its own log for a majority
@@ -80,7 +82,11 @@ impl Attack {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
-            Self::ZoneMidMove | Self::SlowReboot | Self::HiddenSwap | Self::DeathMidMove => (3, 6),
+            Self::ZoneMidMove
+            | Self::SlowReboot
+            | Self::HiddenSwap
+            | Self::DeathMidMove
+            | Self::UndoneMove => (3, 6),
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
@@ -129,6 +135,7 @@ impl Attack {
             Self::SlowReboot => moves::slow_reboot(&mut stage),
             Self::HiddenSwap => moves::hidden_swap(&mut stage),
             Self::DeathMidMove => moves::death_mid_move(&mut stage),
+            Self::UndoneMove => moves::undone_move(&mut stage),
             Self::ReplayedRead => replayed_read(&mut stage),
             Self::SelfGreeting => self_greeting(&mut stage),
             Self::CrowdedCrash => crowd::play(&mut stage, Blow::Crash),

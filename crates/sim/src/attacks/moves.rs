@@ -81,6 +81,27 @@ pub fn death_mid_move(stage: &mut Stage) {
     expect_a_leader(stage, "two disks were lost half a minute apart");
 }
 
+/// The rows of a snapshot go into the node's one history as they arrive, and must not outlive the move.
+pub fn undone_move(stage: &mut Stage) {
+    let ([leader, _, leaving], [learner, ..]) = (stage.members(), stage.outsiders::<3>());
+    (0..60).for_each(|_| _ = stage.pay(leader));
+    let server = server_of(stage, learner);
+    let has_rows = |Stage { world }: &Stage| {
+        let range = world.chronicle.groups[&SHARD].range;
+        world.servers[server].drive.borrow().recorded().any(|payment| range.contains(payment))
+    };
+    stage.order(SHARD, Step::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
+    stage.wait_for("the first rows", has_rows);
+    stage.world.cuts.extend(stage.world.around(vec![learner], Some(SHARD)));
+    if stage.world.dice.chance(0.5) {
+        stage.world.crash(server);
+        stage.world.start(server);
+    }
+    stage.wait_for("the move to be undone", |stage| stage.membership(SHARD).on(learner).is_none());
+    stage.wait(Duration::from_secs(5));
+    assert!(!has_rows(stage), "{learner} keeps history of a shard that it never held");
+}
+
 fn move_directory_away(stage: &mut Stage) {
     for (from, to) in stage.members::<3>().into_iter().zip(stage.outsiders::<3>()) {
         stage.order(GroupId::DIRECTORY, Step::Move { from: Some(from), to }, |it| it.on(from).is_none());

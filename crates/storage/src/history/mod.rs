@@ -134,6 +134,11 @@ impl HistoryStore {
 
     /// Hides the range's rows at once. Merging frees them.
     pub fn forget(&self, range: IdRange) -> Result<()> {
+        // Lanes ask at every start, mostly for ranges that are empty. Each note would cost a sync and slow all merges.
+        let runs = self.runs.read().clone();
+        if !runs.has_rows_in(range)? {
+            return Ok(());
+        }
         self.change(|runs, next_number| {
             runs.forgotten.retain(|earlier| earlier.range.without(&range).next().is_some());
             runs.forgotten.push(Forgotten { range, before: next_number });

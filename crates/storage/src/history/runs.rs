@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::IdRange;
 
 use super::{
-    row::{Key, Row, prefix},
+    row::{Key, Row, key, lowest_id, prefix},
     run::Run,
 };
 use crate::failure::Result;
@@ -71,11 +71,30 @@ impl Runs {
 
     /// Roughly how many of the run's rows still count.
     pub fn rows_left(&self, run: &Run) -> u64 {
-        let mut left = vec![IdRange::ALL];
+        let left = self.remembered(run, IdRange::ALL);
+        left.into_iter().map(|range| run.rows_in(range)).sum::<u64>().min(run.rows())
+    }
+
+    /// Unlike a scan, this does not read its way through rows that are forgotten and not yet freed.
+    pub fn has_rows_in(&self, range: IdRange) -> Result<bool> {
+        for run in &self.runs {
+            for part in self.remembered(run, range) {
+                let first = run.read_from(key(&lowest_id(part.first)))?.next_row()?;
+                if first.is_some_and(|row| part.contains_prefix(prefix(row.key))) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The parts of `range` in which the run's rows still count.
+    fn remembered(&self, run: &Run, range: IdRange) -> Vec<IdRange> {
+        let mut left = vec![range];
         for forgotten in self.forgotten_in(run) {
             left = left.iter().flat_map(|range| range.without(&forgotten)).collect();
         }
-        left.into_iter().map(|range| run.rows_in(range)).sum::<u64>().min(run.rows())
+        left
     }
 
     fn counts(&self, run: &Run, row: &Row) -> bool {
