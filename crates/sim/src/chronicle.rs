@@ -30,7 +30,7 @@ pub struct Group {
     /// The entry after a change may have been committed by the members from before it.
     pub earlier_membership: Membership,
     /// Members whose disks are old or gone. Once one has rejoined, this holds the index that it must reach.
-    forgetful: BTreeMap<ReplicaId, Option<u64>>,
+    pub forgetful: BTreeMap<ReplicaId, Option<u64>>,
     /// Of each term.
     leaders: BTreeMap<u64, NodeId>,
     audits: BTreeMap<u64, (Audit, BTreeSet<NodeId>)>,

@@ -116,6 +116,9 @@ impl World {
             let exists = self.server_of(node.id).is_some();
             tracing::info!(node = %node.id, zone = node.profile.zone, standing = ?node.standing, exists);
         }
+        for (id, group) in &self.chronicle.groups {
+            tracing::info!(group = %id, members = ?group.membership, forgetful = ?group.forgetful);
+        }
         for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
             let Status { group, route, phase, applied, .. } = status;
             let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
