@@ -11,6 +11,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had blessed the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
+- [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and what cost majorities.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
 - [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.

@@ -64,7 +64,7 @@ lane a node, or set `replicas_per_node`.
 
 A node gets 60 s. If most of its zone or a third of the cluster is silent too, the 60 s start only when that ends;
 otherwise the last nodes of a returning zone would be given up at the moment when the first came back. A new directory
-leader starts every clock again. A replica is dropped only when its successor has a place to go, unless its node was
+leader starts every clock again. A replica goes only when [its successor is whole](moves-and-repairs.md), unless its node was
 replaced or removed.
 
 ## Vouches are not replicated

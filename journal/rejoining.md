@@ -68,11 +68,8 @@ It costs a start one round trip, or a second if one of the six is down. Each att
 ## What remains
 
 - While a voter is gone, another that restarts stalls the group until the first is dropped or an operator vouches.
-  That is the design's price. Vouching is for a whole node, so a node that is behind in one group cannot be
-  vouched for in any.
-- The directory drops a dead voter before it adds the successor, so that such restarts need no operator. If the
-  voter was not dead, and another dies before the successor votes, the group has lost its majority although two
-  of its three machines live. The leader now waits for fresh word from those who stay, which narrows the
-  window but cannot close it.
+  That is the design's price.
+- At first a vouch was always for a whole node, and the directory dropped a silent voter before it added the
+  successor. Both cost majorities, and [both have changed](moves-and-repairs.md).
 - If all of a shard's former members return on old disks, and those that they ask are cut off or as old, nothing can
   tell them that the shard has moved on. `docs/guarantees.md` has the exact condition.

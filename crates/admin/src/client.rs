@@ -98,6 +98,11 @@ impl Admin {
         act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}"))).await
     }
 
+    /// Like [`Admin::vouch_here`], for one replica alone. `shard` is a name as the status shows it, or `directory`.
+    pub async fn vouch_for_shard(&self, shard: &str, seconds: u32) -> Result<(), Error> {
+        act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}/{shard}"))).await
+    }
+
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {
         fetch(self.request(Method::GET, "/v1/admin/credentials")).await
     }

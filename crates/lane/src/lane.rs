@@ -165,6 +165,11 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.host.vouch(now, duration);
     }
 
+    /// The same for one group alone, if this lane has a replica of it.
+    pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
+        self.host.vouch_for_group(now, group, duration);
+    }
+
     /// Gives away every leadership, and takes none from now on.
     pub fn hand_over(&mut self) {
         self.stopping = true;

@@ -35,6 +35,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/vouch", post(vouch))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
+        .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard))
         .route_layer(from_extractor::<Admin>());
     // So that a monitoring system needs no admin's token.
     let for_any_credential = Router::new()
@@ -128,12 +129,30 @@ async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
 
 async fn vouch_here(node: ThisNode, seconds: Param<u32>) -> Result {
     let seconds = param(seconds)?;
-    if node.storage.has_torn_write() {
-        return Err(ApiError::new(StatusCode::CONFLICT, "torn_write", crate::torn_write::WARNING));
-    }
+    refuse_if_torn(&node)?;
     tracing::warn!(seconds, "an admin vouches for this node's disk");
     node.lanes.vouch(Duration::from_secs(seconds.into()));
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn vouch_for_shard(node: ThisNode, path: Param<(u32, String)>) -> Result {
+    let (seconds, shard) = param(path)?;
+    refuse_if_torn(&node)?;
+    // The node's own replicas are searched, since its map may be out of date while the directory is stalled.
+    let mut groups = node.lane_stats().await.replicas.into_iter().map(|replica| replica.status.group);
+    let group = groups.find(|group| group.to_string() == shard).ok_or_else(|| {
+        ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("this node has no replica of {shard}"))
+    })?;
+    tracing::warn!(%group, seconds, "an admin vouches for one replica on this node's disk");
+    node.lanes.vouch_for_group(group, Duration::from_secs(seconds.into()));
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn refuse_if_torn(node: &Node) -> Result<()> {
+    if node.storage.has_torn_write() {
+        return Err(ApiError::new(StatusCode::CONFLICT, "torn_write", crate::torn_write::WARNING));
+    }
+    Ok(())
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {

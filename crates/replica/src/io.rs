@@ -8,6 +8,7 @@ use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 use crate::disk::LogWrite;
 use crate::greeting::Greetings;
 use crate::message::{Body, Content, Letter};
+use crate::vouch::Vouches;
 use crate::{Message, Tuning};
 
 pub(crate) struct Io<D> {
@@ -35,8 +36,7 @@ pub(crate) struct Io<D> {
     pub recent_log_bytes: f64,
     /// Somebody waits for a checkpoint of some replica here, and so for the one that is being written first.
     pub checkpoint_awaited: bool,
-    /// The operator says that this node's disk is current.
-    pub vouched_until: Now,
+    pub vouches: Vouches,
     /// The node is about to stop, and wants to lead nothing.
     pub stopping: bool,
 }

@@ -19,6 +19,7 @@ mod machine;
 mod message;
 mod replica;
 mod tuning;
+mod vouch;
 
 pub use host::{Founding, Host};
 pub use machine::Machine;

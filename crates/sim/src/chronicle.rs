@@ -116,6 +116,13 @@ impl Chronicle {
         bearable
     }
 
+    /// The groups that the node is in, and to which its disk still holds all that it promised.
+    pub fn groups_remembered_by(&self, node: NodeId) -> Vec<GroupId> {
+        let remembers =
+            |it: &Group| it.membership.on(node).is_some_and(|me| !it.forgetful.contains_key(&me.id));
+        self.groups.iter().filter(|(_, group)| remembers(group)).map(|(&id, _)| id).collect()
+    }
+
     /// Whether the node's disk holds all that it ever promised to the groups that it is in.
     pub fn is_current(&self, node: NodeId) -> bool {
         self.groups.values().flat_map(|group| group.forgetful.keys()).all(|replica| replica.node != node)

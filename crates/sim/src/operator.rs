@@ -168,7 +168,9 @@ impl World {
         })
     }
 
+    /// For the whole disk, or else for those of its groups that have caught up since it was rolled back.
     fn vouch_if_current(&mut self, node: NodeId) {
+        const FOR: Duration = Duration::from_secs(3);
         let Some(server) = self.server_of(node) else { return };
         let (drive, is_current) = (self.servers[server].drive.clone(), self.chronicle.is_current(node));
         if is_current {
@@ -178,7 +180,20 @@ impl World {
         // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
         if is_current || drive.borrow().seems_current {
             tracing::info!(%node, "vouching");
-            self.feed_all(server, || Input::Vouch(Duration::from_secs(3)));
+            self.feed_all(server, || Input::Vouch(FOR));
+        }
+        if is_current {
+            return;
+        }
+        // The same last resort, but the mark is put back, since other groups on the disk are still behind.
+        let is_torn = drive.borrow().has_torn_write();
+        drive.borrow_mut().set_torn_write(false);
+        for group in self.chronicle.groups_remembered_by(node) {
+            tracing::info!(%node, %group, "vouching");
+            self.feed(server, group.lane_key(), Input::VouchForGroup(group, FOR));
+        }
+        if is_torn {
+            drive.borrow_mut().set_torn_write(true);
         }
     }
 

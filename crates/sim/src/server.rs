@@ -7,7 +7,7 @@ use tollgate_lane::{Config, Lane, Message, Output};
 use tollgate_ledger::{Op, Write};
 use tollgate_payment::{Payment, Question};
 use tollgate_replica::disk::Done;
-use tollgate_topology::{ClientId, Incarnation, NodeId, Order};
+use tollgate_topology::{ClientId, GroupId, Incarnation, NodeId, Order};
 
 use crate::agenda::Time;
 use crate::clock::Clock;
@@ -65,6 +65,7 @@ pub enum Input {
     Command(u64, Command),
     Order(Order),
     Vouch(Duration),
+    VouchForGroup(GroupId, Duration),
     Memory(Memory),
     HandOver,
     /// It is time to look at the clock.
@@ -168,6 +169,7 @@ impl World {
             Input::Command(tag, command) => lane.command(now, tag, command),
             Input::Order(order) => lane.order(now, order),
             Input::Vouch(duration) => lane.vouch(now, duration),
+            Input::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
             Input::Memory(memory) => lane.set_memory(memory),
             Input::HandOver => lane.hand_over(),
             Input::Nudge => {}

@@ -112,6 +112,9 @@ pub struct VouchArgs {
     /// Vouch for the disks of the nodes at --endpoints. It works when the directory is itself stalled
     #[arg(long, group = "whom")]
     here: bool,
+    /// With --here, vouch only for these shards, named as in `status --shards`, or `directory`
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with_all = ["node", "all"])]
+    shards: Vec<String>,
     /// For how long
     #[arg(long = "for", value_name = "TIME", default_value = "5min", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -128,7 +131,13 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
     if args.here {
         for endpoint in args.connect.endpoints()? {
-            Admin::new(endpoint)?.vouch_here(seconds).await?;
+            let admin = Admin::new(endpoint)?;
+            if args.shards.is_empty() {
+                admin.vouch_here(seconds).await?;
+            }
+            for shard in &args.shards {
+                admin.vouch_for_shard(shard, seconds).await?;
+            }
         }
     } else {
         let vouched = connect(&args.connect).await?.vouch(&Vouch { node: args.node, seconds }).await;

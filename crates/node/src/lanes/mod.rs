@@ -49,6 +49,7 @@ enum Input {
     Memory(Memory),
     Traffic(Box<Traffic>),
     Vouch(Duration),
+    VouchForGroup(GroupId, Duration),
     HandOver,
 }
 
@@ -127,6 +128,10 @@ impl Lanes {
 
     pub fn vouch(&self, duration: Duration) {
         self.tell_all(|| Input::Vouch(duration));
+    }
+
+    pub fn vouch_for_group(&self, group: GroupId, duration: Duration) {
+        self.tell_all(|| Input::VouchForGroup(group, duration));
     }
 
     pub fn hand_over(&self) {

@@ -96,6 +96,7 @@ impl Runner<'_> {
             Input::Memory(memory) => self.lane.set_memory(memory),
             Input::Traffic(traffic) => self.lane.set_traffic(*traffic),
             Input::Vouch(duration) => self.lane.vouch(now, duration),
+            Input::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
             Input::HandOver => self.lane.hand_over(),
         }
     }

@@ -113,11 +113,22 @@ impl<M: Machine, D: Disk> Host<M, D> {
     /// is in truth an old one, that can lose acknowledged payments. So it does nothing after a torn write,
     /// of which no operator can know whether it was acknowledged.
     pub fn vouch(&mut self, now: Now, duration: Duration) {
+        self.take_vouch(None, now + duration);
+    }
+
+    /// Like [`Host::vouch`], but for one replica that is here now. It does not cover the children of its splits.
+    pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
+        if self.replicas.contains_key(&group) {
+            self.take_vouch(Some(group), now + duration);
+        }
+    }
+
+    fn take_vouch(&mut self, group: Option<GroupId>, until: Now) {
         if self.io.disk.has_torn_write() && !planted(Bug::VouchForTorn) {
             reached("rejoin: a vouch refused after a torn write");
             return tracing::warn!("refusing a vouch, since the log may have lost a synced write");
         }
-        self.io.vouched_until = self.io.vouched_until.max(now + duration);
+        self.io.vouches.add(group, until);
     }
 
     /// Gives away every leadership, and takes none from now on.

@@ -61,7 +61,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             last_token: 0,
             recent_log_bytes: 0.0,
             checkpoint_awaited: false,
-            vouched_until: Now::ZERO,
+            vouches: Default::default(),
             stopping: false,
         };
         let mut host = Self {

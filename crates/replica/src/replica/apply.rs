@@ -23,12 +23,12 @@ pub(super) enum Change {
         during: Incarnation,
         replaces: Option<ReplicaId>,
     },
-    /// The learner is to replace this voter instead.
-    Retarget(ReplicaId),
     /// If the learner replaces a voter, this makes the membership joint.
     Promote(ReplicaId),
     /// A joint membership can only lose its leaving voter, and then it is no longer joint.
     Remove(ReplicaId),
+    /// The learner is to replace this voter instead.
+    Retarget(ReplicaId),
 }
 
 impl Change {

@@ -284,6 +284,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             self.serve(io);
             self.turn(io);
             self.lift_fence();
+            self.announce_if_current();
         }
         self.poll_capture(io);
         self.poll_fetch(io);

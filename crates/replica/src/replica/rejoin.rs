@@ -36,6 +36,8 @@ pub(super) struct Standing {
     horizon: Option<u64>,
     fence: Option<Position>,
     inquiry: Option<Inquiry>,
+    /// Its disk holds all that any earlier start promised, and the log has said so.
+    is_current: bool,
 }
 
 struct Inquiry {
@@ -65,13 +67,13 @@ impl Canvass {
 }
 
 impl Standing {
-    const TRUSTED: Self = Self { horizon: Some(0), fence: None, inquiry: None };
+    const TRUSTED: Self = Self { horizon: Some(0), fence: None, inquiry: None, is_current: false };
 
     pub fn starting<D>(io: &mut Io<D>) -> Self {
         if planted(Bug::SkipRejoin) {
             return Self::TRUSTED;
         }
-        Self { horizon: None, fence: None, inquiry: Some(Inquiry::new(io)) }
+        Self { horizon: None, fence: None, inquiry: Some(Inquiry::new(io)), is_current: false }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -250,7 +252,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
         let (own, on_trust) = (self.testimony(), !silent.is_empty());
         let newest = &own.membership;
-        let may_join = !newest.members.is_empty() && (!on_trust || io.now < io.vouched_until);
+        let may_join = !newest.members.is_empty() && (!on_trust || io.vouches.covers(self.group, io.now));
         if !may_join || !self.has_listened(io, newest, &silent) {
             return;
         }
@@ -283,6 +285,19 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
         self.standing.fence = (fence > own.last).then_some(fence);
+    }
+
+    /// An operator who has restored the disk learns from this line which groups may be vouched for again.
+    pub(super) fn announce_if_current(&mut self) {
+        let Standing { horizon: Some(horizon), is_current: false, .. } = self.standing else {
+            return;
+        };
+        let log = &self.raft.raft.raft_log;
+        let is_synced = log.persisted > horizon || (self.unsynced.is_empty() && !self.raft.has_ready());
+        if is_synced && self.standing.has_caught_up(log.applied, log.last_index()) {
+            tracing::info!(group = %self.group, "this replica is current");
+            self.standing.is_current = true;
+        }
     }
 
     pub(super) fn lift_fence(&mut self) {
