@@ -124,6 +124,29 @@ fn after_a_crash_every_cut_is_damage() {
     }
 }
 
+/// Found by fuzzing: the other slot was believed, and it is one write behind.
+#[test]
+fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
+    let log = Log::write(&[10, 10]);
+    for at in 0..log.stages[2].2.len() {
+        let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2.clone());
+        synced[at] ^= 1;
+        fs::write(copy.path().join("synced"), synced).unwrap();
+        assert_eq!(log.start(copy.path()), Found::Damage, "at {at}");
+    }
+}
+
+#[test]
+fn a_half_written_record_of_syncs_is_not_damage() {
+    let log = Log::write(&[10, 10]);
+    let (old, new) = (&log.stages[1].2, &log.stages[2].2);
+    for at in 0..new.len() {
+        let copy = log.copy(&log.bytes, 2);
+        fs::write(copy.path().join("synced"), [&new[..at], &old[at..]].concat()).unwrap();
+        assert_eq!(log.start(copy.path()), Found::Entries { count: 2, is_torn: false }, "at {at}");
+    }
+}
+
 /// The power failed before `synced` had reached the disk, and then a bit flipped too.
 #[test]
 fn after_a_power_cut_a_flip_is_damage_if_a_write_follows_and_is_never_silent() {

@@ -73,6 +73,12 @@ fn read(path: &Path) -> Result<u64> {
         let number = u64::from_le_bytes(*found.first_chunk()?);
         (*found == slot(number)).then_some(number)
     };
-    let number = fs::read(path)?.as_chunks().0.iter().filter_map(valid).max();
-    number.ok_or_else(|| Failure::corrupt("it fails its checksums"))
+    let numbers: Vec<u64> = fs::read(path)?.as_chunks().0.iter().filter_map(valid).collect();
+    match numbers[..] {
+        [first, second] => Ok(first.max(second)),
+        // A half-written slot was getting a later number, which the log had synced. A damaged one may have held
+        // the next number too. If it did not, we report damage to the log that is really damage to this file.
+        [only] => Ok(only + 1),
+        _ => Err(Failure::corrupt("it fails its checksums")),
+    }
 }
