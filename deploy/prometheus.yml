@@ -1,5 +1,5 @@
 # Scrapes the cluster of docs/deployment.md. Beside this file go alerts.yml, the cluster's ca.pem, and a token:
-#   tollgate credential issue prometheus > prometheus.token
+#   tollgate credential issue prometheus --scope metrics > prometheus.token
 
 global:
   scrape_interval: 15s

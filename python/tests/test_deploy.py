@@ -16,9 +16,10 @@ RULES = (ROOT / "deploy/alerts.yml").read_text()
 
 def test_every_metric_and_label_that_an_alert_names_exists(cluster: Cluster) -> None:
     cluster.mint(SecretKey.generate(), 1)
+    token = (cluster.admin / "admin.token").read_text().strip()
     page = httpx.get(
         f"{cluster.endpoints[0]}/metrics",
-        headers={"Authorization": f"Bearer {cluster.token}"},
+        headers={"Authorization": f"Bearer {token}"},
         verify=ssl.create_default_context(cafile=cluster.admin / "ca.pem"),
         trust_env=False,
         timeout=60,

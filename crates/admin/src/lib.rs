@@ -9,5 +9,6 @@ mod reports;
 pub use client::{Admin, Error};
 pub use reports::{Audit, CredentialInfo, Issued, NodeStats, OldClaim, Vouch};
 pub use tollgate_directory::{
-    Access, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
+    AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
 };
+pub use tollgate_topology::Scope;

@@ -1,9 +1,11 @@
 //! The bodies of requests and responses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use tollgate_directory::Access;
+use tollgate_directory::Credential;
+use tollgate_topology::Scope;
 
 /// One node's figures. Counts run from the start of its process.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -82,10 +84,15 @@ pub struct Vouch {
 #[serde(deny_unknown_fields)]
 pub struct CredentialInfo {
     pub name: String,
-    pub access: Access,
+    pub scopes: BTreeSet<Scope>,
     pub expires_unix_s: Option<u64>,
-    /// Questions a second, at each node.
-    pub rate_limit: Option<u32>,
+    /// The cost of the requests that it may send in a second, at each node. Only `null` means no limit.
+    #[serde(default = "default_rate_limit")]
+    pub rate_limit: Option<NonZeroU32>,
+}
+
+fn default_rate_limit() -> Option<NonZeroU32> {
+    Some(Credential::DEFAULT_RATE_LIMIT)
 }
 
 /// The only time that a token is shown.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::{net::TcpListener, runtime::Builder, runtime::Runtime};
-use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
 use tollgate_client::{Client, Connection, Endpoint};
 use tollgate_payment::*;
 use tollgate_pki::{Authority, Identity};
@@ -30,7 +30,7 @@ impl Service for AcceptAll {
     }
 
     fn authenticate(&self, _: Option<&str>) -> Result<Caller, Denied> {
-        Ok(Caller { client: ClientId(0), role: Role::Client })
+        Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() })
     }
 
     fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {

@@ -1,29 +1,24 @@
-//! Who is calling. A handler that takes a [`Caller`] or an [`Admin`] runs only for one.
+//! Who is calling, and whether their credential has the scope that the call needs.
 
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::Router;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION, request::Parts};
+use axum::middleware::map_request;
 use thiserror::Error;
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, Scope, Scopes};
 
 use crate::{ApiError, Service};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    Client,
-    /// May also do all that a client may.
-    Admin,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Caller {
     pub client: ClientId,
-    pub role: Role,
+    pub scopes: Scopes,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Admin(pub Caller);
+/// A handler that takes one runs only for a credential with the `pay` scope.
+pub(crate) struct Payer(pub Caller);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
 pub enum Denied {
@@ -35,6 +30,8 @@ pub enum Denied {
     Expired,
     #[error("the credential has been revoked")]
     Revoked,
+    #[error("this call needs a credential with the `{0}` scope")]
+    ScopeMissing(Scope),
 }
 
 impl From<Denied> for ApiError {
@@ -44,6 +41,7 @@ impl From<Denied> for ApiError {
             Denied::Unknown => "credential_unknown",
             Denied::Expired => "credential_expired",
             Denied::Revoked => "credential_revoked",
+            Denied::ScopeMissing(_) => return Self::new(StatusCode::FORBIDDEN, "scope_missing", denied),
         };
         Self::new(StatusCode::UNAUTHORIZED, code, denied)
     }
@@ -51,7 +49,10 @@ impl From<Denied> for ApiError {
 
 impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
-        Self::unauthenticated(denied.to_string())
+        match denied {
+            Denied::ScopeMissing(_) => Self::permission_denied(denied.to_string()),
+            _ => Self::unauthenticated(denied.to_string()),
+        }
     }
 }
 
@@ -60,25 +61,30 @@ pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-impl<S: Sync> FromRequestParts<S> for Caller {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let service: &Arc<dyn Service> = parts.extensions.get().expect("the server adds it to every request");
-        Ok(service.authenticate(bearer_token(&parts.headers))?)
+impl dyn Service {
+    pub(crate) fn authorize(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
+        let caller = self.authenticate(token)?;
+        if caller.scopes.allows(scope) { Ok(caller) } else { Err(Denied::ScopeMissing(scope)) }
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Admin {
+/// Makes every one of these routes need a credential with the scope.
+pub fn require<S: Clone + Send + Sync + 'static>(scope: Scope, routes: Router<S>) -> Router<S> {
+    routes.route_layer(map_request(move |request: Request| async move {
+        let (parts, body) = request.into_parts();
+        authorize(&parts, scope).map(|_| Request::from_parts(parts, body))
+    }))
+}
+
+impl<S: Sync> FromRequestParts<S> for Payer {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let caller = Caller::from_request_parts(parts, state).await?;
-        match caller.role {
-            Role::Admin => Ok(Self(caller)),
-            Role::Client => {
-                Err(ApiError::new(StatusCode::FORBIDDEN, "admin_only", "this call needs an admin credential"))
-            }
-        }
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        authorize(parts, Scope::Pay).map(Self)
     }
+}
+
+fn authorize(parts: &Parts, scope: Scope) -> Result<Caller, ApiError> {
+    let service: &Arc<dyn Service> = parts.extensions.get().expect("the server adds it to every request");
+    Ok(service.authorize(bearer_token(&parts.headers), scope)?)
 }

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_payment::{Answer, MAX_SIGNED_BYTES, Question};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin_id, payment_id, v1};
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, Scope};
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
@@ -51,7 +51,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
     // An interceptor, so that a stranger is turned away before any message is read.
     let authenticate = move |mut request: Request<()>| {
-        let caller = service.authenticate(bearer_token(request.metadata().as_ref()))?;
+        let caller = service.authorize(bearer_token(request.metadata().as_ref()), Scope::Pay)?;
         request.extensions_mut().insert(caller);
         Ok(request)
     };

@@ -83,7 +83,7 @@ impl Server {
         Self { service, routes: Router::new(), tls: None, limits: Limits::default() }
     }
 
-    /// Serves these too. They are open to all, unless they take a `Caller` or an `Admin`.
+    /// Serves these too. They are open to all, unless they [`require`](crate::require) a scope.
     pub fn routes(self, routes: Router) -> Self {
         Self { routes: self.routes.merge(routes), ..self }
     }

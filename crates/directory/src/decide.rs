@@ -1,10 +1,10 @@
 //! The leader's decisions about nodes and credentials. Each is taken with every earlier one applied.
 
 use tollgate_probe::reached;
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
-    Access, Command, Node, Profile, Refusal, Standing, View,
+    Command, Node, Profile, Refusal, Standing, View,
     cluster::{Cluster, Group, Host},
     planner::TAKE_UP_TO_PERCENT,
     state::{Entry, State},
@@ -48,7 +48,7 @@ pub(crate) fn command(command: &Command, state: &State, cluster: &Cluster) -> Re
         }
         Command::Revoke(name) => {
             let credential = view.credential(name).ok_or_else(|| Refusal::UnknownCredential(name.clone()))?;
-            let admins = view.credentials.iter().filter(|other| other.access == Access::Admin);
+            let admins = view.credentials.iter().filter(|other| other.scopes.contains(&Scope::Admin));
             if admins.eq([credential]) {
                 return Err(Refusal::LastAdmin);
             }

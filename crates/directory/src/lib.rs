@@ -33,7 +33,7 @@ pub use genesis::{Genesis, LayoutError};
 pub use message::{Envelope, Message};
 pub use node::{Node, Profile, Role, Standing};
 pub use report::{Memory, Origin, ReplicaReport, ReplicaState, Vitals};
-pub use settings::{Access, Credential, Settings};
+pub use settings::{Credential, Settings};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,
 };

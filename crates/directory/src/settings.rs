@@ -1,8 +1,12 @@
 //! What an operator can change while the cluster runs.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tollgate_topology::Scope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,30 +63,32 @@ impl Settings {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Credential {
     pub name: String,
-    pub access: Access,
+    pub scopes: BTreeSet<Scope>,
     pub token_sha256: [u8; 32],
     pub expires_unix_s: Option<u64>,
-    /// Requests a second, at each node.
-    pub rate_limit: Option<u32>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Access {
-    Client,
-    Admin,
+    /// The cost of the requests that it may send in a second, at each node.
+    pub rate_limit: Option<NonZeroU32>,
 }
 
 impl Credential {
-    /// One that never expires and has no rate limit.
-    pub fn new(name: impl Into<String>, access: Access, token: &str) -> Self {
+    /// About 1,800 payments of one input and two outputs, or one payment with the most outputs.
+    pub const DEFAULT_RATE_LIMIT: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
+
+    /// One that never expires, and has the default rate limit.
+    pub fn new(name: impl Into<String>, scopes: impl Into<BTreeSet<Scope>>, token: &str) -> Self {
+        let scopes = scopes.into();
         Self {
             name: name.into(),
-            access,
             token_sha256: Self::hash(token),
             expires_unix_s: None,
-            rate_limit: None,
+            rate_limit: Self::default_rate_limit(&scopes),
+            scopes,
         }
+    }
+
+    /// An admin has none, since it could issue itself a credential without one.
+    pub fn default_rate_limit(scopes: &BTreeSet<Scope>) -> Option<NonZeroU32> {
+        (!scopes.contains(&Scope::Admin)).then_some(Self::DEFAULT_RATE_LIMIT)
     }
 
     pub fn hash(token: &str) -> [u8; 32] {

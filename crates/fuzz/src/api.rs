@@ -11,7 +11,7 @@ use prost::Message;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
 use tollgate_payment::{Answer, CoinStatus, Ledger, Question, SignedPayment, Status, Verdict};
 use tollgate_proto::v1;
 use tollgate_topology::ClientId;
@@ -51,7 +51,7 @@ impl Service for EmptyLedger {
     }
 
     fn authenticate(&self, _: Option<&str>) -> Result<Caller, Denied> {
-        Ok(Caller { client: ClientId(1), role: Role::Client })
+        Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
     fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {

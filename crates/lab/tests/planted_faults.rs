@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
 use tollgate_client::Endpoint;
 use tollgate_lab::{Load, NEVER_MS, Part, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
 use tollgate_payment::{
@@ -87,7 +87,7 @@ impl Service for Node {
     }
 
     fn authenticate(&self, _: Option<&str>) -> Result<Caller, Denied> {
-        Ok(Caller { client: ClientId(1), role: Role::Client })
+        Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
     fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {

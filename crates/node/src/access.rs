@@ -2,10 +2,13 @@
 
 use std::time::SystemTime;
 
+use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
-use tollgate_api::{Caller, Denied, Role};
-use tollgate_directory::{Access, Credential};
+use tollgate_api::{Caller, Denied};
+use tollgate_directory::Credential;
 use tollgate_topology::ClientId;
+
+use crate::rate_limit::RateLimit;
 
 /// The one client of a node that asks for no credentials.
 pub const ANYONE: ClientId = ClientId(0);
@@ -19,7 +22,7 @@ pub fn new_token() -> String {
 #[derive(Default)]
 pub struct Keyring {
     by_token: HashMap<[u8; 32], Credential>,
-    rate_limits: HashMap<ClientId, u32>,
+    rate_limits: HashMap<ClientId, RateLimit>,
     /// Only for a clearer refusal. The directory forgets a revoked credential, and so does a restart.
     ever_known: HashSet<[u8; 32]>,
 }
@@ -27,8 +30,14 @@ pub struct Keyring {
 impl Keyring {
     pub fn replace(&mut self, credentials: &[Credential]) {
         self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
-        self.rate_limits =
-            credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?))).collect();
+        // A bucket is kept, or every change in the cluster would refill it.
+        let mut buckets = std::mem::take(&mut self.rate_limits);
+        for (client, cost_per_s) in credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?)))
+        {
+            let kept = buckets.remove(&client).filter(|limit| limit.cost_per_s == cost_per_s);
+            self.rate_limits
+                .insert(client, kept.unwrap_or_else(|| RateLimit::new(cost_per_s, MonotonicClock)));
+        }
         self.ever_known.extend(self.by_token.keys());
     }
 
@@ -40,15 +49,11 @@ impl Keyring {
         if credential.has_expired(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()) {
             return Err(Denied::Expired);
         }
-        let role = match credential.access {
-            Access::Client => Role::Client,
-            Access::Admin => Role::Admin,
-        };
-        Ok(Caller { client: client_id(credential), role })
+        Ok(Caller { client: client_id(credential), scopes: credential.scopes.iter().copied().collect() })
     }
 
-    pub fn rate_limit(&self, client: ClientId) -> Option<u32> {
-        self.rate_limits.get(&client).copied()
+    pub fn rate_limit(&self, client: ClientId) -> Option<&RateLimit> {
+        self.rate_limits.get(&client)
     }
 }
 

@@ -27,6 +27,7 @@ mod metrics;
 mod node;
 mod pace;
 mod process;
+mod rate_limit;
 mod routes;
 mod signatures;
 mod spent;

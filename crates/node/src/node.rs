@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tollgate_api::{Caller, Denied, Replier, Role, Service};
+use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_directory::View;
 use tollgate_lane::Stats;
 use tollgate_mesh::{Handler, Mesh, Message};
@@ -82,16 +82,21 @@ impl Service for Node {
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
         match self.config.secure {
             true => self.keyring.read().authenticate(bearer_token),
-            false => Ok(Caller { client: ANYONE, role: Role::Admin }),
+            false => Ok(Caller { client: ANYONE, scopes: Scope::Admin.into() }),
         }
     }
 
-    fn ask(&self, caller: Caller, questions: Vec<Asked>, replier: Replier) {
+    fn ask(&self, caller: Caller, mut questions: Vec<Asked>, replier: Replier) {
         if let Some(reason) = self.why_not_now() {
             return self.admission.refuse(questions, Retry { reason, after_ms: 50 }, &replier);
         }
-        let rate_limit = self.keyring.read().rate_limit(caller.client);
-        self.admission.offer(Instant::now(), caller.client, rate_limit, questions, &replier);
+        let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| limit.charge(&questions));
+        if let Some((allowed, retry)) = excess {
+            self.admission.refuse(questions.split_off(allowed), retry, &replier);
+        }
+        if !questions.is_empty() {
+            self.admission.offer(Instant::now(), caller.client, questions, &replier);
+        }
     }
 }
 

@@ -6,9 +6,9 @@ use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::{delete, get, post, put};
-use axum::{Json, Router, middleware::from_extractor, response::IntoResponse};
+use axum::{Json, Router, response::IntoResponse};
 use tollgate_admin::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
-use tollgate_api::{Admin, ApiError, Caller};
+use tollgate_api::{ApiError, Scope, require};
 use tollgate_directory::{ClusterStatus, Command, Credential, Refusal, Reply, Settings, View};
 use tollgate_lane::Phase;
 use tollgate_topology::NodeId;
@@ -35,15 +35,11 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/vouch", post(vouch))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
-        .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard))
-        .route_layer(from_extractor::<Admin>());
-    // So that a monitoring system needs no admin's token.
-    let for_any_credential = Router::new()
-        .route("/v1/node", get(stats))
-        .route("/metrics", get(metrics))
-        .route_layer(from_extractor::<Caller>());
+        .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
+    let for_monitoring = Router::new().route("/v1/node", get(stats)).route("/metrics", get(metrics));
     let for_all = Router::new().route("/livez", get("alive\n")).route("/readyz", get(ready));
-    for_admins.merge(for_any_credential).merge(for_all).with_state(node).merge(console::router())
+    let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
+    guarded.merge(for_all).with_state(node).merge(console::router())
 }
 
 async fn ready(node: ThisNode) -> Result<&'static str> {
@@ -156,9 +152,9 @@ fn refuse_if_torn(node: &Node) -> Result<()> {
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
-    let describe = |Credential { name, access, expires_unix_s, rate_limit, .. }| CredentialInfo {
+    let describe = |Credential { name, scopes, expires_unix_s, rate_limit, .. }| CredentialInfo {
         name,
-        access,
+        scopes,
         expires_unix_s,
         rate_limit,
     };
@@ -166,10 +162,13 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
 }
 
 async fn issue(node: ThisNode, wanted: Body<CredentialInfo>) -> Result<Json<Issued>> {
-    let CredentialInfo { name, access, expires_unix_s, rate_limit } = read(wanted)?;
+    let CredentialInfo { name, scopes, expires_unix_s, rate_limit } = read(wanted)?;
     access::check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
+    if scopes.is_empty() {
+        return Err(ApiError::bad_request("a credential needs at least one scope").at_field("scopes"));
+    }
     let token = access::new_token();
-    let credential = Credential { expires_unix_s, rate_limit, ..Credential::new(&name, access, &token) };
+    let credential = Credential { expires_unix_s, rate_limit, ..Credential::new(&name, scopes, &token) };
     order(&node, Command::Issue(credential)).await?;
     Ok(Json(Issued { name, token }))
 }

@@ -24,6 +24,8 @@ pub use error::{InvalidPayment, ParseError};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
 pub use keys::{Ledger, SecretKey, Signature};
 pub use packing::{Packer, Unpacker};
-pub use payment::{Input, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, Placement};
+pub use payment::{
+    Header, Input, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, Placement,
+};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

@@ -21,6 +21,7 @@ pub(crate) const VERSION: u8 = 1;
 pub(crate) const HEADER_BYTES: usize = 16;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
+const KINDS: [Kind; 3] = [Kind::Transfer, Kind::Mint, Kind::Redeem];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -114,7 +115,7 @@ impl Payment {
     }
 
     pub fn kind(&self) -> Kind {
-        [Kind::Transfer, Kind::Mint, Kind::Redeem][usize::from(self.body[1])]
+        KINDS[usize::from(self.body[1])]
     }
 
     pub fn placement(&self) -> Placement {
@@ -234,6 +235,22 @@ impl BorshDeserialize for Payment {
 impl fmt::Debug for Payment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?} {} ({} in, {} out)", self.kind(), self.id, self.input_count(), self.output_count())
+    }
+}
+
+/// What a submission says of its own shape. Reading it takes no time, and checks none of the payment's rules.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Header {
+    pub kind: Kind,
+    pub inputs: u16,
+    pub outputs: u16,
+}
+
+impl Header {
+    pub fn read(bytes: &[u8]) -> Result<Self, InvalidPayment> {
+        body_length(bytes)?;
+        let [inputs, outputs] = [4, 6].map(|offset| u16::from_be_bytes(field(bytes, offset)));
+        Ok(Self { kind: KINDS[usize::from(bytes[1])], inputs, outputs })
     }
 }
 

@@ -1,10 +1,13 @@
 //! `tollgate credential`: who may use the public API.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use tollgate_admin::{Access, CredentialInfo};
+use tollgate_admin::{CredentialInfo, Scope};
 use tollgate_client::ConnectArgs;
+use tollgate_directory::Credential;
 use tollgate_node::check_name;
 
 use crate::operate::{connect, print_json};
@@ -19,15 +22,20 @@ pub enum Command {
     Issue {
         /// Who it is for
         name: String,
-        /// Let it use the admin calls too
-        #[arg(long)]
-        admin: bool,
+        /// What it may do, separated by commas: `pay` submits and looks up, `metrics` reads a node's metrics, and
+        /// `admin` does everything
+        #[arg(long, value_delimiter = ',', default_value = "pay")]
+        scope: Vec<Scope>,
         /// How long it lasts; say, 90days [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         valid_for: Option<Duration>,
-        /// Payments and look-ups a second, at each node [default: no limit]
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-        rate_limit: Option<u32>,
+        /// What its requests may cost in a second, at each node. A look-up costs 1. A payment costs 1 for each
+        /// input and output, and 8 more for each coin that it adds [default: 20000, and no limit for an admin]
+        #[arg(long, value_name = "COST")]
+        rate_limit: Option<NonZeroU32>,
+        /// Give it no rate limit. It can then fill the ledger with small coins in seconds
+        #[arg(long, conflicts_with = "rate_limit")]
+        no_rate_limit: bool,
         /// Print one JSON object
         #[arg(long)]
         json: bool,
@@ -53,11 +61,13 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Issue { name, admin, valid_for, rate_limit, json, to } => {
+        Command::Issue { name, scope, valid_for, rate_limit, no_rate_limit, json, to } => {
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires_unix_s = valid_for.map(|life| now.saturating_add(life).as_secs());
-            let access = if admin { Access::Admin } else { Access::Client };
-            let wanted = CredentialInfo { name, access, expires_unix_s, rate_limit };
+            let scopes = BTreeSet::from_iter(scope);
+            let rate_limit =
+                rate_limit.or(Credential::default_rate_limit(&scopes)).filter(|_| !no_rate_limit);
+            let wanted = CredentialInfo { name, scopes, expires_unix_s, rate_limit };
             let issued = connect(&to).await?.issue(&wanted).await?;
             if json {
                 return print_json(&issued);
@@ -75,7 +85,7 @@ pub async fn run(command: Command) -> Result<()> {
             if json {
                 return print_json(&credentials);
             }
-            print_table(["NAME", "ACCESS", "EXPIRES", "RATE LIMIT"], credentials.into_iter().map(row));
+            print_table(["NAME", "SCOPES", "EXPIRES", "RATE LIMIT"], credentials.into_iter().map(row));
         }
     }
     Ok(())
@@ -87,7 +97,7 @@ fn row(credential: CredentialInfo) -> [String; 4] {
     let date = |s: u64| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(s));
     [
         credential.name,
-        crate::status::label(credential.access),
+        Vec::from_iter(credential.scopes.iter().map(Scope::to_string)).join(","),
         credential.expires_unix_s.map_or("never".into(), |s| date(s.min(LAST_S)).to_string()),
         credential.rate_limit.map_or("none".into(), |limit| format!("{limit}/s")),
     ]

@@ -6,7 +6,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tollgate_directory::{Access, Credential, Genesis, Settings, Welcome};
+use tollgate_admin::Scope;
+use tollgate_directory::{Credential, Genesis, Settings, Welcome};
 use tollgate_node::config::{Config, merge, parse_setting};
 use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
 use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
@@ -91,8 +92,8 @@ pub fn run(args: Args) -> Result<()> {
     let issuer_seed: [u8; 32] = rand::random();
     let issuer = args.issuer.map_or_else(|| SecretKey::from_seed(&issuer_seed).public(), |address| address.0);
     let ledger = Ledger { id: LedgerId(rand::random()), issuer };
-    let tokens = [("admin", Access::Admin, new_token()), ("client", Access::Client, new_token())];
-    let credentials = tokens.iter().map(|(name, access, token)| Credential::new(*name, *access, token));
+    let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
+    let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
     let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();
     let genesis =
         Genesis::lay_out(ledger, profiles, plan.replicas.unwrap_or(3), credentials.collect(), plan.cluster)?;

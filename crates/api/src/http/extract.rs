@@ -11,7 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::Shared;
-use crate::{ApiError, Caller};
+use crate::{ApiError, Caller, auth::Payer};
 
 const MOST_DISCARDED_BYTES: usize = 16 * MAX_BATCH_BYTES;
 
@@ -37,11 +37,11 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     type Rejection = ApiError;
 
     async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
-        let caller = request.extract_parts::<Caller>().await;
+        let caller = request.extract_parts::<Payer>().await;
         let is_http2 = request.version() == Version::HTTP_2;
         let mut body = request.into_body();
         let sent = match caller {
-            Ok(caller) => read(&mut body, caller, shared).await.map(|json| (caller, json)),
+            Ok(Payer(caller)) => read(&mut body, caller, shared).await.map(|json| (caller, json)),
             Err(denied) => Err(denied),
         };
         if sent.is_err() && is_http2 {

@@ -19,7 +19,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::extract::{Body, Id};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply};
 use self::submission::{Batch, Submission};
-use crate::{ApiError, Caller, Limits, Service, quota::Quota};
+use crate::{ApiError, Limits, Service, auth::Payer, quota::Quota};
 
 #[derive(Clone)]
 struct Shared {
@@ -68,6 +68,9 @@ enum Failures {
     /// The credential is missing, unknown, expired or revoked.
     #[response(status = 401)]
     Denied(ApiError),
+    /// The credential lacks the `pay` scope.
+    #[response(status = 403)]
+    Forbidden(ApiError),
     /// The request took too long. Send it again.
     #[response(status = 408)]
     Timeout(ApiError),
@@ -83,8 +86,9 @@ enum Failures {
 #[utoipa::path(get, path = "/v1/ledger", tag = "ledger", responses(
     (status = 200, body = LedgerReply, description = "It never changes."),
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
+    (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]
-async fn get_ledger(_: Caller, State(shared): State<Shared>) -> Json<LedgerReply> {
+async fn get_ledger(_: Payer, State(shared): State<Shared>) -> Json<LedgerReply> {
     Json(shared.service.ledger().into())
 }
 
@@ -141,7 +145,7 @@ async fn submit_batch(
     Failures,
 ))]
 async fn get_payment(
-    caller: Caller,
+    Payer(caller): Payer,
     State(shared): State<Shared>,
     Id(id): Id<PaymentId>,
 ) -> Result<Json<PaymentReply>, ApiError> {
@@ -159,7 +163,7 @@ async fn get_payment(
     Failures,
 ))]
 async fn get_coin(
-    caller: Caller,
+    Payer(caller): Payer,
     State(shared): State<Shared>,
     Id(id): Id<CoinId>,
 ) -> Result<Json<CoinReply>, ApiError> {

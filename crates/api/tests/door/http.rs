@@ -123,11 +123,19 @@ async fn every_route_refuses_a_bad_credential() {
             assert_eq!(call(door.address, token, line, "").await.error(), (401, code), "{line}");
         }
     }
+    door.node.revoked.store(false, SeqCst);
+    for line in &lines {
+        assert_eq!(
+            call(door.address, Some("monitor"), line, "").await.error(),
+            (403, "scope_missing"),
+            "{line}"
+        );
+    }
 }
 
 #[tokio::test]
 async fn a_client_cannot_make_admin_calls() {
     let door = Door::open().await;
-    assert_eq!(call(door.address, Some("client"), "GET /admin", "").await.error(), (403, "admin_only"));
+    assert_eq!(call(door.address, Some("client"), "GET /admin", "").await.error(), (403, "scope_missing"));
     assert_eq!(call(door.address, Some("admin"), "GET /admin", "").await.status, 200);
 }

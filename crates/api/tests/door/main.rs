@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::{sync::mpsc, task::JoinHandle};
 use tokio_util::sync::CancellationToken;
-use tollgate_api::{Admin, Caller, Denied, Limits, Replier, Role, Server, Service, Tag};
+use tollgate_api::{Caller, Denied, Limits, Replier, Scope, Server, Service, Tag, require};
 use tollgate_client::{Answers, Connection, Endpoint, Questions};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
@@ -41,8 +41,9 @@ impl Service for Node {
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         match token.ok_or(Denied::Missing)? {
             _ if self.revoked.load(SeqCst) => Err(Denied::Revoked),
-            "client" => Ok(Caller { client: ClientId(1), role: Role::Client }),
-            "admin" => Ok(Caller { client: ClientId(2), role: Role::Admin }),
+            "client" => Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() }),
+            "admin" => Ok(Caller { client: ClientId(2), scopes: Scope::Admin.into() }),
+            "monitor" => Ok(Caller { client: ClientId(3), scopes: Scope::Metrics.into() }),
             "old" => Err(Denied::Expired),
             _ => Err(Denied::Unknown),
         }
@@ -76,7 +77,7 @@ impl Door {
         let (sender, asked) = mpsc::unbounded_channel();
         let node = Arc::new(Node { asked: sender, revoked: false.into() });
         let server =
-            Server::new(node.clone()).routes(Router::new().route("/admin", get(async |_: Admin| "{}")));
+            Server::new(node.clone()).routes(require(Scope::Admin, Router::new().route("/admin", get("{}"))));
         let serving = tokio::spawn(configure(server).serve(listener, stop.clone().cancelled_owned()));
         Self { address, node, asked, stop, serving }
     }

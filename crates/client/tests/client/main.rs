@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tollgate_api::{Caller, Denied, Replier, Role, Server, Service, Tag};
+use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
 use tollgate_client::{Client, Endpoint, Error, Timeouts};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
@@ -121,7 +121,7 @@ impl Service for Node {
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
-        token.map_or(Ok(Caller { client: ClientId(0), role: Role::Client }), |_| Err(Denied::Unknown))
+        token.map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() }), |_| Err(Denied::Unknown))
     }
 
     fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {

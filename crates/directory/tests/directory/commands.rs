@@ -1,6 +1,6 @@
 //! What operators ask, and what they are refused.
 
-use tollgate_directory::{Access, Command, Credential, Profile, Refusal, Reply, Settings, Standing};
+use tollgate_directory::{Command, Credential, Profile, Refusal, Reply, Settings, Standing};
 use tollgate_topology::NodeId;
 
 use crate::model::{Model, profile};
@@ -89,7 +89,7 @@ fn a_vouch_reaches_no_start_after_its_end() {
 #[test]
 fn credentials_are_issued_and_revoked_everywhere() {
     let mut model = Model::new(6);
-    let shop = Credential::new("shop", Access::Client, "token");
+    let shop = Credential::new("shop", [tollgate_topology::Scope::Pay], "token");
     let known_to = |model: &Model| {
         model.agents.values().filter(|lanes| lanes[0].view().credential("shop").is_some()).count()
     };

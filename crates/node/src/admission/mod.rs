@@ -3,7 +3,7 @@
 //! All of this happens before a payment is even decoded, so that turning one away costs next to nothing.
 //! A question passes three tests:
 //!
-//! 1. Its client is within its rate limit.
+//! 1. Its client is within its [rate limit](crate::rate_limit). The node has checked that before it comes here.
 //! 2. There is room. Whatever is unanswered takes room, here or in a lane, and nobody may hold more than a
 //!    multiple of what is still free. So a flood of payments that sit parked cannot fill the node.
 //! 3. Its stream's queue is moving (`queue`). Clients take turns by cost, as do a client's streams (`rota`).
@@ -22,7 +22,7 @@ use std::{sync::Arc, time::Instant};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tollgate_api::{Replier, Tag};
-use tollgate_payment::{Answer, Question, Retry, RetryReason};
+use tollgate_payment::{Answer, Question, Retry};
 use tollgate_topology::ClientId;
 
 pub use self::queue::OVERLOADED;
@@ -81,8 +81,6 @@ struct State {
 struct Client {
     streams: Rota<Replier, Queue>,
     account: Arc<Account>,
-    /// What its rate limit still allows, and when that was worked out.
-    allowance: (f64, Instant),
 }
 
 impl Admission {
@@ -100,20 +98,9 @@ impl Admission {
     }
 
     /// Queues as many of the questions as may come in, and answers the rest.
-    pub fn offer(
-        &self,
-        now: Instant,
-        client_id: ClientId,
-        rate_limit: Option<u32>,
-        mut questions: Vec<Asked>,
-        replier: &Replier,
-    ) {
+    pub fn offer(&self, now: Instant, client_id: ClientId, mut questions: Vec<Asked>, replier: &Replier) {
         let state = &mut *self.state.lock();
-        let client = state.clients.enter(&client_id, || Client::new(now));
-        if let Some((allowed, retry)) = rate_limit.and_then(|limit| client.limit(now, limit, questions.len()))
-        {
-            self.refuse(questions.split_off(allowed), retry, replier);
-        }
+        let client = state.clients.enter(&client_id, Client::new);
         let queue = client.streams.enter(replier, || {
             state.streams_opened += 1;
             Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
@@ -233,19 +220,8 @@ impl State {
 }
 
 impl Client {
-    fn new(now: Instant) -> Self {
-        Self { streams: Rota::default(), account: Arc::default(), allowance: (f64::INFINITY, now) }
-    }
-
-    /// A token bucket that holds a second's worth. If `wanted` are too many: how many may pass, and the
-    /// answer to the rest.
-    fn limit(&mut self, now: Instant, per_s: u32, wanted: usize) -> Option<(usize, Retry)> {
-        let (per_s, (left, since)) = (f64::from(per_s), self.allowance);
-        let left = (left + per_s * now.saturating_duration_since(since).as_secs_f64()).min(per_s);
-        let allowed = wanted.min(left as usize);
-        self.allowance = (left - allowed as f64, now);
-        let after_ms = (1000.0 * (wanted - allowed) as f64 / per_s).clamp(10.0, 1000.0) as u32;
-        (allowed < wanted).then_some((allowed, Retry { reason: RetryReason::RateLimited, after_ms }))
+    fn new() -> Self {
+        Self { streams: Rota::default(), account: Arc::default() }
     }
 }
 

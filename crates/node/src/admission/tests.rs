@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
-use tollgate_payment::Verdict;
+use tollgate_payment::{RetryReason, Verdict};
 
 use super::{queue::OVERLOADED, *};
 
@@ -10,7 +10,6 @@ const MS: Duration = Duration::from_millis(1);
 
 struct Asker {
     client: ClientId,
-    rate_limit: Option<u32>,
     bytes: Bytes,
     replier: Replier,
     replies: UnboundedReceiver<Vec<(Tag, Answer)>>,
@@ -19,12 +18,12 @@ struct Asker {
 impl Asker {
     fn of(client: u32) -> Self {
         let (replier, replies) = Replier::channel();
-        Self { client: ClientId(client), rate_limit: None, bytes: vec![0; 256].into(), replier, replies }
+        Self { client: ClientId(client), bytes: vec![0; 256].into(), replier, replies }
     }
 
     fn ask(&self, admission: &Admission, now: Instant, payments: usize) {
         let questions = vec![(0, Question::Submit(self.bytes.clone())); payments];
-        admission.offer(now, self.client, self.rate_limit, questions, &self.replier);
+        admission.offer(now, self.client, questions, &self.replier);
     }
 
     /// How many were turned away for this reason since it last looked.
@@ -221,16 +220,4 @@ fn work_that_stays_unanswered_always_leaves_room_for_others() {
     admission.sweep(now + 2000 * MS);
     assert_eq!(admission.held(), 0);
     assert!(admission.state.lock().clients.is_empty());
-}
-
-#[test]
-fn a_rate_limit_spans_a_clients_streams() {
-    let (admission, now) = with_room_for(100_000);
-    let [first, mut second] = [1, 1].map(|client| Asker { rate_limit: Some(100), ..Asker::of(client) });
-    first.ask(&admission, now, 70);
-    second.ask(&admission, now, 70);
-    assert_eq!(second.refused(RetryReason::RateLimited), 40);
-
-    second.ask(&admission, now + 100 * MS, 70);
-    assert_eq!(second.refused(RetryReason::RateLimited), 60);
 }

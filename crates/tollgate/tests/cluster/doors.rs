@@ -1,6 +1,7 @@
 //! Who gets in: tokens at the public API, and certificates at the peer port.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -8,15 +9,15 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::net::TcpListener;
-use tollgate_admin::{Access, Admin, CredentialInfo, NodeState};
+use tollgate_admin::{Admin, CredentialInfo, NodeState, Scope};
 use tollgate_client::{Client, Connection, ConnectionError, Endpoint, Error};
 use tollgate_local::Spec;
 use tollgate_mesh::{Handler, Mesh, Message, Options};
-use tollgate_payment::{Answer, PaymentId, Question, RetryReason, Status};
+use tollgate_payment::{Answer, Draft, PaymentId, Question, RetryReason, Verdict};
 use tollgate_pki::{Authority, Credentials, Identity};
 use tollgate_topology::NodeId;
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, eventually, to};
 
 const SOME_PAYMENT: PaymentId = PaymentId([7; 32]);
 
@@ -36,9 +37,10 @@ async fn issue(
     cluster: &Cluster,
     name: &str,
     expires_unix_s: Option<u64>,
-    rate_limit: Option<u32>,
+    rate_limit: Option<NonZeroU32>,
 ) -> String {
-    let wanted = CredentialInfo { name: name.into(), access: Access::Client, expires_unix_s, rate_limit };
+    let wanted =
+        CredentialInfo { name: name.into(), scopes: [Scope::Pay].into(), expires_unix_s, rate_limit };
     let token = cluster.admin(0).issue(&wanted).await.unwrap().token;
     let is_known = async || cluster.admin(1).credentials().await.ok()?.contains(&wanted).then_some(());
     eventually("the credential to spread", is_known).await;
@@ -83,8 +85,8 @@ async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
     let client = door(&cluster, Some(&cluster.local.client_token().unwrap()));
     assert_eq!(Client::new([client.clone()]).unwrap().is_accepted(SOME_PAYMENT).await, Ok(false));
     let client = Admin::new(client).unwrap();
-    assert_eq!(code(client.drain("node-1").await), "admin_only");
-    assert_eq!(code(client.credentials().await), "admin_only");
+    assert_eq!(code(client.drain("node-1").await), "scope_missing");
+    assert_eq!(code(client.credentials().await), "scope_missing");
 
     let plain = Endpoint::new(&cluster.endpoints[1].url().replace("https", "http")).unwrap();
     assert!(!Admin::new(plain).unwrap().is_ready().await);
@@ -113,23 +115,61 @@ async fn a_name_that_cannot_be_decoded_gets_the_usual_error() {
 }
 
 #[tokio::test]
-async fn a_client_over_its_rate_limit_is_told_to_wait() {
+async fn a_token_does_only_what_its_scopes_allow() {
     let cluster = secure_cluster().await;
-    let token = issue(&cluster, "modest", None, Some(10)).await;
-    let connection = Connection::open(&door(&cluster, Some(&token))).await.unwrap();
-    let (questions, mut answers) = connection.stream().await.unwrap();
-    questions.send((0..25).map(|tag| (tag, Question::Status(SOME_PAYMENT)))).await.unwrap();
+    for (scopes, may_pay, may_monitor, may_operate) in [
+        ("pay", true, false, false),
+        ("metrics", false, true, false),
+        ("pay,metrics", true, true, false),
+        ("admin", true, true, true),
+    ] {
+        let name = format!("for-{}", scopes.replace(',', "-"));
+        let issued = cluster.local.command().args(["credential", "issue", &name, "--scope", scopes]).output();
+        let endpoint = door(&cluster, Some(String::from_utf8(issued.unwrap().stdout).unwrap().trim()));
+        let admin = Admin::new(endpoint.clone()).unwrap();
+        let is_known = async || (code(admin.stats().await) != "credential_unknown").then_some(());
+        eventually("the credential to spread", is_known).await;
 
-    let mut all = Vec::new();
-    while all.len() < 25 {
-        all.extend(answers.next().await.unwrap());
+        let expected = |is_allowed| if is_allowed { "ok" } else { "scope_missing" };
+        assert_eq!(code(admin.metrics().await), expected(may_monitor), "{scopes}");
+        assert_eq!(code(admin.stats().await), expected(may_monitor), "{scopes}");
+        assert_eq!(code(admin.credentials().await), expected(may_operate), "{scopes}");
+        let mint = cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 1)]));
+        match Client::new([endpoint]).unwrap().submit(&mint).await {
+            Ok(()) => assert!(may_pay, "{scopes}"),
+            Err(error) => assert!(!may_pay && matches!(error, Error::Denied(_)), "{scopes}: {error}"),
+        }
     }
-    let is_limited = |answer: &Answer| matches!(answer, Answer::Status(Status::Unavailable(retry)) if retry.reason == RetryReason::RateLimited);
-    assert_eq!(all.iter().filter(|(_, answer)| is_limited(answer)).count(), 15);
+
+    let credentials = cluster.admin(1).credentials().await.unwrap();
+    assert!(credentials.iter().all(|it| it.rate_limit.is_none() == it.scopes.contains(&Scope::Admin)));
+}
+
+#[tokio::test]
+async fn a_rate_limit_counts_the_coins_that_a_client_adds_on_all_its_streams() {
+    let cluster = secure_cluster().await;
+    let token = issue(&cluster, "modest", None, NonZeroU32::new(10)).await;
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 2048); 3]));
+    cluster.via(0).submit(&mint).await.unwrap();
+
+    let connection = Connection::open(&door(&cluster, Some(&token))).await.unwrap();
+    let mut limited = Vec::new();
+    for index in 0..3 {
+        let dust = Draft::transfer(vec![mint.payment().spend(index)], vec![to(&cluster.alice, 1); 2048]);
+        let (questions, mut answers) = connection.stream().await.unwrap();
+        questions.send([(0, Question::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
+        let (_, answer) = answers.next().await.unwrap()[0];
+        limited.push(
+            matches!(answer, Answer::Submit(Verdict::Retry(it)) if it.reason == RetryReason::RateLimited),
+        );
+        // A change of credentials must not refill the bucket.
+        issue(&cluster, &format!("other-{index}"), None, None).await;
+    }
+    assert_eq!(limited, [false, true, true]);
     let metrics = cluster.admin(1).metrics().await.unwrap();
     assert!(
         metrics
-            .contains(r#"tollgate_answers_total{question="status",answer="retry",reason="rate_limited"} 15"#)
+            .contains(r#"tollgate_answers_total{question="submit",answer="retry",reason="rate_limited"} 2"#)
     );
 }
 

@@ -67,7 +67,7 @@ pub fn profile(number: usize, zone: usize) -> Profile {
 pub fn genesis(nodes: usize, zones: usize, replication: u8) -> Result<Genesis, LayoutError> {
     let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
     let profiles = (0..nodes).map(|index| profile(index + 1, index % zones)).collect();
-    let credentials = vec![Credential::new("admin", Access::Admin, "secret")];
+    let credentials = vec![Credential::new("admin", [tollgate_topology::Scope::Admin], "secret")];
     Genesis::lay_out(ledger, profiles, replication, credentials, Settings::default())
 }
 

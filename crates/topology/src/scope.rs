@@ -1,0 +1,67 @@
+//! What a credential may be used for. The directory stores scopes, and the API checks them.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::{IntoDeserializer, value::Error};
+use serde::{Deserialize, Serialize};
+
+/// Stored credentials name a scope by its position here, so a new one goes last.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Operate the cluster. It includes every other scope, since an admin can issue any credential.
+    Admin,
+    /// Submit payments, and look up payments and coins.
+    Pay,
+    /// Read a node's metrics and statistics.
+    Metrics,
+}
+
+/// A set of scopes that is cheap to copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Scopes(u32);
+
+impl Scopes {
+    pub fn allows(self, scope: Scope) -> bool {
+        self.0 & Self::from_iter([scope, Scope::Admin]).0 != 0
+    }
+}
+
+impl FromIterator<Scope> for Scopes {
+    fn from_iter<I: IntoIterator<Item = Scope>>(scopes: I) -> Self {
+        Self(scopes.into_iter().fold(0, |bits, scope| bits | 1 << scope as u32))
+    }
+}
+
+impl From<Scope> for Scopes {
+    fn from(scope: Scope) -> Self {
+        Self::from_iter([scope])
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}
+
+impl FromStr for Scope {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self, Error> {
+        <Self as Deserialize>::deserialize(name.into_deserializer())
+    }
+}
