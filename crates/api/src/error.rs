@@ -51,6 +51,11 @@ impl ApiError {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", format_args!("the limit is {limit} {unit}"))
     }
 
+    pub(crate) fn rate_limited(message: &str) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message)
+            .retry_after(Duration::from_millis(100))
+    }
+
     pub(crate) fn is_retry(&self) -> bool {
         self.retry
     }

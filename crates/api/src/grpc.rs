@@ -3,8 +3,9 @@
 use std::{net::IpAddr, sync::Arc};
 
 use axum::middleware::{Next, from_fn_with_state};
-use axum::{Extension, Router, extract, extract::State};
-use futures::stream::BoxStream;
+use axum::{Extension, Router, body::Body, extract, extract::State};
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{Answer, MAX_SIGNED_BYTES, Question};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
@@ -17,7 +18,7 @@ use tonic_health::ServingStatus;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Limits, Service, auth::bearer_token, stream::Opening};
 
-/// The largest payment, and its framing. Unary calls are many, and only streams have a quota.
+/// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
 /// Health and reflection need no credential, so they get little room.
 const MAX_OPEN_MESSAGE_BYTES: usize = 4096;
@@ -49,6 +50,8 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
 
     let streams = Quota::new(limits.streams_per_client);
     let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
+    let counted =
+        from_fn_with_state((service.clone(), Quota::new(limits.body_bytes_per_client)), count_bytes);
     // An interceptor, so that a stranger is turned away before any message is read.
     let authenticate = move |mut request: Request<()>| {
         let caller = service.authorize(bearer_token(request.metadata().as_ref()), Scope::Pay)?;
@@ -67,8 +70,9 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
         .route_layer(rationed(limits.reflections_per_address));
     Router::new()
-        .route_service(&path(&ours).replace("{method}", "Ask"), taking(MAX_BATCH_BYTES))
         .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
+        .route_layer(counted)
+        .route_service(&path(&ours).replace("{method}", "Ask"), taking(MAX_BATCH_BYTES))
         .merge(health)
         .merge(reflection)
 }
@@ -84,6 +88,29 @@ async fn ration(
         Some(share) => next.run(request).await.map(|body| keep_until_end_of(body, share)),
         None => Status::resource_exhausted("this address has too many such calls open").into_http(),
     }
+}
+
+/// Bounds the bytes of one client's unary calls. A call states no length, so they count as they arrive, and then until
+/// it is answered.
+async fn count_bytes(
+    State((service, quota)): State<(Arc<dyn Service>, Quota<ClientId>)>,
+    request: extract::Request,
+    next: Next,
+) -> axum::response::Response {
+    let caller = service.authenticate(bearer_token(request.headers()));
+    let Some(share) = caller.ok().and_then(|caller| quota.take(caller.client, 0)) else {
+        // The interceptor turns it away unread.
+        return next.run(request).await;
+    };
+    let share = Arc::new(Mutex::new(share));
+    let _until_answered = share.clone();
+    let count = move |chunk: Result<bytes::Bytes, axum::Error>| match chunk {
+        Ok(chunk) if !share.lock().grow(chunk.len()) => {
+            Err(axum::Error::new(Status::resource_exhausted("this client is sending too much at once")))
+        }
+        chunk => chunk,
+    };
+    next.run(request.map(|body| Body::from_stream(body.into_data_stream().map(count)))).await
 }
 
 fn path<S: NamedService>(_: &S) -> String {

@@ -4,6 +4,8 @@
 //! may hold, and turns requests into tagged questions. The node behind it decodes, admits and answers.
 //! A node adds routes of its own to the [`Server`], and guards them with [`require`].
 
+mod account;
+mod anonymous;
 mod auth;
 mod error;
 mod grpc;

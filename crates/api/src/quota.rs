@@ -1,9 +1,11 @@
 //! A limit on how much of something each party may hold at once.
 
-use std::{collections::HashMap, hash::Hash, sync::Arc};
+use std::task::{Context, Poll};
+use std::{collections::HashMap, hash::Hash, mem, pin::Pin, sync::Arc};
 
-use axum::body::Body;
+use axum::body::{Body, Bytes, HttpBody};
 use http_body_util::BodyExt;
+use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 
 #[derive(Clone)]
@@ -34,6 +36,14 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 }
 
+impl<K: Copy + Eq + Hash> Share<K> {
+    /// Returns whether there was room for so much more.
+    pub fn grow(&mut self, amount: usize) -> bool {
+        let more = self.quota.take(self.party, amount);
+        more.map(|mut more| self.amount += mem::take(&mut more.amount)).is_some()
+    }
+}
+
 impl<K: Copy + Eq + Hash> Drop for Share<K> {
     fn drop(&mut self) {
         let mut held = self.quota.held.lock();
@@ -51,4 +61,43 @@ pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
         let _kept = &held;
         error
     }))
+}
+
+/// HTTP/2 takes a body's last bytes and drops the body before it can send them, so here the bytes keep what is held.
+pub(crate) fn keep_until_sent(body: Body, held: impl Send + Sync + 'static) -> Body {
+    Body::new(Keeping { inner: body, held: Arc::new(held) })
+}
+
+struct Keeping<T> {
+    inner: T,
+    held: Arc<dyn Send + Sync>,
+}
+
+impl AsRef<[u8]> for Keeping<Bytes> {
+    fn as_ref(&self) -> &[u8] {
+        &self.inner
+    }
+}
+
+impl HttpBody for Keeping<Body> {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.inner).poll_frame(cx);
+        frame.map_ok(|frame| {
+            frame.map_data(|inner| Bytes::from_owner(Keeping { inner, held: self.held.clone() }))
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.inner.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.inner.size_hint()
+    }
 }

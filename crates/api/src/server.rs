@@ -1,6 +1,6 @@
 //! Connections: accepting them, bounding what they may hold, and closing them gently.
 
-use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::http::{Request, StatusCode};
 use axum::{Extension, Router, response::IntoResponse};
@@ -13,12 +13,13 @@ use tokio::time::{sleep, timeout};
 use tokio::{sync::watch, task::JoinSet};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tollgate_topology::Scope;
 use tower::ServiceExt;
 
-use crate::{
-    ApiError, Service, grpc, http,
-    quota::{Quota, Share, keep_until_end_of},
-};
+use crate::account::{Account, ClientQuotas, Refused};
+use crate::anonymous::{Allowance, AnonymousPool, MeteredSocket, Spent};
+use crate::quota::{Quota, Share, keep_until_end_of};
+use crate::{ApiError, Service, auth::bearer_token, grpc, http};
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
@@ -34,17 +35,25 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Limits {
     pub connections: usize,
     pub connections_per_address: usize,
+    /// A connection counts against the first credential with the `pay` scope that it shows.
+    pub connections_per_client: usize,
+    /// Those that have not yet shown a credential with the `pay` scope. Beyond this, they displace each other.
+    pub anonymous_connections: usize,
     /// gRPC health needs no credential, so its calls are counted by address. A watch holds little.
     pub health_calls_per_address: usize,
     /// Nor does reflection, whose streams may each hold a window of unread requests.
     pub reflections_per_address: usize,
+    /// On all of a client's connections, from their headers until their responses have been sent.
+    pub requests_per_client: usize,
     pub streams_per_client: usize,
     /// A stream is not read while this many of its questions are unanswered.
     pub stream_questions: usize,
     /// Nor while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
-    /// For the HTTP bodies of one client that are being read.
+    /// For the HTTP bodies of one client that are being read, and again for its unary gRPC calls.
     pub body_bytes_per_client: usize,
+    /// For the HTTP responses that one client has yet to read.
+    pub response_bytes_per_client: usize,
     /// A connection is closed after this long with no request under way. Headers that trickle in are none.
     pub idle_timeout: Duration,
     /// From a request's headers to its response's, so it covers reading the body.
@@ -58,12 +67,16 @@ impl Default for Limits {
         Self {
             connections: 4096,
             connections_per_address: 1024,
+            connections_per_client: 512,
+            anonymous_connections: 512,
             health_calls_per_address: 1024,
             reflections_per_address: 8,
+            requests_per_client: 16_384,
             streams_per_client: 256,
             stream_questions: 1 << 17,
             stream_bytes: 64 << 20,
             body_bytes_per_client: 64 << 20,
+            response_bytes_per_client: 64 << 20,
             idle_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(20),
             stop_timeout: Duration::from_secs(5),
@@ -109,10 +122,18 @@ impl Server {
             .method_not_allowed_fallback(http::wrong_method)
             .merge(grpc::routes(service.clone(), limits, stopping.clone()))
             .fallback(http::no_such_route)
-            .layer(Extension(service));
-        let door = Door { routes, tls, limits, stopping: stopping.clone() };
+            .layer(Extension(service.clone()));
+        let door = Door {
+            service,
+            routes,
+            tls,
+            limits,
+            quotas: ClientQuotas::new(limits),
+            stopping: stopping.clone(),
+        };
 
         let addresses = Quota::new(limits.connections_per_address);
+        let anonymous = AnonymousPool::new(limits.anonymous_connections);
         let mut connections = JoinSet::new();
         let mut stop = pin!(stop);
         loop {
@@ -121,7 +142,12 @@ impl Server {
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
                     Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1) {
-                        connections.spawn(door.clone().serve(socket, peer.ip(), share));
+                        let allowance = anonymous.admit(peer.ip());
+                        // Where no credential is asked for, nobody is anonymous.
+                        if door.service.authorize(None, Scope::Pay).is_ok() {
+                            allowance.lift();
+                        }
+                        connections.spawn(door.clone().serve(socket, peer.ip(), allowance, share));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client's connection");
@@ -139,31 +165,49 @@ impl Server {
 /// What every connection needs.
 #[derive(Clone)]
 struct Door {
+    service: Arc<dyn Service>,
     routes: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
+    quotas: ClientQuotas,
     stopping: CancellationToken,
 }
 
 impl Door {
-    async fn serve(self, socket: TcpStream, from: IpAddr, _share: Share<IpAddr>) {
+    async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.serve_http(socket, from).await };
-        let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
-        if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
-            self.serve_http(socket, from).await;
-        }
+        let socket = MeteredSocket { socket, allowance: allowance.clone() };
+        let connection = async {
+            let Some(tls) = &self.tls else { return self.serve_http(socket, from, &allowance).await };
+            let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
+            if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
+                self.serve_http(socket, from, &allowance).await;
+            }
+        };
+        allowance.run(connection).await;
     }
 
-    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, from: IpAddr) {
-        let activity = Activity::default();
+    async fn serve_http(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        from: IpAddr,
+        allowance: &Allowance,
+    ) {
+        let (activity, account) = (Activity::default(), Account::new(&self.service, &self.quotas, allowance));
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
-            let under_way = activity.begin();
-            let response = timeout(self.limits.request_timeout, self.routes.clone().oneshot(request));
+            request.extensions_mut().insert(Spent(allowance.spent.clone()));
+            let (under_way, admitted) = (activity.begin(), account.admit(bearer_token(request.headers())));
+            let (answer, limit) = (self.routes.clone().oneshot(request), self.limits.request_timeout);
             async move {
-                let response = response.await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok);
-                Ok::<_, Infallible>(response.map(|body| keep_until_end_of(body, under_way)))
+                let response = match admitted {
+                    Ok(admitted) => admitted.hold_until_sent(
+                        timeout(limit, answer).await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok),
+                    ),
+                    Err(Refused::Answer(error)) => error.into_response(),
+                    Err(Refused::Reset) => return Err(io::Error::from(io::ErrorKind::QuotaExceeded)),
+                };
+                Ok(response.map(|body| keep_until_end_of(body, under_way)))
             }
         });
         let http = http_settings();
@@ -171,6 +215,8 @@ impl Door {
         tokio::select! {
             _ = &mut connection => return,
             () = activity.idle_for(self.limits.idle_timeout) => {}
+            () = allowance.spent.cancelled() => {}
+            () = account.until_lapsed() => {}
             () = self.stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();

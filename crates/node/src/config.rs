@@ -44,7 +44,10 @@ pub struct Config {
     pub cores: Option<NonZeroUsize>,
     pub lanes: Option<NonZeroU8>,
     pub signature_threads: Option<NonZeroUsize>,
+    /// For the links to other nodes.
     pub network_threads: Option<NonZeroUsize>,
+    /// For the public port.
+    pub api_threads: Option<NonZeroUsize>,
     pub signature_backend: SignatureBackend,
     /// Near it, the node refuses to hold more coins. That of the machine or control group by default.
     pub memory_limit: Option<ByteSize>,
@@ -97,6 +100,7 @@ impl Default for Config {
             lanes: None,
             signature_threads: None,
             network_threads: None,
+            api_threads: None,
             signature_backend: SignatureBackend::Fastest,
             memory_limit: None,
             log_format: LogFormat::Text,
@@ -118,6 +122,7 @@ pub(crate) struct Threads {
     pub lanes: usize,
     pub signatures: usize,
     pub network: usize,
+    pub api: usize,
 }
 
 impl Config {
@@ -244,6 +249,7 @@ impl Config {
             lanes: self.lanes.map_or(lanes, |lanes| lanes.get().into()),
             signatures: self.signature_threads.map_or(cores.div_ceil(cores_per_checker), usize::from),
             network: self.network_threads.map_or(cores.div_ceil(4).min(8), usize::from),
+            api: self.api_threads.map_or(cores.div_ceil(4).min(8), usize::from),
         }
     }
 

@@ -9,12 +9,15 @@
 //! Every arrow carries batches, which are as large as whatever has gathered while the next stage was busy.
 //! So a busy node takes locks and wakes threads once for many payments, and an idle one does not wait.
 //!
+//! The API and the mesh each have a tokio runtime of their own, so that no client can delay a message between replicas.
+//!
 //! A node does not try to outlive its own faults. A failed disk or a panic ends the process, and the other
 //! replicas carry on.
 
 mod access;
 mod admission;
 mod audit;
+mod coalesce;
 pub mod config;
 mod console;
 mod data_dir;

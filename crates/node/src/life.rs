@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -38,18 +39,26 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> Result<()> {
     config.check_exposure()?;
     process::die_with_any_task();
     process::allow_many_files();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.threads().network)
+    let threads = config.threads();
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads.network)
         .thread_name(process::NETWORK_THREAD)
         .enable_all()
         .build()?;
-    let ending = runtime.block_on(live(config, on_ready));
+    // Whatever arrives at the public port is handled here, and waits when replication needs the processors.
+    let api_runtime = Builder::new_multi_thread()
+        .worker_threads(threads.api)
+        .thread_name(process::API_THREAD)
+        .on_thread_start(process::yield_to_other_threads)
+        .enable_all()
+        .build()?;
+    let ending = runtime.block_on(live(config, &api_runtime, on_ready));
     // Lanes run to the very end, and must find the mesh still there.
-    std::mem::forget(runtime);
+    std::mem::forget((runtime, api_runtime));
     ending
 }
 
-async fn live(config: Config, on_ready: impl FnOnce()) -> Result<()> {
+async fn live(config: Config, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Left alone, this signal would kill the node without a word. Now the write fails, and the node says why.
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -60,7 +69,12 @@ async fn live(config: Config, on_ready: impl FnOnce()) -> Result<()> {
         () = told_to_stop() => return Ok(()),
     };
     let (close_api, api_closing) = oneshot::channel::<()>();
-    let api = tokio::spawn(server(&node).serve(api_listener, async { _ = api_closing.await }));
+    // A socket is watched by the runtime that registers it.
+    let api_listener = {
+        let _api_context = api_runtime.enter();
+        TcpListener::from_std(api_listener.into_std()?)?
+    };
+    let api = api_runtime.spawn(server(&node).serve(api_listener, async { _ = api_closing.await }));
     let serve = async {
         catch_up(&node).await;
         on_ready();
@@ -148,7 +162,13 @@ fn server(node: &Arc<Node>) -> Server {
         return server.tls(node.identity.api_server_config());
     }
     // All callers are one client here, so only the limit on connections makes sense.
-    server.limits(Limits { streams_per_client: Limits::default().connections, ..Limits::default() })
+    let usual = Limits::default();
+    server.limits(Limits {
+        connections_per_client: usual.connections,
+        requests_per_client: usize::MAX,
+        streams_per_client: usual.connections,
+        ..usual
+    })
 }
 
 async fn catch_up(node: &Node) {

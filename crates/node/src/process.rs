@@ -7,8 +7,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
 
-/// The name of tokio's threads.
+/// The names of tokio's threads: those of the mesh and the node's chores, and those of the public API.
 pub const NETWORK_THREAD: &str = "network";
+pub const API_THREAD: &str = "api";
 
 /// Ends the process at once. Whatever was acknowledged is on disk, so there is nothing to tidy.
 pub fn die(reason: impl Display) -> ! {
@@ -38,7 +39,7 @@ pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
 pub fn die_with_any_task() {
     panic::set_hook(Box::new(|panic| {
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
-        if thread::current().name() == Some(NETWORK_THREAD) {
+        if matches!(thread::current().name(), Some(NETWORK_THREAD | API_THREAD)) {
             die("a task has panicked");
         }
     }));

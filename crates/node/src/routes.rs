@@ -15,7 +15,7 @@ use tollgate_topology::NodeId;
 
 use crate::metrics::Snapshot;
 use crate::node::{Node, Stage};
-use crate::{access, audit, console};
+use crate::{access, audit, coalesce, console};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -36,8 +36,9 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/vouch", post(vouch))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
         .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
-    let for_monitoring = Router::new().route("/v1/node", get(stats)).route("/metrics", get(metrics));
-    let for_all = Router::new().route("/livez", get("alive\n")).route("/readyz", get(ready));
+    let for_monitoring =
+        coalesce::route("/v1/node", get(stats)).merge(coalesce::route("/metrics", get(metrics)));
+    let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     guarded.merge(for_all).with_state(node).merge(console::router())
 }

@@ -1,17 +1,17 @@
 //! Reading requests, with errors that name the field at fault.
 
-use std::{fmt::Display, str::FromStr, time::Duration};
+use std::{fmt::Display, str::FromStr};
 
 use axum::RequestExt;
 use axum::body::{Body as RawBody, Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
-use axum::http::{StatusCode, Version, request::Parts};
+use axum::http::{Version, request::Parts};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::Shared;
-use crate::{ApiError, Caller, auth::Payer};
+use crate::{ApiError, Caller, anonymous::Spent, auth::Payer};
 
 const MOST_DISCARDED_BYTES: usize = 16 * MAX_BATCH_BYTES;
 
@@ -38,6 +38,7 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
 
     async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
         let caller = request.extract_parts::<Payer>().await;
+        let Spent(spent) = request.extensions_mut().remove().expect("the server adds it to every request");
         let is_http2 = request.version() == Version::HTTP_2;
         let mut body = request.into_body();
         let sent = match caller {
@@ -45,7 +46,8 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
             Err(denied) => Err(denied),
         };
         if sent.is_err() && is_http2 {
-            discard(body).await;
+            // The rest never comes on an anonymous connection that is no longer read.
+            spent.run_until_cancelled(discard(body)).await;
         }
         let (caller, json) = sent?;
         Ok(Self(caller, parse(&json)?))
@@ -58,14 +60,8 @@ async fn read(body: &mut RawBody, caller: Caller, shared: &Shared) -> Result<Byt
     if size > MAX_BATCH_BYTES {
         return Err(too_large());
     }
-    let _share = shared.body_bytes.take(caller.client, size).ok_or_else(|| {
-        ApiError::new(
-            StatusCode::TOO_MANY_REQUESTS,
-            "rate_limited",
-            "this client is sending too much at once",
-        )
-        .retry_after(Duration::from_millis(100))
-    })?;
+    let too_much = || ApiError::rate_limited("this client is sending too much at once");
+    let _share = shared.body_bytes.take(caller.client, size).ok_or_else(too_much)?;
     match Limited::new(body, size).collect().await {
         Ok(body) => Ok(body.to_bytes()),
         Err(error) if error.is::<LengthLimitError>() => Err(too_large()),

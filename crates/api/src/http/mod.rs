@@ -7,8 +7,9 @@ mod text;
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, extract::State, routing::get};
+use bytes::Bytes;
 use tollgate_payment::{Answer, CoinId, CoinStatus, PaymentId, Question, Status};
 use tollgate_proto::MAX_BATCH_QUESTIONS;
 use tollgate_topology::ClientId;
@@ -47,7 +48,9 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    routes.route("/v1/openapi.json", get(Json(serde_json::json!(description))))
+    // Every response shares these bytes.
+    let description = Bytes::from(serde_json::json!(description).to_string());
+    routes.route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], description)))
 }
 
 pub(crate) async fn no_such_route() -> ApiError {

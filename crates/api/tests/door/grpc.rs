@@ -85,6 +85,23 @@ async fn unary_calls_get_the_same_answers() {
 }
 
 #[tokio::test]
+async fn a_clients_unary_calls_hold_only_so_many_bytes_until_they_are_answered() {
+    let mut door = Door::with_limits(Limits { body_bytes_per_client: 150 << 10, ..Limits::default() }).await;
+    let grpc = TollgateClient::new(channel(&door).await);
+    let submit = || {
+        let (mut grpc, payment) = (grpc.clone(), vec![1; 100 << 10].into());
+        tokio::spawn(async move { grpc.submit(authorized(v1::SubmitRequest { payment })).await })
+    };
+    for _ in 0..2 {
+        let first = submit();
+        let (questions, replier) = door.next_asked().await;
+        assert_eq!(submit().await.unwrap().unwrap_err().code(), Code::ResourceExhausted);
+        replier.send(vec![(questions[0].0, ACCEPTED)]);
+        first.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_misshapen_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
     let mut door = Door::open().await;
     let misshapen = v1::Questions { submit_tags: vec![1], ..Default::default() };

@@ -145,15 +145,16 @@ async fn oversized_requests_are_refused() {
 
 #[tokio::test]
 async fn an_oversized_body_on_http2_is_refused_without_a_reset() {
-    assert_eq!(post_16_mib_on_http2("Bearer client").await, 413);
+    assert_eq!(post_on_http2("Bearer client", 1 << 20).await, Some(413));
 }
 
 #[tokio::test]
-async fn a_strangers_large_body_on_http2_is_refused_without_a_reset() {
-    assert_eq!(post_16_mib_on_http2("Bearer stranger").await, 401);
+async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
+    assert_eq!(post_on_http2("Bearer stranger", 4 << 10).await, Some(401));
 }
 
-async fn post_16_mib_on_http2(authorization: &str) -> u16 {
+/// Sends 16 chunks. Returns the status, unless the stream was reset first.
+async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
     let door = Door::open().await;
     let url = format!("http://{}/v1/payments", door.address);
     let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
@@ -163,10 +164,10 @@ async fn post_16_mib_on_http2(authorization: &str) -> u16 {
     let response = tokio::spawn(http2.oneshot(request));
 
     for _ in 0..16 {
-        chunks.send(Ok(vec![b' '; 1 << 20].into())).await.expect("the stream is still open");
+        chunks.send(Ok(vec![b' '; chunk_bytes].into())).await.ok()?;
     }
     drop(chunks);
-    response.await.unwrap().unwrap().status().as_u16()
+    Some(response.await.unwrap().unwrap().status().as_u16())
 }
 
 #[tokio::test]
@@ -187,4 +188,18 @@ async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
         call(door.address, Some("admin"), "POST /v1/payments", "{}").await.error(),
         (400, "bad_request")
     );
+}
+
+#[tokio::test]
+async fn one_client_cannot_take_all_the_connections() {
+    let door = Door::with_limits(Limits { connections_per_client: 2, ..Limits::default() }).await;
+    let streams = [door.stream().await, door.stream().await];
+    let ask = async |token| call(door.address, Some(token), "GET /v1/ledger", "").await;
+    assert_eq!(ask("client").await.error(), (429, "rate_limited"));
+    assert_eq!(ask("admin").await.status, 200);
+
+    drop(streams);
+    while ask("client").await.status != 200 {
+        tokio::time::sleep(A_WHILE / 10).await;
+    }
 }

@@ -1,5 +1,6 @@
 //! The server on real sockets, in front of a node that each test plays by hand.
 
+mod anonymous;
 mod grpc;
 mod http;
 mod limits;

@@ -1,0 +1,335 @@
+//! Connections that have not yet shown a credential with the `pay` scope, and the little that they may use.
+//!
+//! Every connection starts as one, since its TLS handshake comes before any token. Whatever they send, and whatever
+//! route they ask for, they are bound in the same three ways:
+//!
+//! - **CPU.** They run one at a time, addresses taking turns, and together use at most a quarter of a core. The handlers
+//!   of HTTP/2 requests run outside those turns, but only a turn can start one or send its response.
+//! - **Memory.** Each may send only so many bytes and requests in its whole life.
+//! - **Number.** When there are too many, the address that has the most loses its oldest. So they cannot use up the
+//!   places of clients that have a credential.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv6Addr};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex as FairMutex, Notify};
+use tokio_util::sync::CancellationToken;
+
+/// After this many requests, a connection is asked to close. It is dropped at twice as many.
+const REQUESTS_PER_CONNECTION: usize = 32;
+/// After this many, it is no longer read, and is asked to close.
+const BYTES_PER_CONNECTION: usize = 128 << 10;
+/// A turn has one read of at most this size, which keeps it short.
+const BYTES_PER_TURN: usize = 4 << 10;
+/// Once their turns add up to this much CPU time, they all rest for [`REST_FACTOR`] times as long.
+const WORK_BEFORE_REST: Duration = Duration::from_millis(1);
+const REST_FACTOR: u32 = 3;
+
+/// All anonymous connections of one server.
+pub(crate) struct AnonymousPool {
+    limit: usize,
+    members: Mutex<Members>,
+    /// Whoever holds it may run. It guards the CPU time that was used since the last rest.
+    turn: FairMutex<Duration>,
+}
+
+#[derive(Default)]
+struct Members {
+    by_network: HashMap<IpAddr, Network>,
+    count: usize,
+    admitted: u64,
+}
+
+#[derive(Default)]
+struct Network {
+    /// Only its holder waits for the pool's turn, so a network with many connections gets no more turns.
+    turn: Arc<FairMutex<()>>,
+    /// The way to drop each connection, oldest first.
+    connections: BTreeMap<u64, CancellationToken>,
+}
+
+/// What one connection has used. None of its limits apply once it is [lifted](Self::lift).
+pub(crate) struct Allowance {
+    pool: Arc<AnonymousPool>,
+    network: IpAddr,
+    number: u64,
+    network_turn: Arc<FairMutex<()>>,
+    is_lifted: AtomicBool,
+    requests: AtomicUsize,
+    bytes: AtomicUsize,
+    has_read_this_turn: AtomicBool,
+    /// The connection should finish its requests and close.
+    pub spent: CancellationToken,
+    dropped: CancellationToken,
+}
+
+/// A request's copy of its connection's [`Allowance::spent`].
+#[derive(Clone)]
+pub(crate) struct Spent(pub CancellationToken);
+
+impl AnonymousPool {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, members: Mutex::default(), turn: FairMutex::default() })
+    }
+
+    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Arc<Allowance> {
+        let mut members = self.members.lock();
+        if members.count >= self.limit {
+            members.drop_one();
+        }
+        members.count += 1;
+        members.admitted += 1;
+        let (network, number, dropped) = (network_of(from), members.admitted, CancellationToken::new());
+        let Network { turn, connections } = members.by_network.entry(network).or_default();
+        connections.insert(number, dropped.clone());
+        Arc::new(Allowance {
+            pool: self.clone(),
+            network,
+            number,
+            network_turn: turn.clone(),
+            is_lifted: false.into(),
+            requests: 0.into(),
+            bytes: 0.into(),
+            has_read_this_turn: false.into(),
+            spent: CancellationToken::new(),
+            dropped,
+        })
+    }
+}
+
+impl Members {
+    fn drop_one(&mut self) {
+        let oldest = self.by_network.iter().filter_map(|(network, Network { connections, .. })| {
+            Some((std::cmp::Reverse(connections.len()), *connections.first_key_value()?.0, *network))
+        });
+        if let Some(dropped) = oldest.min().and_then(|(_, number, network)| self.remove(network, number)) {
+            dropped.cancel();
+        }
+    }
+
+    fn remove(&mut self, network: IpAddr, number: u64) -> Option<CancellationToken> {
+        let connections = &mut self.by_network.get_mut(&network)?.connections;
+        let removed = connections.remove(&number)?;
+        if connections.is_empty() {
+            self.by_network.remove(&network);
+        }
+        self.count -= 1;
+        Some(removed)
+    }
+}
+
+/// One IPv6 host commonly has a whole /64 to choose from.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+impl Allowance {
+    /// The connection has shown a credential.
+    pub fn lift(&self) {
+        if !self.is_lifted.swap(true, Relaxed) {
+            self.pool.members.lock().remove(self.network, self.number);
+        }
+    }
+
+    fn is_lifted(&self) -> bool {
+        self.is_lifted.load(Relaxed)
+    }
+
+    /// Counts a request, and says whether to serve it.
+    pub fn admits_request(&self) -> bool {
+        if self.is_lifted() {
+            return true;
+        }
+        let requests = self.requests.fetch_add(1, Relaxed) + 1;
+        if requests >= REQUESTS_PER_CONNECTION {
+            self.spent.cancel();
+        }
+        if requests >= 2 * REQUESTS_PER_CONNECTION {
+            self.dropped.cancel();
+        }
+        !self.dropped.is_cancelled()
+    }
+
+    /// Runs all of the connection's work, and polls it only in its turns for as long as it is anonymous.
+    pub async fn run(&self, connection: impl Future<Output = ()>) {
+        let mut connection = pin!(connection);
+        let has_ended = self.dropped.run_until_cancelled(self.run_in_turns(connection.as_mut())).await;
+        if has_ended == Some(false) {
+            connection.await;
+        }
+    }
+
+    /// Returns whether the connection has ended. If not, it has shown a credential.
+    async fn run_in_turns(&self, mut connection: Pin<&mut impl Future<Output = ()>>) -> bool {
+        let wakeup = Arc::new(Wakeup::default());
+        let waker = Waker::from(wakeup.clone());
+        while !self.is_lifted() {
+            let network_turn = self.network_turn.lock().await;
+            let mut worked = self.pool.turn.lock().await;
+            if *worked >= WORK_BEFORE_REST {
+                tokio::time::sleep(*worked * REST_FACTOR).await;
+                *worked = Duration::ZERO;
+            }
+            self.has_read_this_turn.store(false, Relaxed);
+            let began = thread_cpu_time();
+            let has_ended = connection.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+            if self.is_lifted() {
+                return has_ended;
+            }
+            *worked += thread_cpu_time() - began;
+            if has_ended {
+                return true;
+            }
+            drop((worked, network_turn));
+            wakeup.0.notified().await;
+        }
+        false
+    }
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        self.pool.members.lock().remove(self.network, self.number);
+    }
+}
+
+/// Not the time that has passed, or a busy machine would make every turn look long.
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[derive(Default)]
+struct Wakeup(Notify);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+/// A socket that is read only as far as its connection's allowance goes.
+pub(crate) struct MeteredSocket {
+    pub socket: TcpStream,
+    pub allowance: Arc<Allowance>,
+}
+
+impl AsyncRead for MeteredSocket {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, allowance } = self.get_mut();
+        if allowance.is_lifted() {
+            return Pin::new(socket).poll_read(cx, buf);
+        }
+        if allowance.bytes.load(Relaxed) >= BYTES_PER_CONNECTION {
+            allowance.spent.cancel();
+            return Poll::Pending;
+        }
+        if allowance.has_read_this_turn.load(Relaxed) {
+            // Asks for another turn as soon as there is more to read.
+            if socket.poll_read_ready(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+            return Poll::Pending;
+        }
+        let mut part = ReadBuf::new(buf.initialize_unfilled_to(buf.remaining().min(BYTES_PER_TURN)));
+        ready!(Pin::new(socket).poll_read(cx, &mut part))?;
+        let bytes = part.filled().len();
+        buf.advance(bytes);
+        allowance.bytes.fetch_add(bytes, Relaxed);
+        allowance.has_read_this_turn.store(true, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MeteredSocket {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, buf)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, bufs)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn admit(pool: &Arc<AnonymousPool>, address: &str) -> Arc<Allowance> {
+        pool.admit(address.parse().unwrap())
+    }
+
+    /// Always has more to do, and uses a millisecond of CPU time in each of its turns.
+    async fn busy(allowance: Arc<Allowance>, turns: Arc<AtomicUsize>) {
+        let work = poll_fn(|cx| {
+            let began = thread_cpu_time();
+            while thread_cpu_time() - began < Duration::from_millis(1) {}
+            turns.fetch_add(1, Relaxed);
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        });
+        allowance.run(work).await;
+    }
+
+    #[tokio::test]
+    async fn addresses_share_a_quarter_of_a_core_equally_however_many_connections_they_open() {
+        let (pool, began) = (AnonymousPool::new(100), Instant::now());
+        let [crowded, alone] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
+        for host in 0..50 {
+            tokio::spawn(busy(admit(&pool, &format!("2001:db8::{host}")), crowded.clone()));
+        }
+        tokio::spawn(busy(admit(&pool, "192.0.2.1"), alone.clone()));
+        while alone.load(Relaxed) < 20 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let (crowded, alone) = (crowded.load(Relaxed), alone.load(Relaxed));
+        assert!(crowded <= alone + 2, "{crowded} turns against {alone}");
+        assert!(began.elapsed().as_millis() as usize >= 4 * (crowded + alone - 1));
+    }
+
+    #[test]
+    fn the_address_with_the_most_connections_loses_its_oldest() {
+        let pool = AnonymousPool::new(3);
+        let known = admit(&pool, "192.0.2.2");
+        known.lift();
+        let all = ["192.0.2.1", "192.0.2.2", "192.0.2.2", "192.0.2.3"].map(|address| admit(&pool, address));
+        assert_eq!(all.each_ref().map(|it| it.dropped.is_cancelled()), [false, true, false, false]);
+        assert!(!known.dropped.is_cancelled());
+
+        drop(all);
+        let members = pool.members.lock();
+        assert_eq!((members.count, members.by_network.len()), (0, 0));
+    }
+}
