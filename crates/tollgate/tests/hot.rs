@@ -26,6 +26,7 @@ fn every_scenario_keeps_the_promises() {
         ("early-children", "early_payments"),
         ("conflict-rings", "ring_winners"),
         ("overload", "accepted_to_capacity"),
+        ("hostile-client", "limited_dust_coins_per_s"),
     ] {
         let report = play(scenario);
         assert!(report[figure].as_f64() > Some(0.0), "{report}");

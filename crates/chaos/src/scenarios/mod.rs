@@ -64,6 +64,7 @@ pub const ALL: &[Scenario] = &[
     hot::early_children::SCENARIO,
     hot::rings::SCENARIO,
     hot::overload::SCENARIO,
+    hot::hostile::SCENARIO,
 ];
 
 type Play = fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>;

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
-use tollgate_client::{Endpoint, Timeouts};
-use tollgate_lab::Tally;
+use tollgate_client::Timeouts;
+use tollgate_lab::{Tally, endpoints_of};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_topology::IdRange;
 
@@ -64,6 +64,9 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
         cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
         ..Spec::new(nodes)
     };
+    if let Some(binary) = &args.binary {
+        spec.binary = binary.clone();
+    }
     (scenario.adjust)(&mut spec);
     let mut cluster = LocalCluster::temporary(spec)?;
     if args.keep {
@@ -83,8 +86,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
     cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
     cluster.wait_until_ready().await?;
 
-    let endpoints =
-        cluster.endpoints().iter().map(|url| Endpoint::new(url)).collect::<Result<Vec<_>, _>>()?;
+    let endpoints = endpoints_of(&cluster)?;
     let operator = Operator::new(&endpoints)?;
     let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
     let mut report = Report { scenario: scenario.name, seed: args.seed, coins, ..Report::default() };

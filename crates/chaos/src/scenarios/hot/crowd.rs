@@ -75,9 +75,17 @@ impl Crowd {
     }
 
     pub async fn gather_at(stage: &Stage, nodes: &[usize]) -> Result<Self> {
+        Self::gather_through(stage, nodes.iter().map(|&node| (node, &stage.traffic.endpoints[node]))).await
+    }
+
+    /// Each endpoint comes with its node's number, and may have another token than the load's.
+    pub async fn gather_through(
+        stage: &Stage,
+        endpoints: impl Iterator<Item = (usize, &Endpoint)>,
+    ) -> Result<Self> {
         let ears = Arc::<RwLock<()>>::default();
-        let open = |&node: &usize| Line::open(node, &stage.traffic.endpoints[node], ears.clone());
-        let lines = try_join_all(nodes.iter().map(open)).await?.into();
+        let open = |(node, endpoint)| Line::open(node, endpoint, ears.clone());
+        let lines = try_join_all(endpoints.map(open)).await?.into();
         Ok(Self { witness: stage.witness.clone(), forges: false, lines, turn: Arc::default(), ears })
     }
 

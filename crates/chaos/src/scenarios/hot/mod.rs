@@ -8,6 +8,7 @@ pub mod chain;
 mod coins;
 mod crowd;
 pub mod early_children;
+pub mod hostile;
 pub mod overload;
 pub mod rings;
 pub mod storm;

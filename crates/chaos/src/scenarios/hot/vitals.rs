@@ -32,12 +32,14 @@ impl Vitals {
         Self { looks, _watcher: JoinSet::from_iter([watch]) }
     }
 
-    pub fn report_memory(&self, stage: &mut Stage) {
+    /// Returns whether it stayed within bounds.
+    pub fn report_memory(&self, stage: &mut Stage) -> bool {
         let growth = |node: &Vec<NodeStats>| {
             node.iter().map(|it| it.rss_bytes).max().map(|most| most - node[0].rss_bytes)
         };
         let most_bytes = self.by_node().iter().filter_map(growth).max().unwrap_or(0);
         stage.report.at_most("memory_growth_mib", (most_bytes >> 20) as f64, MOST_GROWTH_MIB);
+        (most_bytes >> 20) as f64 <= MOST_GROWTH_MIB
     }
 
     pub fn report_leaders(&self, stage: &mut Stage) {

@@ -1,0 +1,95 @@
+//! Clients that try to stop the cluster: first with no token, and then with one.
+//!
+//! The cluster has TLS and credentials. The attacks come one after another, and grow with `--hot-rate`. Other clients
+//! must lose no payment, and should hardly notice.
+
+mod payer;
+mod strangers;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tollgate_client::{Client, Endpoint};
+
+use self::strangers::{Attack, Strangers};
+use super::bystanders::{Bystanders, Figures};
+use super::coins::HotSlot;
+use super::crowd::Crowd;
+use super::vitals::Vitals;
+use super::{Pace, Scenario, scenario};
+use crate::check::Promise;
+use crate::stage::Stage;
+
+pub const SCENARIO: Scenario = Scenario {
+    adjust: |spec| spec.secure = true,
+    ..scenario("hostile-client", "Attack the public port with no token, and the ledger with one", |stage| {
+        Box::pin(play(stage))
+    })
+};
+
+const FLOOD: Figures = [Some("flood_bystanders_p99_ms"), Some("flood_hot_shard_bystanders_p99_ms")];
+const UNREAD: Figures = [Some("unread_bystanders_p99_ms"), Some("unread_hot_shard_bystanders_p99_ms")];
+const CHILDREN: Figures = [Some("children_bystanders_p99_ms"), Some("children_hot_shard_bystanders_p99_ms")];
+const DUST: Figures = [Some("dust_bystanders_p99_ms"), Some("dust_hot_shard_bystanders_p99_ms")];
+
+/// So high that it never applies. The ledger must bear these attacks without a rate limit's help.
+const NO_LIMIT: [&str; 2] = ["--rate-limit", "1000000000"];
+
+async fn play(stage: &mut Stage) -> Result<()> {
+    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
+    let metrics_token = issue(stage, "monitor", &["--scope", "metrics"])?;
+    let unread = Attack::unread(&issue(stage, "hoarder", &[])?);
+    let (limited, unlimited) =
+        (payer(stage, "limited", &[]).await?, payer(stage, "unlimited", &NO_LIMIT).await?);
+    let time = Duration::from_secs(Pace::of(stage).briefly().seconds);
+    let (strangers, nodes) = (Strangers::new(stage)?, stage.running());
+    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+
+    let floods = Attack::floods(&metrics_token);
+    let per_node = floods.len().max(stage.hot_rate as usize / 400);
+    stage.fault(format_args!("floods on {per_node} connections to each node"));
+    bystanders.during(FLOOD, strangers.attack(&nodes, &floods, per_node, time)).await?;
+
+    let (connections, vitals) = (stage.hot_rate as usize / 50, Vitals::watch(stage).await);
+    stage.fault(format_args!("{connections} connections to one node that read no responses"));
+    bystanders.during(UNREAD, strangers.attack(&nodes[..1], &unread, connections, time)).await?;
+    if !vitals.report_memory(stage) {
+        stage.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
+    }
+    drop(vitals);
+
+    let family = payer::Family::prepare(stage, &crowd, &mut slot).await?;
+    stage.fault("children that each wait for 2,048 parents");
+    bystanders.during(CHILDREN, family.send(&unlimited)).await?;
+
+    let purses = slot.coins(&crowd, 2, 1 << 40).await?;
+    bystanders.during(DUST, payer::outrun_rate_limit(stage, &limited, purses[0], time)).await;
+    bystanders.during(DUST, payer::crowd_one_slot(stage, &unlimited, purses[1])).await?;
+
+    let (tally, _) = bystanders.report(stage).await?;
+    stage.demand_no_failed_payments(&tally);
+    // A full node rightly refuses other clients too, so this comes after the load.
+    payer::overfill_a_node(stage, &crowd).await
+}
+
+/// As an operator would, so that the token gets the defaults.
+fn issue(stage: &Stage, name: &str, flags: &[&str]) -> Result<String> {
+    let output = stage.cluster.command().args(["credential", "issue", name]).args(flags).output()?;
+    ensure!(output.status.success(), "no token for {name}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().into())
+}
+
+/// A client with a new token of its own.
+async fn payer(stage: &mut Stage, name: &str, flags: &[&str]) -> Result<Crowd> {
+    let token = issue(stage, name, flags)?;
+    let endpoints = stage.traffic.endpoints.iter().map(|endpoint| endpoint.clone().with_token(&token));
+    let endpoints: Vec<Endpoint> = endpoints.collect::<Result<_, _>>()?;
+    for endpoint in &endpoints {
+        let is_unknown = async |_: &Stage| {
+            let client = Client::new([endpoint.clone()]).expect("there is an endpoint");
+            client.ledger().await.err().map(|error| format!("{endpoint} says to {name}: {error}"))
+        };
+        stage.wait_until(is_unknown).await?;
+    }
+    Crowd::gather_through(stage, endpoints.iter().enumerate()).await.context("opening the attacker's streams")
+}
