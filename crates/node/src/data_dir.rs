@@ -11,7 +11,7 @@ use crate::{config::Config, process};
 /// The data directory that `init` stamps, in a founder's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const IDENTITY: &str = "identity";
 const VIEW: &str = "view";
 
