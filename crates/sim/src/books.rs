@@ -115,7 +115,7 @@ impl Books {
         self.accepted.get(&id).is_some_and(|(moment, _)| *moment <= by)
     }
 
-    fn was_spent(&self, coin: CoinId, by: Moment) -> bool {
+    pub fn was_spent(&self, coin: CoinId, by: Moment) -> bool {
         self.spenders.get(&coin).is_some_and(|spender| self.was_accepted(*spender, by))
     }
 

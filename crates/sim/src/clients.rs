@@ -20,6 +20,8 @@ pub struct Clients {
     /// Also those who were told to retry a payment whose parent has not come, and may never.
     pub dormant: Vec<Question<Payment>>,
     pub calls: BTreeMap<u64, Call>,
+    /// How many answers have blamed a missing majority.
+    pub told_no_majority: u64,
     last_tag: u64,
 }
 
@@ -54,12 +56,13 @@ impl World {
             return self.clients.dormant.push(question);
         }
         match self.any_running() {
-            Some(server) => self.call(server, question),
+            Some(server) => _ = self.call(server, question),
             None => self.ask_again(question, Duration::ZERO),
         }
     }
 
-    pub fn call(&mut self, server: usize, question: Question<Payment>) {
+    /// Returns the key of the call.
+    pub fn call(&mut self, server: usize, question: Question<Payment>) -> u64 {
         if let Question::Submit(payment) = &question {
             self.books.note_submission(payment);
         }
@@ -71,6 +74,7 @@ impl World {
             .calls
             .insert(tag, Call { question: question.clone(), server, asked: self.books.moment() });
         self.feed(server, lane_key, Input::Question(tag, question));
+        tag
     }
 
     pub fn answered(&mut self, tag: u64, answer: Answer) {
@@ -80,6 +84,7 @@ impl World {
         tracing::debug!(tag, ?question, ?answer, "answered");
         assert!(self.books.allow(&question, asked, answer), "{answer:?} is a wrong answer to {question:?}");
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
+        self.clients.told_no_majority += u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
 
         match (answer, &question) {
             (Answer::Submit(Verdict::Accepted), Question::Submit(payment)) if self.is_stormy => {

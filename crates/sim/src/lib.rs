@@ -6,7 +6,8 @@
 //! - `mix` draws the kind of run, and `script` plays it; `attacks` are scripts for what chance does not find;
 //! - `server`, `network`, `disk` and `clock` stand in for the machines;
 //! - `workload` and `clients` ask, `faults` and `ambush` break things, and `operator` reshapes the cluster;
-//! - `books` judges every answer, `chronicle` every replica, and `claims` how long claims last.
+//! - `books` judges every answer, `chronicle` every replica, `claims` how long claims last, and `starvation`
+//!   how long rivals can keep a coin from its owner.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
@@ -28,6 +29,7 @@ mod operator;
 mod report;
 mod script;
 mod server;
+mod starvation;
 mod workload;
 mod world;
 mod zone_loss;

@@ -50,9 +50,10 @@ impl World {
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         self.cuts.clear();
-        self.wait_for(REPAIRS_END_WITHIN, |world| {
-            world.no_claims().and_then(|()| world.every_group_whole())
-        })?;
+        let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_whole());
+        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.contest_coins();
+        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.audit();
         Some(())
     }

@@ -23,10 +23,21 @@ const EPISODES: &[Episode] = &[
     Workload::chain,
     Workload::orphan,
     Workload::misstate,
+    Workload::resend_eagerly,
+    Workload::doomed_rivals,
     Workload::replay,
     Workload::spend_again,
     Workload::look_up,
 ];
+
+/// Payments that all want the same coins.
+pub struct Contest {
+    pub coins: Vec<Input>,
+    /// Each wants one of the coins, and has another input that it can never take.
+    pub doomed: Vec<Payment>,
+    /// Each wants all of the coins.
+    pub valid: Vec<Payment>,
+}
 
 pub struct Workload {
     dice: Dice,
@@ -145,10 +156,7 @@ impl Workload {
     /// A child whose parent is never sent. It must not keep its other input from a later payment.
     fn orphan(&mut self) -> Option<Vec<Planned>> {
         let own = self.take(1)?[0];
-        let outputs = self.share_out(100, 1);
-        let nonce = self.dice.bits();
-        let parent = Draft::mint(nonce, outputs).seal().expect("a mint is valid");
-        let mut inputs = vec![parent.spend(0), own];
+        let mut inputs = vec![self.unborn_coin(), own];
         self.dice.shuffle(&mut inputs);
         self.purse.push(own);
         Some(vec![submit(self.transfer(inputs))])
@@ -158,13 +166,74 @@ impl Workload {
         let count = self.dice.number(1..=3);
         let mut inputs = self.take(count)?;
         self.purse.extend(&inputs);
-        let lie = &mut inputs[self.dice.number(0..=count - 1)];
-        match self.dice.number(0..=2) {
-            0 => lie.owner.0[31] ^= 1,
-            1 => lie.amount = Amount::new(lie.amount.get() + 1)?,
-            _ => lie.coin.index += 100,
-        }
+        let lie = self.dice.number(0..=count - 1);
+        inputs[lie] = self.misstated(inputs[lie]);
         Some(vec![submit(self.transfer(inputs))])
+    }
+
+    /// The clients of some other episode send their copies without waiting for answers.
+    fn resend_eagerly(&mut self) -> Option<Vec<Planned>> {
+        let episode = self.dice.pick(&[Self::pay as Episode, Self::orphan, Self::ring]);
+        let (plan, gap, copies) = (episode(self)?, self.dice.millis(2.0..=500.0), self.dice.pick(&[3, 6, 12]));
+        let copy = |n: u32| plan.iter().map(move |(delay, question)| (*delay + gap * n, question.clone()));
+        Some((0..copies).flat_map(copy).collect())
+    }
+
+    fn doomed_rivals(&mut self) -> Option<Vec<Planned>> {
+        // Most of these are spent. A rival that wins with one that is not does no harm.
+        let used: Vec<Input> = self.earlier_payment()?.inputs().collect();
+        let coins = self.take(3)?;
+        self.purse.push(coins[2]);
+        let Contest { doomed, valid, .. } = self.contest(coins, &used, 8);
+        let spread = self.dice.millis(1.0..=3000.0);
+        let payments = doomed.into_iter().chain(valid);
+        Some(payments.map(|payment| (self.dice.up_to(spread), Question::Submit(payment))).collect())
+    }
+
+    /// For one to three of the unspent coins, if there are enough.
+    pub fn contest_for(&mut self, mut unspent: Vec<Input>, spent: &[Input]) -> Option<Contest> {
+        self.dice.shuffle(&mut unspent);
+        unspent.truncate(self.dice.number(2..=4));
+        (unspent.len() >= 2).then(|| self.contest(unspent, spent, 100))
+    }
+
+    /// The last of the coins is not contested, but is there to be misstated.
+    fn contest(&mut self, mut coins: Vec<Input>, spent: &[Input], most_doomed: usize) -> Contest {
+        let (other, kinds) = (coins.pop().expect("there are two or more"), self.dice.menu(&[0, 1, 2]));
+        let mut doomed = Vec::new();
+        for _ in 0..self.dice.pick(&[1, 3, most_doomed]) {
+            let flaw = match (self.dice.pick(&kinds), self.dice.try_pick(spent)) {
+                (0, Some(spent)) => spent,
+                (1, _) => self.misstated(other),
+                _ => self.unborn_coin(),
+            };
+            let mut inputs = vec![self.dice.pick(&coins), flaw];
+            self.dice.shuffle(&mut inputs);
+            // The lowest ID of several, in case that buys priority.
+            doomed.extend((0..4).map(|_| self.transfer(inputs.clone())).min_by_key(Payment::id));
+        }
+        let spend = |_| {
+            let mut inputs = coins.clone();
+            self.dice.shuffle(&mut inputs);
+            self.transfer(inputs)
+        };
+        let valid = (0..coins.len()).map(spend).collect();
+        Contest { coins, doomed, valid }
+    }
+
+    /// Its parent is never sent.
+    fn unborn_coin(&mut self) -> Input {
+        let (nonce, outputs) = (self.dice.bits(), self.share_out(100, 1));
+        Draft::mint(nonce, outputs).seal().expect("a mint is valid").spend(0)
+    }
+
+    fn misstated(&mut self, mut input: Input) -> Input {
+        match self.dice.number(0..=2) {
+            0 => input.owner.0[31] ^= 1,
+            1 => input.amount = Amount::new(input.amount.get() + 1).expect("it is positive"),
+            _ => input.coin.index += 100,
+        }
+        input
     }
 
     fn replay(&mut self) -> Option<Vec<Planned>> {

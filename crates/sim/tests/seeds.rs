@@ -45,6 +45,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "resolver: settled",
     "restart: a group born again",
     "restart: a snapshot was in place, and the old log not yet cleared",
+    "script: a coin was spent amid doomed rivals",
     "snapshot: abandoned",
     "snapshot: replaced a state",
     "snapshot: turned to another lender",

@@ -1,0 +1,56 @@
+//! On a healthy cluster, a valid spend of a coin is decided within 10 s, whatever rivals are sent meanwhile.
+//!
+//! `claims` asks how long a claim lasts once its clients have gone. Here they stay, and the time that counts is how
+//! long the owner cannot use the coin.
+
+use std::time::Duration;
+
+use tollgate_payment::{Input, Payment, Question};
+
+use crate::workload::Contest;
+use crate::world::World;
+
+const DECIDED_WITHIN: Duration = Duration::from_secs(10);
+/// The longest delay that comes with a `retry`, short of a full ledger.
+const POLITE_DELAY: Duration = Duration::from_millis(200);
+
+impl World {
+    /// # Panics
+    /// If the owner waits for too long, or anybody is told that a shard has no majority.
+    pub fn contest_coins(&mut self) {
+        // Nobody asks again unless this script does.
+        self.clients.hushed = true;
+        let (spent, unspent): (Vec<_>, Vec<_>) = self.books.coins().partition(|(_, is_spent)| *is_spent);
+        let [spent, unspent]: [Vec<Input>; 2] =
+            [spent, unspent].map(|coins| coins.into_iter().map(|(coin, _)| coin).collect());
+        let Some(Contest { coins, doomed, valid }) = self.workload.contest_for(unspent, &spent) else { return };
+
+        let (gap, is_eager) = (self.dice.millis(5.0..=300.0), self.dice.chance(0.3));
+        let owner_starts = self.agenda.now() + self.dice.millis(50.0..=2_500.0);
+        let (told_no_majority, mut next_try, mut calls) = (self.clients.told_no_majority, owner_starts, Vec::new());
+        while !self.books.was_spent(coins[0].coin, self.books.moment()) {
+            let now = self.agenda.now();
+            if now >= owner_starts + DECIDED_WITHIN {
+                self.fail(&format!("doomed rivals kept {} from its owner for {DECIDED_WITHIN:?}", coins[0].coin));
+            }
+            let rival = self.dice.try_pick(&doomed).expect("there is at least one");
+            self.submit_anywhere(rival);
+            if !is_eager && calls.iter().any(|call| self.clients.calls.contains_key(call)) {
+                next_try = now + POLITE_DELAY;
+            } else if now >= next_try {
+                calls = valid.iter().map(|payment| self.submit_anywhere(payment.clone())).collect();
+            }
+            self.run_until(now + gap);
+        }
+        while !self.clients.calls.is_empty() {
+            self.run_until(self.agenda.now() + POLITE_DELAY);
+        }
+        assert_eq!(self.clients.told_no_majority, told_no_majority, "a healthy cluster answered `no_majority`");
+        self.note("script: a coin was spent amid doomed rivals");
+    }
+
+    fn submit_anywhere(&mut self, payment: Payment) -> u64 {
+        let server = self.any_running().expect("the cluster is healthy");
+        self.call(server, Question::Submit(payment))
+    }
+}
