@@ -24,7 +24,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "A coin on {{ $labels.instance }} has been claimed for {{ $value | humanizeDuration }}."
+          summary: "A coin on {{ $labels.instance }} has been unavailable for {{ $value | humanizeDuration }}."
 
       - alert: TollgateLedgerFull
         expr: sum(rate(tollgate_answers_total{reason="ledger_full"}[1m])) > 0

@@ -8,6 +8,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
+- [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had blessed the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.

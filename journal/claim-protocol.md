@@ -35,7 +35,8 @@ is what removes the coordinator. With `follow` placement half of retail payments
   That too costs an Abort for half of a storm's rivals, although the holder is usually accepted milliseconds later.
   Now it waits 200 ms first. A real ring pays those 200 ms once or twice.
 - **"Wait empty-handed" is just a claim.** The next attempt claims the contested coin first and alone. No message for
-  watching a coin was needed.
+  watching a coin was needed. This, and priority for the lower ID, let doomed payments starve valid ones: see
+  [starvation.md](starvation.md).
 - **One claim for each input.** A claim for several coins would save bytes for payments with two inputs on one remote
   shard, which is rare in a large cluster, and would have to be divided by a split.
 - **Settle names only the coin, and Release only coin and ticket.** Tickets are unique, and a coin that an accepted

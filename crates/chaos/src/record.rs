@@ -57,6 +57,8 @@ pub enum Entry {
     Closing(Micros),
     /// The run got to its end.
     End,
+    /// This payment states a wrong amount for this input, on purpose.
+    Misstated(Tag, Coin),
 }
 
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.

@@ -6,7 +6,7 @@
 use std::hint::black_box;
 
 use tollgate_lane::Message;
-use tollgate_ledger::{Op, Request, Requester, Ticket, Write};
+use tollgate_ledger::{Op, Request, Requester, Ticket, Waiting, Write};
 use tollgate_mesh::frame::{self, Header, Kind};
 use tollgate_topology::{ClientId, GroupId, NodeId};
 
@@ -14,7 +14,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let commit = |signed: tollgate_payment::SignedPayment| {
         let write =
             Write::Commit { payment: signed.into_payment(), ticket: Ticket::default(), claimed: vec![0] };
-        Request { call: 1, client: ClientId(1), empty_handed: false, op: Op::Write(write) }
+        Request { call: 1, client: ClientId(1), waiting: Waiting::default(), op: Op::Write(write) }
     };
     let (group, from) =
         (GroupId::shard(0, 0), Requester { node: NodeId(1), lane: 0, validator: 1, via: None });

@@ -12,5 +12,5 @@ mod shard;
 
 pub use book::{Audit, Book};
 pub use desk::{Stale, Stats, Tuning};
-pub use protocol::{Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write};
+pub use protocol::{Obstacle, Op, Read, Reply, Request, Requester, Ticket, Waiting, Write};
 pub use shard::{OldClaim, Shard};

@@ -45,6 +45,8 @@ pub enum Read {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Op {
     Write(Write),
+    /// Screens a Claim or a Commit, and never logs it. `Granted` says that nothing but a holder stands in its way.
+    DryRun(Write),
     Read(Read),
 }
 
@@ -83,7 +85,7 @@ impl Op {
     /// The prefix of the ID whose shard this is for.
     pub fn prefix(&self) -> u32 {
         match self {
-            Self::Write(write) => write.address().map_or(0, |id| id.prefix()),
+            Self::Write(write) | Self::DryRun(write) => write.address().map_or(0, |id| id.prefix()),
             Self::Read(read) => read.address().prefix(),
         }
     }
@@ -91,7 +93,7 @@ impl Op {
     /// Roughly.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Write(write) => write.size_bytes(),
+            Self::Write(write) | Self::DryRun(write) => write.size_bytes(),
             Self::Read(_) => size_of::<Read>(),
         }
     }
@@ -106,9 +108,25 @@ pub struct Request {
     /// Comes back with the reply.
     pub call: u64,
     pub client: ClientId,
+    pub waiting: Waiting,
+    pub op: Op,
+}
+
+/// What decides how long a write may wait for a coin or a parent, and who goes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Waiting {
     /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
     pub empty_handed: bool,
-    pub op: Op,
+    /// The submission's first ticket, if this attempt has passed a dry run. The lower goes first.
+    pub seniority: Option<Ticket>,
+    /// After this the validator could no longer tell its client what the write waited for.
+    pub limit_ms: u16,
+}
+
+impl Default for Waiting {
+    fn default() -> Self {
+        Self { empty_handed: true, seniority: None, limit_ms: u16::MAX }
+    }
 }
 
 /// One start of one validator, which is where replies go.
@@ -123,7 +141,7 @@ pub struct Requester {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// To a Claim.
+    /// To a Claim, or to a dry run.
     Granted,
     /// The payment is accepted, by this attempt or another.
     Accepted,
@@ -159,6 +177,8 @@ pub enum Obstacle {
     Held {
         holder: PaymentId,
     },
+    /// Others want the coin too, so the payment must pass a new dry run before it may ask for it.
+    Contested,
     ParentUnseen,
 }
 

@@ -70,7 +70,7 @@ impl<H: History> Shard<H> {
     pub fn take(&mut self, now: Now, from: Requester, requests: Vec<Request>) -> Result<(), Vec<Request>> {
         let Some(desk) = &mut self.desk else { return Err(requests) };
         self.book.warm_inputs(requests.iter().filter_map(|request| match &request.op {
-            Op::Write(write) => Some(write),
+            Op::Write(write) | Op::DryRun(write) => Some(write),
             Op::Read(_) => None,
         }));
         for request in requests {
@@ -145,7 +145,8 @@ impl<H: History> Shard<H> {
             }
         }
         // A follower may be looking at a claim that its group got rid of long ago.
-        self.stats.oldest_claim = if self.desk.is_some() { oldest } else { Duration::ZERO };
+        self.stats.oldest_claim =
+            self.desk.as_mut().map_or(Duration::ZERO, |desk| oldest.max(desk.longest_wait(now)));
         self.stats.longest_claim = self.stats.longest_claim.max(self.stats.oldest_claim);
         self.desk.iter().for_each(|desk| desk.omit_resolved(&mut stale));
         stale.sort_unstable();

@@ -1,5 +1,7 @@
 //! One shard's rules, told as short stories. The simulator tells the long ones.
 
+#[path = "shard/contest.rs"]
+mod contest;
 #[path = "shard/full.rs"]
 mod full;
 mod support;
@@ -47,7 +49,9 @@ fn a_coin_is_held_until_its_last_ticket_is_released() {
     let mut leader = Leader::new();
     let coin = leader.mint(1);
     assert_eq!(leader.call(claim(&pay(coin, 0), 2)), Some(Reply::Granted));
-    assert_eq!(leader.call(claim(&pay(coin, 0), 3)), Some(Reply::Granted));
+    let second = leader.send_with(claim(&pay(coin, 0), 3), contest::after_dry_run(3));
+    leader.round();
+    assert_eq!(leader.reply(second), Some(Reply::Granted));
     let rival = leader.send(commit(&pay(coin, 1), 4), true);
 
     leader.call(release(coin, 2));
@@ -88,21 +92,6 @@ fn of_a_thousand_rivals_one_enters_the_log() {
         assert_eq!(leader.reply(loser), refused(Obstacle::Spent { spender: Some(pay(coin, 0).id()) }));
     }
     assert_eq!(leader.shard.stats().writes, 2);
-}
-
-#[test]
-fn only_the_lower_id_waits_for_a_coin_while_it_holds_others() {
-    let mut leader = Leader::new();
-    let coin = leader.mint(1);
-    let mut rivals = [0, 1, 2].map(|nonce| pay(coin, nonce));
-    rivals.sort_by_key(|payment| payment.id());
-    let [lower, holder, higher] = &rivals;
-    leader.call(claim(holder, 2));
-
-    let (waits, gives_way) = (leader.send(claim(lower, 3), false), leader.send(claim(higher, 4), false));
-    leader.wait(500);
-    assert_eq!(leader.reply(waits), None);
-    assert_eq!(leader.reply(gives_way), refused(Obstacle::Held { holder: holder.id() }));
 }
 
 #[test]

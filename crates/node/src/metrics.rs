@@ -172,7 +172,7 @@ impl Snapshot {
         )?;
         page.seconds(
             "oldest_claim_seconds",
-            "Age of the oldest claim",
+            "Longest time for which a coin has now been claimed or waited for",
             self.longest_s(|it| it.shard.oldest_claim),
         )
     }

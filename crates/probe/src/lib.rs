@@ -34,6 +34,8 @@ pub enum Bug {
     NoFloor,
     /// A repeated Commit creates the outputs again.
     Recreate,
+    /// A contested coin goes to any attempt, with no dry run.
+    TrustRivals,
     /// A log write counts as done before it is synced.
     AckBeforeSync,
     /// A leader answers a read without hearing from a quorum.
@@ -55,12 +57,13 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 14] = [
+    pub const ALL: [(&str, Bug); 15] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
         ("no-floor", Bug::NoFloor),
         ("recreate", Bug::Recreate),
+        ("trust-rivals", Bug::TrustRivals),
         ("ack-before-sync", Bug::AckBeforeSync),
         ("read-without-quorum", Bug::ReadWithoutQuorum),
         ("history-ahead", Bug::HistoryAhead),

@@ -84,7 +84,8 @@ impl World {
         tracing::debug!(tag, ?question, ?answer, "answered");
         assert!(self.books.allow(&question, asked, answer), "{answer:?} is a wrong answer to {question:?}");
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
-        self.clients.told_no_majority += u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
+        self.clients.told_no_majority +=
+            u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
 
         match (answer, &question) {
             (Answer::Submit(Verdict::Accepted), Question::Submit(payment)) if self.is_stormy => {

@@ -264,6 +264,7 @@ fn step_of(message: &Message) -> Option<&'static str> {
             Op::Write(Write::Abort { .. }) => "send an abort",
             Op::Write(Write::Release { .. }) => "send a release",
             Op::Write(_) => "send a settle",
+            Op::DryRun(_) => "send a dry run",
             Op::Read(_) => "send a read",
         }),
         Message::Replies { .. } => Some("reply to a validator"),

@@ -23,15 +23,21 @@ impl World {
         let (spent, unspent): (Vec<_>, Vec<_>) = self.books.coins().partition(|(_, is_spent)| *is_spent);
         let [spent, unspent]: [Vec<Input>; 2] =
             [spent, unspent].map(|coins| coins.into_iter().map(|(coin, _)| coin).collect());
-        let Some(Contest { coins, doomed, valid }) = self.workload.contest_for(unspent, &spent) else { return };
+        let Some(Contest { coins, doomed, valid }) = self.workload.contest_for(unspent, &spent) else {
+            return;
+        };
 
         let (gap, is_eager) = (self.dice.millis(5.0..=300.0), self.dice.chance(0.3));
         let owner_starts = self.agenda.now() + self.dice.millis(50.0..=2_500.0);
-        let (told_no_majority, mut next_try, mut calls) = (self.clients.told_no_majority, owner_starts, Vec::new());
+        let (told_no_majority, mut next_try, mut calls) =
+            (self.clients.told_no_majority, owner_starts, Vec::new());
         while !self.books.was_spent(coins[0].coin, self.books.moment()) {
             let now = self.agenda.now();
             if now >= owner_starts + DECIDED_WITHIN {
-                self.fail(&format!("doomed rivals kept {} from its owner for {DECIDED_WITHIN:?}", coins[0].coin));
+                self.fail(&format!(
+                    "doomed rivals kept {} from its owner for {DECIDED_WITHIN:?}",
+                    coins[0].coin
+                ));
             }
             let rival = self.dice.try_pick(&doomed).expect("there is at least one");
             self.submit_anywhere(rival);
@@ -45,7 +51,10 @@ impl World {
         while !self.clients.calls.is_empty() {
             self.run_until(self.agenda.now() + POLITE_DELAY);
         }
-        assert_eq!(self.clients.told_no_majority, told_no_majority, "a healthy cluster answered `no_majority`");
+        assert_eq!(
+            self.clients.told_no_majority, told_no_majority,
+            "a healthy cluster answered `no_majority`"
+        );
         self.note("script: a coin was spent amid doomed rivals");
     }
 

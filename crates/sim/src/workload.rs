@@ -174,7 +174,8 @@ impl Workload {
     /// The clients of some other episode send their copies without waiting for answers.
     fn resend_eagerly(&mut self) -> Option<Vec<Planned>> {
         let episode = self.dice.pick(&[Self::pay as Episode, Self::orphan, Self::ring]);
-        let (plan, gap, copies) = (episode(self)?, self.dice.millis(2.0..=500.0), self.dice.pick(&[3, 6, 12]));
+        let (plan, gap, copies) =
+            (episode(self)?, self.dice.millis(2.0..=500.0), self.dice.pick(&[3, 6, 12]));
         let copy = |n: u32| plan.iter().map(move |(delay, question)| (*delay + gap * n, question.clone()));
         Some((0..copies).flat_map(copy).collect())
     }

@@ -25,6 +25,7 @@ fn every_scenario_keeps_the_promises() {
         ("sweep-siblings", "siblings_per_s"),
         ("early-children", "early_payments"),
         ("conflict-rings", "ring_winners"),
+        ("starvation", "valid_spends"),
         ("overload", "accepted_to_capacity"),
         ("hostile-client", "limited_dust_coins_per_s"),
     ] {

@@ -4,10 +4,15 @@
 //! is so if Commit was never sent for the ticket, if the home says that the ticket is dead, or if the home
 //! shows that the payment can never be accepted. Any other refusal proves nothing, since a delayed copy of
 //! the Commit may still land; then we ask the home to abort first.
+//!
+//! The first ticket goes straight to its claims. Each later one begins with a **dry run** of all its writes, holding
+//! nothing, so that a payment which cannot be accepted learns so without keeping a coin from one that can.
 
 use smallvec::SmallVec;
 use tollgate_ledger::{Obstacle, Op, Read, Reply, Ticket, Write};
-use tollgate_payment::{CoinId, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict};
+use tollgate_payment::{
+    CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
+};
 use tollgate_probe::{Bug, planted, reached};
 
 /// What an attempt needs from around it.
@@ -22,7 +27,15 @@ pub trait World {
 /// Which request a reply is to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Call {
-    Claim { ticket: Ticket, input: u16 },
+    /// Of an input's Claim, or with no input, of the Commit.
+    DryRun {
+        ticket: Ticket,
+        input: Option<u16>,
+    },
+    Claim {
+        ticket: Ticket,
+        input: u16,
+    },
     Commit(Ticket),
     Abort(Ticket),
     Read,
@@ -31,7 +44,7 @@ pub enum Call {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
     /// Deliver this until it is answered or no longer [wanted](Attempt::wants).
-    Ask { call: Call, op: Op, empty_handed: bool },
+    Ask { call: Call, op: Op, empty_handed: bool, seniority: Option<Ticket> },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
     /// Another payment spent this coin.
@@ -44,18 +57,21 @@ pub enum Effect {
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
+    /// The first ticket, once that has been given up. It is the payment's place in line for a contested coin.
+    seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
-    /// Claims that are asked for and not yet granted.
+    /// Claims, or their dry runs, that are asked for and not yet granted.
     awaited: u16,
     stage: Stage,
-    /// What to blame if the time runs out.
-    delay: RetryReason,
+    /// It has lost time waiting for another payment's claim.
+    met_holder: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Hold {
     /// The Commit will take it.
     AtHome,
+    InDryRun,
     Wanted,
     Asked,
     Granted,
@@ -63,6 +79,9 @@ enum Hold {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Stage {
+    DryRun {
+        home_passed: bool,
+    },
     Claiming,
     Committing,
     Aborting(Next),
@@ -74,17 +93,24 @@ enum Stage {
 /// What follows letting go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Next {
-    /// Take a new ticket. If an input is named, claim it first and alone, so as to wait for it empty-handed.
-    Again(Option<u16>),
+    /// Take a new ticket, and begin with a dry run.
+    Again,
     Confirm(u16),
     Answer(Verdict),
 }
 
 impl Attempt {
     pub fn begin(payment: Payment, world: &mut impl World) -> Self {
-        let (ticket, inputs, delay) = (Ticket::default(), SmallVec::new(), RetryReason::NoMajority);
-        let mut attempt = Self { payment, ticket, inputs, awaited: 0, stage: Stage::Claiming, delay };
-        attempt.start(None, world);
+        let home = payment.id();
+        let hold = |input: Input| match world.together(&input.coin.payment, &home) {
+            true => Hold::AtHome,
+            false => Hold::Wanted,
+        };
+        let (inputs, stage) = (payment.inputs().map(hold).collect(), Stage::Claiming);
+        let ticket = world.ticket();
+        let mut attempt =
+            Self { payment, ticket, seniority: None, inputs, awaited: 0, stage, met_holder: false };
+        attempt.advance(world);
         attempt
     }
 
@@ -95,6 +121,10 @@ impl Attempt {
     /// Whether the call is still worth sending.
     pub fn wants(&self, call: Call) -> bool {
         match (call, self.stage) {
+            (Call::DryRun { ticket, input }, Stage::DryRun { home_passed }) => {
+                let is_open = |input: u16| self.inputs[usize::from(input)] == Hold::InDryRun;
+                ticket == self.ticket && input.map_or(!home_passed, is_open)
+            }
             (Call::Claim { ticket, input }, Stage::Claiming) => {
                 ticket == self.ticket && self.inputs[usize::from(input)] == Hold::Asked
             }
@@ -112,16 +142,24 @@ impl Attempt {
             return;
         }
         match (call, reply, self.stage) {
+            (Call::DryRun { input, .. }, Reply::Granted, _) => self.passed(input, world),
             (Call::Claim { input, .. }, Reply::Granted, _) => self.granted(input, world),
             (_, Reply::Accepted, _) => self.accepted(world),
-            (Call::Claim { input, .. }, Reply::Refused { obstacle, .. }, _) => {
+            (
+                Call::Claim { input, .. } | Call::DryRun { input: Some(input), .. },
+                Reply::Refused { obstacle, .. },
+                _,
+            )
+            | (Call::DryRun { input: None, .. }, Reply::Refused { input, obstacle }, _) => {
                 let next = match obstacle {
                     Obstacle::Spent { spender: None } => Next::Confirm(input),
                     _ => self.facing(input, obstacle, world),
                 };
                 self.let_go(next, world);
             }
-            (Call::Claim { .. }, Reply::Busy(reason), _) => self.let_go(retry(reason), world),
+            (Call::Claim { .. } | Call::DryRun { .. }, Reply::Busy(reason), _) => {
+                self.let_go(retry(reason), world)
+            }
             (Call::Commit(_), Reply::Refused { input, obstacle }, _) => {
                 match self.facing(input, obstacle, world) {
                     next if obstacle.is_final() => self.let_go(next, world),
@@ -129,9 +167,9 @@ impl Attempt {
                 }
             }
             (Call::Commit(_), Reply::Busy(reason), _) => self.abort(retry(reason), world),
-            (Call::Commit(_), Reply::Dead { .. }, _) => {
+            (Call::Commit(_) | Call::DryRun { .. }, Reply::Dead { .. }, _) => {
                 reached("attempt: the ticket was dead");
-                self.let_go(Next::Again(None), world);
+                self.let_go(Next::Again, world);
             }
             (Call::Abort(_), Reply::Dead { .. }, Stage::Aborting(next)) => self.let_go(next, world),
             (Call::Read, Reply::NotFound, Stage::Confirming(input)) => {
@@ -144,30 +182,50 @@ impl Attempt {
     }
 
     /// Ends the attempt with the outcome open. Claims that may yet be committed are left to the resolver.
-    pub fn give_up(&mut self, world: &mut impl World) {
+    pub fn give_up(&mut self, reason: RetryReason, world: &mut impl World) {
+        let reason = match reason {
+            RetryReason::Overloaded if self.met_holder => RetryReason::InputHeld,
+            reason => reason,
+        };
         match self.stage {
-            Stage::Claiming => self.let_go(retry(self.delay), world),
+            Stage::DryRun { .. } | Stage::Claiming => self.let_go(retry(reason), world),
             Stage::Aborting(Next::Answer(verdict)) => self.end(verdict, world),
             Stage::Over => {}
-            _ => self.end(deferred(self.delay), world),
+            _ => self.end(deferred(reason), world),
         }
     }
 
-    fn start(&mut self, first: Option<u16>, world: &mut impl World) {
-        let home = self.payment.id();
-        let hold = |input: tollgate_payment::Input| match world.together(&input.coin.payment, &home) {
-            true => Hold::AtHome,
-            false => Hold::Wanted,
-        };
-        self.inputs = self.payment.inputs().map(hold).collect();
-        (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, Stage::Claiming);
-        match first {
-            Some(input) => self.claim(input, true, world),
-            None => self.advance(world),
+    fn start_again(&mut self, world: &mut impl World) {
+        self.seniority.get_or_insert(self.ticket);
+        let (ticket, count) = (world.ticket(), self.payment.input_count());
+        (self.ticket, self.awaited, self.stage) = (ticket, count, Stage::DryRun { home_passed: false });
+        self.inputs.fill(Hold::InDryRun);
+        for input in 0..count {
+            self.ask(
+                Call::DryRun { ticket, input: Some(input) },
+                Op::DryRun(self.claim_of(input)),
+                true,
+                world,
+            );
+        }
+        let commit = Write::Commit { payment: self.payment.clone(), ticket, claimed: (0..count).collect() };
+        self.ask(Call::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
+    }
+
+    /// After a dry run even the inputs at home are claimed, since a Commit would need them all free at one moment.
+    fn passed(&mut self, input: Option<u16>, world: &mut impl World) {
+        match input {
+            Some(input) => (self.inputs[usize::from(input)], self.awaited) = (Hold::Wanted, self.awaited - 1),
+            None => self.stage = Stage::DryRun { home_passed: true },
+        }
+        if self.awaited == 0 && self.stage == (Stage::DryRun { home_passed: true }) {
+            reached("attempt: passed a dry run");
+            self.stage = Stage::Claiming;
+            self.advance(world);
         }
     }
 
-    /// With no claim outstanding: claims the rest together, or commits.
+    /// With no claim outstanding: claims all that is wanted together, or commits.
     fn advance(&mut self, world: &mut impl World) {
         let claims = self.inputs.iter().filter(|&&hold| hold != Hold::AtHome).count();
         for input in 0..self.payment.input_count() {
@@ -180,16 +238,27 @@ impl Attempt {
             let (payment, ticket, claimed) =
                 (self.payment.clone(), self.ticket, self.granted_inputs().collect());
             let op = Op::Write(Write::Commit { payment, ticket, claimed });
-            world.emit(Effect::Ask { call: Call::Commit(ticket), op, empty_handed: claims == 0 });
+            self.ask(Call::Commit(ticket), op, claims == 0, world);
         }
     }
 
     fn claim(&mut self, input: u16, empty_handed: bool, world: &mut impl World) {
         self.inputs[usize::from(input)] = Hold::Asked;
         self.awaited += 1;
-        let (payment, ticket) = (self.payment.id(), self.ticket);
-        let op = Op::Write(Write::Claim { payment, ticket, input: self.payment.input(input) });
-        world.emit(Effect::Ask { call: Call::Claim { ticket, input }, op, empty_handed });
+        self.ask(
+            Call::Claim { ticket: self.ticket, input },
+            Op::Write(self.claim_of(input)),
+            empty_handed,
+            world,
+        );
+    }
+
+    fn claim_of(&self, input: u16) -> Write {
+        Write::Claim { payment: self.payment.id(), ticket: self.ticket, input: self.payment.input(input) }
+    }
+
+    fn ask(&self, call: Call, op: Op, empty_handed: bool, world: &mut impl World) {
+        world.emit(Effect::Ask { call, op, empty_handed, seniority: self.seniority });
     }
 
     fn granted(&mut self, input: u16, world: &mut impl World) {
@@ -218,12 +287,13 @@ impl Attempt {
             }
             Obstacle::Stray => {
                 reached("attempt: an input had left home");
-                Next::Again(Some(input))
+                Next::Again
             }
-            Obstacle::Held { .. } => {
+            Obstacle::Contested => Next::Again,
+            Obstacle::Held { holder } => {
                 reached("attempt: gave way to a holder");
-                self.delay = RetryReason::InputHeld;
-                Next::Again(Some(input))
+                self.met_holder |= holder != self.payment.id();
+                Next::Again
             }
             Obstacle::ParentUnseen => retry(RetryReason::ParentUnseen),
         }
@@ -237,7 +307,7 @@ impl Attempt {
         reached("attempt: aborted");
         self.stage = Stage::Aborting(next);
         let op = Op::Write(Write::Abort { payment: self.payment.id(), ticket: self.ticket });
-        world.emit(Effect::Ask { call: Call::Abort(self.ticket), op, empty_handed: false });
+        self.ask(Call::Abort(self.ticket), op, false, world);
     }
 
     /// For a ticket that can never commit, or that has nothing to release.
@@ -250,11 +320,11 @@ impl Attempt {
         }
         self.inputs.fill(Hold::Wanted);
         match next {
-            Next::Again(first) => self.start(first, world),
+            Next::Again => self.start_again(world),
             Next::Confirm(input) => {
                 self.stage = Stage::Confirming(input);
                 let op = Op::Read(Read::Status(self.payment.id()));
-                world.emit(Effect::Ask { call: Call::Read, op, empty_handed: true });
+                self.ask(Call::Read, op, true, world);
             }
             Next::Answer(verdict) => self.end(verdict, world),
         }

@@ -16,6 +16,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const DETOUR_AFTER: Duration = Duration::from_millis(1200);
 /// A detour is left alone for this long, and the direct way is tried this often.
 const DETOUR_TRIAL: Duration = Duration::from_millis(500);
+/// After this much silence, probes included, a task that runs out of time blames the shard's majority.
+/// A healthy shard hands its leadership over in less.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 /// After this much silence, new work for the shard is turned away, so that it cannot crowd out the rest.
 const DOWN_AFTER: Duration = Duration::from_secs(2);
 /// A shard is congested if, over one period, three writes in four took longer than this.
@@ -142,6 +145,10 @@ impl Contact {
 
     fn is_congested(&self) -> bool {
         self.congested.is_some()
+    }
+
+    pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {
+        self.silence(now) >= UNREACHABLE_AFTER + restraint
     }
 
     pub fn is_down(&self, now: Now) -> bool {

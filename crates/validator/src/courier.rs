@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Read, Reply, Request};
+use tollgate_ledger::{Op, Read, Reply, Request, Waiting};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
@@ -54,7 +54,7 @@ pub(crate) struct Courier<T> {
 pub struct Errand<T> {
     pub purpose: T,
     pub client: ClientId,
-    pub empty_handed: bool,
+    pub waiting: Waiting,
     pub op: Op,
 }
 
@@ -112,10 +112,20 @@ impl<T> Courier<T> {
         self.contacts.get(&self.map.route(prefix).group).is_some_and(|contact| contact.is_down(now))
     }
 
-    pub fn ask(&mut self, now: Now, Errand { purpose, client, empty_handed, op }: Errand<T>) {
+    /// The calls whose shards have no leader that answers.
+    pub fn stranded(&self, now: Now) -> impl Iterator<Item = &T> {
+        let restraint = restraint(self.map.routes().len());
+        let is_stranded = move |call: &&Outstanding<T>| {
+            let group = self.map.route(call.request.op.prefix()).group;
+            self.contacts.get(&group).is_some_and(|it| it.is_unreachable(now, restraint))
+        };
+        self.calls.iter().map(|(_, call)| call).filter(is_stranded).map(|call| &call.purpose)
+    }
+
+    pub fn ask(&mut self, now: Now, Errand { purpose, client, waiting, op }: Errand<T>) {
         self.issued += 1;
         let place = self.calls.vacant_key();
-        let request = Request { call: self.issued << PLACE_BITS | place as u64, client, empty_handed, op };
+        let request = Request { call: self.issued << PLACE_BITS | place as u64, client, waiting, op };
         let sent_to = self.send(request.clone());
         if sent_to.is_none() {
             self.probe(now, request.op.prefix());
@@ -125,7 +135,7 @@ impl<T> Courier<T> {
     }
 
     pub fn tell(&mut self, op: Op) {
-        self.send(Request { call: 0, client: ClientId(0), empty_handed: true, op });
+        self.send(Request { call: 0, client: ClientId(0), waiting: Waiting::default(), op });
     }
 
     fn send(&mut self, request: Request) -> Option<(NodeId, GroupId)> {
@@ -351,7 +361,7 @@ mod tests {
     }
 
     fn errand(op: Op) -> Errand<()> {
-        Errand { purpose: (), client: ClientId(1), empty_handed: true, op }
+        Errand { purpose: (), client: ClientId(1), waiting: Waiting::default(), op }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Read, Reply, Stale, Ticket, Write};
+use tollgate_ledger::{Op, Read, Reply, Stale, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, Answer, CoinId, CoinStatus, Payment, PaymentId, Question, RetryReason, Status,
 };
@@ -20,6 +20,10 @@ use crate::{Attempt, Call, Dispatch, Effect, World};
 
 /// A payment holds up its children's Commits for no longer. It may be stuck, and yet accepted long ago.
 const LONGEST_LINEUP: Duration = Duration::from_millis(100);
+/// A shard is to stop waiting this long before the deadline, so that the client hears the true reason.
+const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
+/// But it always waits this long, or the last moments would be spent on one attempt after another.
+const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -88,6 +92,7 @@ struct Purpose {
 /// The world as one task sees it.
 struct Surroundings<'a> {
     now: Now,
+    deadline: Now,
     task: (usize, u64),
     client: ClientId,
     courier: &'a mut Courier<Purpose>,
@@ -134,7 +139,12 @@ impl Validator {
             self.resolving.insert((payment, ticket), self.tasks.vacant_key());
             self.start(now, 0, ClientId(0), |world| {
                 let op = Op::Write(Write::Abort { payment, ticket });
-                world.emit(Effect::Ask { call: Call::Abort(ticket), op, empty_handed: true });
+                world.emit(Effect::Ask {
+                    call: Call::Abort(ticket),
+                    op,
+                    empty_handed: true,
+                    seniority: None,
+                });
                 Work::Resolve { payment, ticket, coins: [coin].into() }
             });
         }
@@ -143,9 +153,18 @@ impl Validator {
     fn start(&mut self, now: Now, tag: u64, client: ClientId, begin: impl FnOnce(&mut Surroundings) -> Work) {
         self.started += 1;
         let Self { courier, lineup, tickets, output: Output { contested, .. }, .. } = self;
-        let task = (self.tasks.vacant_key(), self.started);
-        let work =
-            begin(&mut Surroundings { now, task, client, courier, lineup, tickets, contested, answer: None });
+        let (task, deadline) = ((self.tasks.vacant_key(), self.started), now + self.tuning.deadline);
+        let work = begin(&mut Surroundings {
+            now,
+            deadline,
+            task,
+            client,
+            courier,
+            lineup,
+            tickets,
+            contested,
+            answer: None,
+        });
         self.tasks.insert(Task { number: self.started, tag, client, began: now, work });
     }
 
@@ -172,9 +191,10 @@ impl Validator {
     /// Lets a task act. It returns whether it is over.
     fn advance(&mut self, now: Now, place: usize, act: impl FnOnce(&mut Work, &mut Surroundings) -> bool) {
         let Self { courier, lineup, tickets, output: Output { contested, answers }, .. } = self;
-        let Task { number, tag, client, work, .. } = &mut self.tasks[place];
+        let Task { number, tag, client, began, work } = &mut self.tasks[place];
         let mut world = Surroundings {
             now,
+            deadline: *began + self.tuning.deadline,
             task: (place, *number),
             client: *client,
             courier,
@@ -231,11 +251,21 @@ impl Validator {
             }
             late.extend((task.began + self.tuning.deadline <= now).then_some(place));
         }
-        for place in late {
-            reached("validator: a deadline passed");
-            self.advance(now, place, |work, world| work.give_up(RetryReason::NoMajority, world));
+        if !late.is_empty() {
+            self.give_up(now, late);
         }
         self.courier.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
+    }
+
+    fn give_up(&mut self, now: Now, late: Vec<usize>) {
+        let stranded = self.courier.stranded(now).filter(|purpose| is_wanted(&self.tasks, purpose));
+        let stranded: BTreeSet<usize> = stranded.map(|purpose| purpose.place).collect();
+        for place in late {
+            reached("validator: a deadline passed");
+            let reason =
+                if stranded.contains(&place) { RetryReason::NoMajority } else { RetryReason::Overloaded };
+            self.advance(now, place, |work, world| work.give_up(reason, world));
+        }
     }
 
     pub fn dispatch(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Dispatch)> {
@@ -292,7 +322,7 @@ impl Work {
 
     fn give_up(&mut self, reason: RetryReason, world: &mut Surroundings) -> bool {
         match self {
-            Self::Submit(attempt) => attempt.give_up(world),
+            Self::Submit(attempt) => attempt.give_up(reason, world),
             Self::Status => world.answer = Some(Answer::Status(Status::Unavailable(retry_later(reason)))),
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(Answer::Coin(CoinStatus::Unavailable(retry_later(reason))))
@@ -306,7 +336,7 @@ impl Work {
 impl Surroundings<'_> {
     /// Asks, and returns the work that awaits the reply.
     fn read(&mut self, read: Read, work: Work) -> Work {
-        self.emit(Effect::Ask { call: Call::Read, op: Op::Read(read), empty_handed: true });
+        self.emit(Effect::Ask { call: Call::Read, op: Op::Read(read), empty_handed: true, seniority: None });
         work
     }
 }
@@ -322,9 +352,12 @@ impl World for Surroundings<'_> {
 
     fn emit(&mut self, effect: Effect) {
         match effect {
-            Effect::Ask { call, op, empty_handed } => {
+            Effect::Ask { call, op, empty_handed, seniority } => {
+                let limit = self.deadline.saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
+                let limit_ms = limit.as_millis().try_into().unwrap_or(u16::MAX);
+                let waiting = Waiting { empty_handed, seniority, limit_ms };
                 let purpose = Purpose { place: self.task.0, number: self.task.1, call };
-                let errand = Errand { purpose, client: self.client, empty_handed, op };
+                let errand = Errand { purpose, client: self.client, waiting, op };
                 let mut send = |errand| self.courier.ask(self.now, errand);
                 match &errand.op {
                     Op::Write(Write::Claim { payment, .. }) => {

@@ -35,6 +35,8 @@ impl Case<'_> {
     fn submission(&self, payment: &Tag, inputs: &[Coin]) -> Ruling {
         match self.exchange.reply {
             Reply::Accepted => {
+                let is_false = self.facts.misstated.contains_key(payment);
+                forbid(is_false, Promise::AllOrNothing, "accepted with a wrong amount")?;
                 let since = self.facts.earliest(self.part, payment);
                 let mut needed = inputs.iter().map(|coin| &coin.parent).chain([payment]);
                 needed.try_for_each(|id| self.had_majority(id, since))?;
@@ -67,9 +69,14 @@ impl Case<'_> {
         }
     }
 
-    /// Clients here send nothing invalid but forgeries, so the one good reason is another's spend.
+    /// Clients here send nothing invalid but forgeries and wrong amounts, and record both. The one other good
+    /// reason is another's spend.
     fn rejection(&self, payment: &Tag, inputs: &[Coin], rejection: Rejection) -> Ruling {
         let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
+        let is_false = blamed.is_some_and(|coin| self.facts.misstated.get(payment) == Some(coin));
+        if is_false && rejection.reason == RejectReason::WrongAmount {
+            return Ok(());
+        }
         let spender = blamed.and_then(|coin| self.facts.spender(coin));
         let caused = rejection.reason == RejectReason::InputSpent
             && spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender));

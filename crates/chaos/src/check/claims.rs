@@ -3,6 +3,9 @@
 //! A client sees a claim only by being refused for it. The holder is one of the other payments that name
 //! the coin, and the claim has outlived the last time that any of those was in a client's hands.
 //!
+//! Rivals that stay in their clients' hands excuse the claim, but not the wait: a payment that is sent again and
+//! again must not be refused for 10 s on end, however many holders the coin has had meanwhile.
+//!
 //! An outage excuses a claim only if it may have hit the coin's shard or the holder's home.
 
 use std::{fmt::Display, ops::Range};
@@ -14,6 +17,8 @@ use super::{Judgement, Promise, facts::Part};
 use crate::record::{Asked, Coin, Exchange, Micros, Outage, Reply, Tag};
 
 const LONGEST_CLAIM_S: f64 = 10.0;
+/// If a refused client stays away for longer, the coin may have been free meanwhile.
+const LONGEST_ABSENCE: Micros = 1_500_000;
 
 pub struct Claims<'a> {
     part: &'a Part,
@@ -47,9 +52,18 @@ impl<'a> Claims<'a> {
 
     pub fn judge_refusals(&mut self, judgement: &mut Judgement) {
         self.attempts.values_mut().for_each(|attempts| attempts.sort_by_key(|attempt| attempt.asked));
+        self.refusals.sort_by_key(|(refused, _)| refused.asked);
+        // For each payment, when its latest unbroken run of refusals began and ended.
+        let mut waits: HashMap<Tag, Range<Micros>> = HashMap::new();
         for (refused, inputs) in &self.refusals {
-            let from = inputs.iter().map(|coin| self.last_rival(coin, refused)).max().unwrap_or_default();
-            let claim = format_args!("the claim that held up {:?}", refused.payment);
+            let wait = waits.entry(refused.payment).or_insert(refused.asked..refused.answered);
+            if refused.asked > wait.end + LONGEST_ABSENCE {
+                wait.start = refused.asked;
+            }
+            wait.end = wait.end.max(refused.answered);
+            let from =
+                inputs.iter().map(|coin| self.last_rival(coin, refused)).fold(0, Micros::max).min(wait.start);
+            let claim = format_args!("the claims that held up {:?}", refused.payment);
             // A refusal names neither the coin nor its holder, so it may be any input and any rival for that.
             let is_excuse = |outage: &Outage| {
                 let rivals = inputs.iter().flat_map(|coin| self.rivals(coin, refused)).map(|it| it.payment);

@@ -12,6 +12,8 @@ pub struct Facts {
     pub parts: Vec<Part>,
     /// The accepted payment that spent each coin.
     spenders: HashMap<Coin, Tag>,
+    /// The input that each of these payments lies about.
+    pub misstated: HashMap<Tag, Coin>,
 }
 
 /// What one record establishes, on its own clock.
@@ -53,7 +55,7 @@ impl Facts {
             closing: NEVER,
             ended: false,
         };
-        Self { parts: (0..parts).map(part).collect(), spenders: HashMap::new() }
+        Self { parts: (0..parts).map(part).collect(), spenders: HashMap::new(), misstated: HashMap::new() }
     }
 
     pub fn learn(&mut self, part: usize, entry: &Entry) {
@@ -68,6 +70,7 @@ impl Facts {
             Entry::Outage(outage) => part.outages.push(outage.clone()),
             Entry::Closing(at) => part.closing = *at,
             Entry::End => part.ended = true,
+            Entry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
             Entry::Claim { .. } | Entry::Failure(..) => {}
         }
     }

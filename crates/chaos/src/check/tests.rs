@@ -169,6 +169,30 @@ fn an_answer_without_a_majority() {
 }
 
 #[test]
+fn a_wrong_amount_is_a_cause_only_where_one_was_sent() {
+    let wrong = |input| Rejected(Rejection { reason: RejectReason::WrongAmount, input: Some(input) });
+    let lie = || Entry::Misstated(tag(1), B);
+    assert_breaks(&[lie(), pay(0, 1, &[A, B], wrong(1))], &[]);
+    assert_breaks(&[lie(), pay(0, 1, &[A, B], wrong(0))], &[RejectionsHaveCauses]);
+    assert_breaks(&[lie(), pay(0, 2, &[A, B], wrong(1))], &[RejectionsHaveCauses]);
+    assert_breaks(&[lie(), pay(0, 1, &[A, B], Accepted)], &[AllOrNothing]);
+}
+
+#[test]
+fn a_coin_that_rivals_keep_from_its_owner() {
+    let refused_every = |step, until| {
+        let rival = (0..30).map(|at| pay(at, 1, &[A], Lost));
+        let owner = (1..=until).step_by(step).map(|at| pay(at, 2, &[A], HELD));
+        Vec::from_iter(rival.chain(owner).chain([pay(90, 2, &[A], Accepted), status(100, 1, NotFound)]))
+    };
+    assert_breaks(&refused_every(1, 11), &[]);
+    assert_breaks(&refused_every(1, 12), &[ClaimsEnd]);
+    // An owner who seldom asks cannot tell that the coin was never free.
+    assert_breaks(&refused_every(5, 29), &[]);
+    assert_breaks(&[refused_every(1, 29), vec![outage(2, 20, &[1], false)]].concat(), &[]);
+}
+
+#[test]
 fn a_claim_that_outlives_its_time() {
     let refused_at = |at| {
         let end = [pay(90, 2, &[A], Accepted), status(100, 1, NotFound)];

@@ -63,6 +63,7 @@ pub const ALL: &[Scenario] = &[
     hot::sweeps::SIBLINGS,
     hot::early_children::SCENARIO,
     hot::rings::SCENARIO,
+    hot::starvation::SCENARIO,
     hot::overload::SCENARIO,
     hot::hostile::SCENARIO,
 ];

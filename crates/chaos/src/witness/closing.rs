@@ -33,11 +33,12 @@ impl Witness {
     /// sample of the others. `rate` is that of the load, and so what the cluster is known to bear.
     pub async fn close(self: &Arc<Self>, rate: u64) {
         self.record.write(&Entry::Closing(self.record.now()));
-        let Memory { acked, in_doubt, troubled, calm, .. } = mem::take(&mut *self.memory.lock());
+        let Memory { acked, in_doubt, troubled, calm, misstated, .. } = mem::take(&mut *self.memory.lock());
         let mut coins = HashMap::new();
         coins.extend(in_doubt.values().flat_map(|payment| coins_of(payment, usize::MAX)));
         let sampled = troubled.payments.iter().chain(&calm.payments);
         coins.extend(sampled.flat_map(|payment| coins_of(payment, MOST_SAMPLED_COINS)));
+        coins.extend(misstated.into_iter().map(|truth| (truth.coin, truth)));
 
         let open_per_task = (rate as usize / 2 / TASKS).clamp(64, 4096);
         let closing = Arc::new(Closing { witness: self.clone(), open_per_task, stuck: false.into() });

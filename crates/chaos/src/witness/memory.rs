@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
-use tollgate_payment::{Payment, PaymentId};
+use tollgate_payment::{Input, Payment, PaymentId};
 
 use crate::record::Reply;
 
@@ -23,6 +23,8 @@ pub struct Memory {
     pub troubled: Sample,
     /// Of the others.
     pub calm: Sample,
+    /// The truth about the coins that some payment has misstated.
+    pub misstated: Vec<Input>,
 }
 
 /// An even sample of a stream of unknown length: the payments whose digests end in enough zeros.

@@ -91,6 +91,12 @@ impl Witness {
         }
     }
 
+    /// Records that the payment states a wrong amount for a coin, of which this is the `truth`.
+    pub fn note_misstated(&self, payment: &SignedPayment, truth: Input) {
+        self.record.write(&Entry::Misstated(payment.id().into(), truth.coin.into()));
+        self.memory.lock().misstated.push(truth);
+    }
+
     /// Records a violation that shows in no exchange.
     pub fn fail(&self, promise: Promise, description: impl Into<String>) {
         self.record.write(&Entry::Failure(promise, description.into()));

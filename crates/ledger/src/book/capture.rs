@@ -29,7 +29,7 @@ impl<H: History> Book<H> {
     /// Everything but the coins is small, and is copied at once.
     pub fn begin_capture(&mut self) {
         let tickets = |(coin, claim): (&CoinId, &super::Claim)| {
-            claim.tickets.iter().map(|(ticket, _)| (*coin, claim.holder, *ticket)).collect::<Vec<_>>()
+            claim.tickets.iter().map(|ticket| (*coin, claim.holder, *ticket)).collect::<Vec<_>>()
         };
         let mut claims: Vec<_> = self.claims.iter().flat_map(tickets).collect();
         claims.sort_unstable();

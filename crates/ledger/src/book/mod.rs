@@ -42,8 +42,9 @@ pub struct Book<H> {
 #[derive(Clone)]
 struct Claim {
     holder: PaymentId,
-    /// Each with when this replica first looked and found it here, which is not replicated.
-    tickets: SmallVec<[(Ticket, Option<Now>); 1]>,
+    tickets: SmallVec<[Ticket; 1]>,
+    /// When this replica first looked and found the claim here, which is not replicated.
+    seen: Option<Now>,
 }
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -185,6 +186,15 @@ impl<H: History> Book<H> {
         self.claims.get(coin).map(|claim| claim.holder)
     }
 
+    pub(crate) fn has_ticket(&self, coin: &CoinId, ticket: Ticket) -> bool {
+        self.claims.get(coin).is_some_and(|claim| claim.tickets.contains(&ticket))
+    }
+
+    /// Zero if the coin is not claimed.
+    pub(crate) fn claim_age(&self, coin: &CoinId, now: Now) -> Now {
+        now.saturating_sub(self.claims.get(coin).and_then(|claim| claim.seen).unwrap_or(now))
+    }
+
     /// Each claimed coin with its holder, in no order.
     pub fn claims(&self) -> impl Iterator<Item = (CoinId, PaymentId)> {
         self.claims.iter().map(|(coin, claim)| (*coin, claim.holder))
@@ -270,15 +280,16 @@ impl<H: History> Book<H> {
     }
 
     fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {
-        let claim = self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new() });
-        if claim.tickets.iter().all(|(held, _)| *held != ticket) {
-            claim.tickets.push((ticket, None));
+        let claim =
+            self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new(), seen: None });
+        if !claim.tickets.contains(&ticket) {
+            claim.tickets.push(ticket);
         }
     }
 
     fn release(&mut self, coin: CoinId, ticket: Ticket) {
         let Some(claim) = self.claims.get_mut(&coin) else { return };
-        claim.tickets.retain(|(held, _)| *held != ticket);
+        claim.tickets.retain(|held| *held != ticket);
         if claim.tickets.is_empty() || planted(Bug::NoTickets) {
             self.claims.remove(&coin);
         }
@@ -323,18 +334,15 @@ impl<H: History> Book<H> {
         }
     }
 
-    /// Every ticket on a claim, with its age. None is taken to be younger than `since`. In no particular order.
+    /// Every ticket on a claim, with the claim's age. None is taken to be younger than `since`. In no particular order.
     pub(crate) fn ticket_ages(
         &mut self,
         now: Now,
         since: Now,
     ) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
-        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets })| {
-            let holder = *holder;
-            tickets.iter_mut().map(move |(ticket, seen)| {
-                let seen = seen.insert(seen.map_or(since, |seen| seen.min(since)));
-                (*coin, holder, *ticket, now - *seen)
-            })
+        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets, seen })| {
+            let (holder, seen) = (*holder, *seen.insert(seen.map_or(since, |seen| seen.min(since))));
+            tickets.iter().map(move |ticket| (*coin, holder, *ticket, now - seen))
         })
     }
 

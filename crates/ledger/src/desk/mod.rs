@@ -7,6 +7,7 @@
 
 mod backlog;
 mod capacity;
+mod contest;
 mod parking;
 mod spenders;
 mod turn;
@@ -22,10 +23,11 @@ use tollgate_topology::{ClientId, IdRange, Now};
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
+use self::contest::Contests;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use self::turn::Progress;
-use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Write, entry};
+use crate::{Book, Obstacle, Op, Read, Reply, Request, Requester, Ticket, Waiting, Write, entry};
 
 /// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
 const MAX_QUEUED_ENTRIES: usize = 16;
@@ -38,7 +40,7 @@ pub struct Tuning {
     /// How long it waits for a coin when it must give way to the holder. Most holders finish sooner, and
     /// giving way costs log entries.
     pub grace: Duration,
-    /// A ticket that has been on a claim for this long is resolved.
+    /// The tickets of a claim that has lasted this long are resolved.
     pub resolve_after: Duration,
     /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt,
     /// so it must outlast a ring: `grace` and three round trips.
@@ -86,6 +88,7 @@ pub struct Stats {
     pub writes: u64,
     pub queued_bytes: usize,
     pub parked_bytes: usize,
+    /// The longest that a coin has now been unavailable: under one claim, or waited for under any number.
     pub oldest_claim: Duration,
     /// The greatest that `oldest_claim` has been.
     pub longest_claim: Duration,
@@ -108,7 +111,8 @@ impl Caller {
 struct Pending {
     caller: Caller,
     client: ClientId,
-    empty_handed: bool,
+    waiting: Waiting,
+    is_dry_run: bool,
     arrived: Now,
     progress: Progress,
     write: Write,
@@ -137,6 +141,7 @@ pub(crate) struct Desk {
     /// The coins that queued writes would settle.
     settling: HashSet<CoinId>,
     parking: Parking,
+    contests: Contests,
     backlog: Backlog,
     /// Inputs screened in this turn.
     screened: usize,
@@ -162,6 +167,7 @@ impl Desk {
             accepting: HashSet::new(),
             settling: HashSet::new(),
             parking: Parking::default(),
+            contests: Contests::default(),
             backlog: Backlog::default(),
             screened: 0,
             open_reads: Vec::new(),
@@ -172,6 +178,7 @@ impl Desk {
 
     pub fn take<H: History>(&mut self, now: Now, book: &Book<H>, from: Requester, request: Request) {
         let caller = Caller(request.op.expects_reply().then_some((from, request.call)));
+        let is_dry_run = matches!(request.op, Op::DryRun(_));
         match request.op {
             Op::Read(read) => match book.read(&read) {
                 reply @ (Reply::Accepted | Reply::Spent | Reply::Elsewhere) => {
@@ -185,23 +192,21 @@ impl Desk {
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
                 if book.holder(&coin).is_none() || !self.settling.insert(coin) => {}
-            Op::Write(write) => {
-                let Request { client, empty_handed, .. } = request;
-                let progress = Progress::New;
-                self.take_write(
-                    book,
-                    Pending { caller, client, empty_handed, arrived: now, progress, write },
-                );
+            Op::Write(write) | Op::DryRun(write) => {
+                let (client, waiting, progress) = (request.client, request.waiting, Progress::New);
+                let pending = Pending { caller, client, waiting, is_dry_run, arrived: now, progress, write };
+                self.take_write(book, pending);
             }
         }
     }
 
     /// Queues a write of the leader's own.
     pub fn write<H: History>(&mut self, now: Now, book: &Book<H>, write: Write) {
-        let (caller, client, progress) = (Caller(None), ClientId(0), Progress::New);
+        let (caller, client, waiting, progress) =
+            (Caller(None), ClientId(0), Waiting::default(), Progress::New);
         self.enqueue(
             book.range(),
-            Pending { caller, client, empty_handed: true, arrived: now, progress, write },
+            Pending { caller, client, waiting, is_dry_run: false, arrived: now, progress, write },
         );
     }
 
@@ -210,8 +215,12 @@ impl Desk {
         let judged = self.recall_spender(book, &pending.write);
         let judged =
             judged.and_then(|()| book.judge(&pending.write, |parent| self.accepting.contains(parent)));
-        let patience = self.tuning.patience;
-        let (awaited, wait, reply) = match judged {
+        let patience = self.patience(&pending);
+        let (awaited, wait, reply) = match self.judge_contest(book, &pending, judged) {
+            Ok(()) if pending.is_dry_run => {
+                let reply = self.refusal(book, &pending.write, is_new).map_or(Reply::Granted, Reply::Busy);
+                return pending.caller.reply(&mut self.replies, reply);
+            }
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for.
                 let is_rival =
@@ -231,11 +240,10 @@ impl Desk {
                     (None, None) => return self.enqueue(range, pending),
                 }
             }
-            Err(reply @ Reply::Refused { input, obstacle: Obstacle::Held { holder } }) => {
-                // Only the lower ID may wait while it holds claims, so no ring of waits can close.
-                let may_wait = pending.empty_handed || payment_of(&pending.write) < Some(holder);
-                let wait = if may_wait { patience } else { self.tuning.grace };
-                (Awaited::Coin(coin_at(&pending.write, input)), wait, reply)
+            Err(reply @ Reply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
+                let coin = coin_at(&pending.write, input);
+                let wait = if self.may_wait(&pending, coin) { patience } else { self.tuning.grace };
+                (Awaited::Coin(coin), wait, reply)
             }
             Err(reply @ Reply::Refused { input, obstacle: Obstacle::ParentUnseen }) => {
                 (Awaited::Parent(coin_at(&pending.write, input).payment), patience, reply)
@@ -260,6 +268,10 @@ impl Desk {
                 pending.caller.reply(&mut self.replies, Reply::Busy(RetryReason::Overloaded));
             }
         }
+    }
+
+    fn patience(&self, pending: &Pending) -> Duration {
+        self.tuning.patience.min(Duration::from_millis(pending.waiting.limit_ms.into()))
     }
 
     fn recall_spender<H: History>(&self, book: &Book<H>, write: &Write) -> Result<(), Reply> {
@@ -299,8 +311,9 @@ impl Desk {
             self.accepting.insert(payment.id());
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
-        if let Write::Claim { ticket, .. } = pending.write {
+        if let Write::Claim { ticket, input, .. } = pending.write {
             self.last_claim = Some(ticket);
+            pending.waiting.seniority.into_iter().for_each(|it| self.contests.note_holder(input.coin, it));
         }
         self.queued_bytes += pending.write.size_bytes();
         self.capacity.note_queued(&pending.write);
@@ -352,9 +365,14 @@ impl Desk {
             self.settling.remove(coin);
             book.holder(coin).into_iter().for_each(|spender| self.spenders.remember(*coin, spender));
         }
+        let releases = matches!(write, Write::Release { coin, ticket } if book.has_ticket(coin, *ticket));
         let reply = book.apply(write);
-        if let Write::Settle { coin } | Write::Release { coin, .. } = write {
-            self.parking.wake(Awaited::Coin(*coin), &mut self.backlog);
+        match *write {
+            Write::Settle { coin } => self.parking.wake(Awaited::Coin(coin), &mut self.backlog),
+            Write::Release { coin, .. } if releases && book.holder(&coin).is_none() => {
+                self.hand_over(book, coin)
+            }
+            _ => {}
         }
         // The whole range of IDs, since a split may have come between queueing and applying.
         for (_, coin) in coins_taken(IdRange::ALL, write) {
@@ -396,6 +414,7 @@ impl Desk {
     }
 
     pub fn expire(&mut self, now: Now) {
+        self.contests.expire(now);
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
             match reply {
                 Reply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
@@ -438,7 +457,7 @@ impl Desk {
         self.replies
     }
 
-    /// Whether a ticket that has been on the coin's claim for `age` is to be resolved.
+    /// Whether the coin's claim is to be resolved at this `age`.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         age >= self.tuning.resolve_after
             || (age >= self.tuning.resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))

@@ -40,6 +40,14 @@ impl Parking {
         self.waiting.contains_key(&awaited)
     }
 
+    /// The coins that are waited for. They sort before the parents.
+    pub fn coins(&self) -> impl Iterator<Item = CoinId> {
+        self.waiting.keys().map_while(|awaited| match awaited {
+            Awaited::Coin(coin) => Some(*coin),
+            Awaited::Parent(_) => None,
+        })
+    }
+
     pub fn park(&mut self, awaited: Awaited, parked: Parked) {
         *self.bytes_by_client.entry(parked.pending.client).or_default() += parked.size_bytes();
         self.bytes += parked.size_bytes();

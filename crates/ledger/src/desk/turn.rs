@@ -76,7 +76,8 @@ impl Desk {
             self.screened += usize::from(input - last);
             let parent = Awaited::Parent(coin_at(&pending.write, input).payment);
             let reply = Reply::Refused { input, obstacle: Obstacle::ParentUnseen };
-            return self.park(pending, parent, self.tuning.patience, reply);
+            let patience = self.patience(&pending);
+            return self.park(pending, parent, patience, reply);
         }
         self.screened += match &pending.write {
             Write::Commit { payment, .. } => usize::from(payment.input_count().max(1)),

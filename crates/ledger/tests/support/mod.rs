@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use tollgate_ledger::{Op, Reply, Request, Requester, Shard, Stale, Ticket, Tuning, Write};
+use tollgate_ledger::{Op, Reply, Request, Requester, Shard, Stale, Ticket, Tuning, Waiting, Write};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
 use tollgate_replica::Machine;
 use tollgate_replica::disk::{History, Record};
@@ -64,8 +64,12 @@ impl Leader {
 
     /// Returns the call, for [`Leader::reply`].
     pub fn send(&mut self, op: Op, empty_handed: bool) -> usize {
+        self.send_with(op, Waiting { empty_handed, ..Waiting::default() })
+    }
+
+    pub fn send_with(&mut self, op: Op, waiting: Waiting) -> usize {
         let from = Requester { node: NodeId(1), lane: 0, validator: 1, via: None };
-        let request = Request { call: self.replies.len() as u64, client: self.client, empty_handed, op };
+        let request = Request { call: self.replies.len() as u64, client: self.client, waiting, op };
         self.replies.push(None);
         self.shard.take(self.now, from, vec![request]).unwrap();
         self.replies.len() - 1

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use tollgate_ledger::{Op, Read, Reply, Ticket, Write};
+use tollgate_ledger::{Obstacle, Op, Read, Reply, Ticket, Write};
 use tollgate_payment::{CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_validator::{Attempt, Call, Effect, World};
 
@@ -48,6 +48,8 @@ pub enum Action {
     Reply(usize, Call, Op),
     /// The shard is too busy for this copy of the request.
     Refuse(usize, Call),
+    /// Its leader favours a rival or wants a new dry run. Letting it do so at any time covers every rule of priority.
+    Contest(usize, Call),
     GiveUp(usize),
     /// A shard has seen a ticket on a claim for too long, and asks the home.
     Resolve(CoinId, PaymentId, Ticket),
@@ -104,6 +106,10 @@ impl State {
         match op {
             Op::Read(read) => self.read(*read),
             Op::Write(write) => self.write(op.prefix(), write),
+            Op::DryRun(write) => match self.shards[self.shard(op.prefix())].book().judge(write, |_| false) {
+                Ok(()) | Err(Reply::Refused { obstacle: Obstacle::Held { .. }, .. }) => Reply::Granted,
+                Err(reply) => reply,
+            },
         }
     }
 
@@ -217,6 +223,8 @@ impl Model for Case {
             actions.push(Action::GiveUp(number));
             for (call, op) in calls {
                 actions.extend([Action::Reply(number, *call, decode(op)), Action::Refuse(number, *call)]);
+                let wants_coins = !matches!(call, Call::Abort(_) | Call::Read);
+                actions.extend(wants_coins.then_some(Action::Contest(number, *call)));
             }
         }
         for op in state.sent.iter().map(|op| decode(op)) {
@@ -244,9 +252,12 @@ impl Model for Case {
                 let busy = Reply::Busy(RetryReason::Overloaded);
                 self.act(&mut state, validator, |attempt, world| attempt.hear(call, busy, world));
             }
-            Action::GiveUp(validator) => {
-                self.act(&mut state, validator, |attempt, world| attempt.give_up(world))
+            Action::Contest(validator, call) => {
+                let refusal = Reply::Refused { input: 0, obstacle: Obstacle::Contested };
+                self.act(&mut state, validator, |attempt, world| attempt.hear(call, refusal, world));
             }
+            Action::GiveUp(validator) => self
+                .act(&mut state, validator, |attempt, world| attempt.give_up(RetryReason::Overloaded, world)),
             Action::Resolve(coin, payment, ticket) => {
                 let write = match state.write(payment.prefix(), &Write::Abort { payment, ticket }) {
                     Reply::Accepted => Write::Settle { coin },

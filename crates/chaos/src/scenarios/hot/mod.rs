@@ -11,6 +11,7 @@ pub mod early_children;
 pub mod hostile;
 pub mod overload;
 pub mod rings;
+pub mod starvation;
 pub mod storm;
 pub mod sweeps;
 mod vitals;

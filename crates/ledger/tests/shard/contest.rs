@@ -1,0 +1,127 @@
+//! Who gets a coin that several payments want.
+
+use std::time::Duration;
+
+use tollgate_ledger::{Obstacle, Op, Reply, Waiting};
+use tollgate_payment::Payment;
+
+use crate::refused;
+use crate::support::{Leader, claim, commit, mint, pay, release, ticket};
+
+/// An attempt that has passed a dry run and may hold other claims.
+pub fn after_dry_run(seniority: u64) -> Waiting {
+    Waiting { empty_handed: false, seniority: Some(ticket(seniority)), ..Waiting::default() }
+}
+
+fn dry_run(payment: &Payment, time_us: u64) -> Op {
+    let Op::Write(write) = claim(payment, time_us) else { unreachable!("a claim is a write") };
+    Op::DryRun(write)
+}
+
+#[test]
+fn a_dry_run_logs_nothing_and_ends_the_giving_of_its_coin_on_trust() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    assert_eq!(leader.call(dry_run(&pay(coin, 0), 2)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&pay(coin, 1), 3)), refused(Obstacle::Contested));
+    assert_eq!(leader.log.len(), 1);
+
+    leader.wait(10_000);
+    leader.wait(10_000);
+    assert_eq!(leader.call(claim(&pay(coin, 1), 4)), Some(Reply::Granted));
+}
+
+#[test]
+fn resending_does_not_prolong_a_claim() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted), "the network may copy a request");
+    assert_eq!(leader.call(claim(&holder, 3)), refused(Obstacle::Contested));
+
+    // Even after a dry run, a new ticket does not overtake a rival that waits.
+    let rival = leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(4));
+    leader.send_with(claim(&holder, 5), after_dry_run(5));
+    leader.round();
+    assert_eq!(leader.shard.stats().writes, 3);
+    leader.wait(200);
+    leader.call(release(coin, 2));
+    leader.round();
+    assert_eq!(leader.reply(rival), Some(Reply::Granted));
+}
+
+#[test]
+fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    let on_trust = leader.send(claim(&pay(coin, 1), 3), true);
+    let [junior, senior] = [9, 8].map(|n| leader.send_with(claim(&pay(coin, n), 10 + n), after_dry_run(n)));
+
+    leader.call(release(coin, 2));
+    let held = refused(Obstacle::Held { holder: pay(coin, 8).id() });
+    assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held, held]);
+    leader.round();
+    assert_eq!(leader.reply(senior), Some(Reply::Granted));
+}
+
+#[test]
+fn only_a_senior_waits_for_a_coin_while_it_holds_others() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    let first_attempt = {
+        leader.send(claim(&pay(coin, 0), 15), false);
+        leader.send(claim(&pay(coin, 1), 2), false)
+    };
+    leader.round();
+    leader.wait(500);
+    assert_eq!(leader.reply(first_attempt), refused(Obstacle::Held { holder: pay(coin, 0).id() }));
+    leader.call(release(coin, 15));
+
+    let [_, senior, junior] =
+        [5, 4, 6].map(|n| leader.send_with(claim(&pay(coin, n), 20 + n), after_dry_run(n)));
+    leader.round();
+    leader.wait(500);
+    assert_eq!(leader.reply(senior), None);
+    assert_eq!(leader.reply(junior), refused(Obstacle::Held { holder: pay(coin, 5).id() }));
+}
+
+#[test]
+fn a_dry_run_waits_only_for_a_claim_that_is_being_resolved() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    leader.wait(1);
+    assert_eq!(leader.call(dry_run(&pay(coin, 1), 3)), Some(Reply::Granted));
+
+    leader.wait(3000);
+    let waits = leader.send(dry_run(&pay(coin, 1), 4), true);
+    assert_eq!(leader.reply(waits), None);
+    leader.call(release(coin, 2));
+    assert_eq!(leader.reply(waits), Some(Reply::Granted));
+}
+
+#[test]
+fn a_wait_ends_in_time_for_the_validator_to_say_why() {
+    let mut leader = Leader::new();
+    let waiting = Waiting { limit_ms: 400, ..Waiting::default() };
+    let orphan = leader.send_with(commit(&pay(mint(1).spend(0), 0), 1), waiting);
+    leader.wait(400);
+    leader.round();
+    assert_eq!(leader.reply(orphan), refused(Obstacle::ParentUnseen));
+}
+
+#[test]
+fn the_age_of_a_claim_includes_those_before_it_while_anybody_waits() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    leader.send_with(claim(&pay(coin, 1), 1), after_dry_run(1));
+    for holder in 1..=60 {
+        leader.round();
+        leader.send_with(claim(&pay(coin, holder + 1), holder + 1), after_dry_run(0));
+        leader.wait(200);
+        leader.call(release(coin, holder));
+    }
+    assert!(leader.shard.stats().oldest_claim > Duration::from_secs(10));
+}
