@@ -117,7 +117,8 @@ pub struct Request {
 pub struct Waiting {
     /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
     pub empty_handed: bool,
-    /// The submission's first ticket, if this attempt has passed a dry run. The lower goes first.
+    /// The ticket under which the submission first met a rival, if it has. It has then passed a dry run.
+    /// The lower goes first.
     pub seniority: Option<Ticket>,
     /// After this the validator could no longer tell its client what the write waited for.
     pub limit_ms: u16,

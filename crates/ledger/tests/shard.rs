@@ -49,9 +49,7 @@ fn a_coin_is_held_until_its_last_ticket_is_released() {
     let mut leader = Leader::new();
     let coin = leader.mint(1);
     assert_eq!(leader.call(claim(&pay(coin, 0), 2)), Some(Reply::Granted));
-    let second = leader.send_with(claim(&pay(coin, 0), 3), contest::after_dry_run(3));
-    leader.round();
-    assert_eq!(leader.reply(second), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&pay(coin, 0), 3)), Some(Reply::Granted));
     let rival = leader.send(commit(&pay(coin, 1), 4), true);
 
     leader.call(release(coin, 2));

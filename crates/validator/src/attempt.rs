@@ -5,8 +5,9 @@
 //! shows that the payment can never be accepted. Any other refusal proves nothing, since a delayed copy of
 //! the Commit may still land; then we ask the home to abort first.
 //!
-//! The first ticket goes straight to its claims. Each later one begins with a **dry run** of all its writes, holding
-//! nothing, so that a payment which cannot be accepted learns so without keeping a coin from one that can.
+//! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, holding nothing, so that
+//! a payment which cannot be accepted learns so without keeping a coin from one that can. Until then it goes straight to
+//! its claims: a dry run waits for every parent, so a chain of them would advance by one link for each round of Raft.
 
 use smallvec::SmallVec;
 use tollgate_ledger::{Obstacle, Op, Read, Reply, Ticket, Write};
@@ -57,7 +58,7 @@ pub enum Effect {
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
-    /// The first ticket, once that has been given up. It is the payment's place in line for a contested coin.
+    /// The ticket under which it first met a rival. It is the payment's place in line for a contested coin.
     seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
@@ -93,24 +94,18 @@ enum Stage {
 /// What follows letting go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Next {
-    /// Take a new ticket, and begin with a dry run.
-    Again,
+    /// Take a new ticket. If an input is named, it has left home and must be claimed.
+    Again(Option<u16>),
     Confirm(u16),
     Answer(Verdict),
 }
 
 impl Attempt {
     pub fn begin(payment: Payment, world: &mut impl World) -> Self {
-        let home = payment.id();
-        let hold = |input: Input| match world.together(&input.coin.payment, &home) {
-            true => Hold::AtHome,
-            false => Hold::Wanted,
-        };
-        let (inputs, stage) = (payment.inputs().map(hold).collect(), Stage::Claiming);
-        let ticket = world.ticket();
+        let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), Stage::Claiming);
         let mut attempt =
             Self { payment, ticket, seniority: None, inputs, awaited: 0, stage, met_holder: false };
-        attempt.advance(world);
+        attempt.start(None, world);
         attempt
     }
 
@@ -169,7 +164,7 @@ impl Attempt {
             (Call::Commit(_), Reply::Busy(reason), _) => self.abort(retry(reason), world),
             (Call::Commit(_) | Call::DryRun { .. }, Reply::Dead { .. }, _) => {
                 reached("attempt: the ticket was dead");
-                self.let_go(Next::Again, world);
+                self.let_go(Next::Again(None), world);
             }
             (Call::Abort(_), Reply::Dead { .. }, Stage::Aborting(next)) => self.let_go(next, world),
             (Call::Read, Reply::NotFound, Stage::Confirming(input)) => {
@@ -195,8 +190,18 @@ impl Attempt {
         }
     }
 
-    fn start_again(&mut self, world: &mut impl World) {
-        self.seniority.get_or_insert(self.ticket);
+    fn start(&mut self, stray: Option<u16>, world: &mut impl World) {
+        let home = self.payment.id();
+        let hold = |(position, input): (u16, Input)| {
+            let is_at_home = stray != Some(position) && world.together(&input.coin.payment, &home);
+            if is_at_home { Hold::AtHome } else { Hold::Wanted }
+        };
+        self.inputs = (0..).zip(self.payment.inputs()).map(hold).collect();
+        (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, Stage::Claiming);
+        self.advance(world);
+    }
+
+    fn start_with_dry_run(&mut self, world: &mut impl World) {
         let (ticket, count) = (world.ticket(), self.payment.input_count());
         (self.ticket, self.awaited, self.stage) = (ticket, count, Stage::DryRun { home_passed: false });
         self.inputs.fill(Hold::InDryRun);
@@ -287,13 +292,14 @@ impl Attempt {
             }
             Obstacle::Stray => {
                 reached("attempt: an input had left home");
-                Next::Again
+                Next::Again(Some(input))
             }
-            Obstacle::Contested => Next::Again,
-            Obstacle::Held { holder } => {
+            Obstacle::Held { holder } if holder == self.payment.id() => Next::Again(None),
+            Obstacle::Held { .. } | Obstacle::Contested => {
                 reached("attempt: gave way to a holder");
-                self.met_holder |= holder != self.payment.id();
-                Next::Again
+                self.seniority.get_or_insert(self.ticket);
+                self.met_holder |= obstacle != Obstacle::Contested;
+                Next::Again(None)
             }
             Obstacle::ParentUnseen => retry(RetryReason::ParentUnseen),
         }
@@ -320,7 +326,8 @@ impl Attempt {
         }
         self.inputs.fill(Hold::Wanted);
         match next {
-            Next::Again => self.start_again(world),
+            Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
+            Next::Again(stray) => self.start(stray, world),
             Next::Confirm(input) => {
                 self.stage = Stage::Confirming(input);
                 let op = Op::Read(Read::Status(self.payment.id()));

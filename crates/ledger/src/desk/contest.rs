@@ -2,8 +2,9 @@
 //!
 //! A payment's first attempt claims its inputs without knowing whether it can have them all. That costs the ordinary
 //! payment nothing, but a doomed one holds coins for a while. So only a coin that nobody else wants is given on trust.
-//! A *contested* coin goes only to an attempt that has just passed a dry run of all its writes, which a doomed payment
-//! never does. Among those the oldest goes first. Nothing here is replicated, and nothing bears on safety.
+//! A coin is *contested* once one payment has found it held by another, or a dry run has named it. It then goes only to
+//! an attempt that has just passed a dry run of all its writes, which a doomed payment never does. Among those the
+//! oldest goes first. Nothing here is replicated, and nothing bears on safety.
 
 use std::time::Duration;
 
@@ -14,10 +15,10 @@ use tollgate_replica::disk::History;
 use tollgate_topology::{IdRange, Now};
 
 use super::parking::Awaited;
-use super::{Desk, Pending, coins_taken};
+use super::{Desk, Pending, coin_at, coins_taken};
 use crate::{Book, Obstacle, Reply, Ticket, Write};
 
-/// A coin stays contested for between one and two generations after its last dry run.
+/// A coin stays contested for between one and two generations after it was last fought over.
 const GENERATION: Duration = Duration::from_secs(10);
 /// A generation also ends when it has this many coins.
 const GENERATION_COINS: usize = 32 << 10;
@@ -47,9 +48,14 @@ impl Contests {
         self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).flatten())
     }
 
-    pub fn note_holder(&mut self, coin: CoinId, seniority: Ticket) {
-        let holder = self.mark(coin);
-        *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
+    /// For a write that has been applied. Any sooner, and the release of an earlier claim could wipe the note.
+    pub fn note_holder(&mut self, pending: &Pending, reply: Reply) {
+        if let (Write::Claim { input, .. }, Some(seniority), Reply::Granted) =
+            (&pending.write, pending.waiting.seniority, reply)
+        {
+            let holder = self.mark(input.coin);
+            *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
+        }
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -67,9 +73,14 @@ impl Desk {
         pending: &Pending,
         judged: Result<(), Reply>,
     ) -> Result<(), Reply> {
-        if !matches!(judged, Ok(()) | Err(Reply::Refused { obstacle: Obstacle::Held { .. }, .. })) {
-            return judged;
-        }
+        let met_holder = match judged {
+            Ok(()) => None,
+            Err(Reply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
+                Some(coin_at(&pending.write, input))
+            }
+            Err(_) => return judged,
+        };
+        met_holder.into_iter().for_each(|coin| _ = self.contests.mark(coin));
         let Write::Claim { payment, ticket, input: Input { coin, .. } } = pending.write else {
             // A Commit takes a coin only to spend it, so it can keep nobody waiting.
             return if pending.is_dry_run { Ok(()) } else { judged };
@@ -84,15 +95,16 @@ impl Desk {
                 .filter(|_| is_stale(self))
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
-        // A second attempt at the holder contests the coin like any rival, or resending would hold it for ever.
-        let is_second = holder == Some(payment);
-        let is_contested = is_second || self.contests.get(&coin).is_some();
         let is_repeated = || book.has_ticket(&coin, ticket) || self.taking.get(&coin) == Some(&payment);
-        if !is_contested || is_repeated() || planted(Bug::TrustRivals) {
+        let is_contested = self.contests.get(&coin).is_some();
+        // A further ticket would prolong the claim, so it must not overtake a rival or the resolver.
+        let must_queue = holder == Some(payment)
+            && (is_stale(self) || (is_contested && self.parking.has(Awaited::Coin(coin))));
+        if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged
-        } else if pending.waiting.seniority.is_none() {
+        } else if is_contested && met_holder.is_none() && pending.waiting.seniority.is_none() {
             refuse(Obstacle::Contested)
-        } else if is_second && (self.parking.has(Awaited::Coin(coin)) || is_stale(self)) {
+        } else if must_queue {
             refuse(Obstacle::Held { holder: payment })
         } else {
             judged
@@ -111,7 +123,7 @@ impl Desk {
     pub(super) fn hand_over<H: History>(&mut self, book: &Book<H>, coin: CoinId) {
         let mut waiters: Vec<Pending> = Vec::new();
         self.parking.wake(Awaited::Coin(coin), &mut waiters);
-        if !waiters.is_empty() || self.contests.get(&coin).is_some() {
+        if self.contests.get(&coin).is_some() {
             *self.contests.mark(coin) = None;
         }
         let claimant = |pending: &Pending| match pending.write {

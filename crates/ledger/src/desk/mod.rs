@@ -311,9 +311,8 @@ impl Desk {
             self.accepting.insert(payment.id());
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
-        if let Write::Claim { ticket, input, .. } = pending.write {
+        if let Write::Claim { ticket, .. } = pending.write {
             self.last_claim = Some(ticket);
-            pending.waiting.seniority.into_iter().for_each(|it| self.contests.note_holder(input.coin, it));
         }
         self.queued_bytes += pending.write.size_bytes();
         self.capacity.note_queued(&pending.write);
@@ -354,7 +353,10 @@ impl Desk {
                     reached("desk: the log overruled the screening");
                     self.backlog.push(pending);
                 }
-                reply => pending.caller.reply(&mut self.replies, reply),
+                reply => {
+                    self.contests.note_holder(&pending, reply);
+                    pending.caller.reply(&mut self.replies, reply);
+                }
             }
         }
         self.screen_backlog(book);

@@ -9,7 +9,7 @@ use crate::refused;
 use crate::support::{Leader, claim, commit, mint, pay, release, ticket};
 
 /// An attempt that has passed a dry run and may hold other claims.
-pub fn after_dry_run(seniority: u64) -> Waiting {
+fn after_dry_run(seniority: u64) -> Waiting {
     Waiting { empty_handed: false, seniority: Some(ticket(seniority)), ..Waiting::default() }
 }
 
@@ -37,11 +37,11 @@ fn resending_does_not_prolong_a_claim() {
     let coin = leader.mint(1);
     let holder = pay(coin, 0);
     assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted));
+    let rival = leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(4));
     assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted), "the network may copy a request");
     assert_eq!(leader.call(claim(&holder, 3)), refused(Obstacle::Contested));
 
     // Even after a dry run, a new ticket does not overtake a rival that waits.
-    let rival = leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(4));
     leader.send_with(claim(&holder, 5), after_dry_run(5));
     leader.round();
     assert_eq!(leader.shard.stats().writes, 3);
@@ -49,6 +49,41 @@ fn resending_does_not_prolong_a_claim() {
     leader.call(release(coin, 2));
     leader.round();
     assert_eq!(leader.reply(rival), Some(Reply::Granted));
+}
+
+/// Otherwise a chain that is sent again after a failover would need a dry run for each link in turn.
+#[test]
+fn resending_alone_does_not_make_a_coin_contested() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    leader.call(claim(&holder, 2));
+    leader.wait(1);
+    assert_eq!(leader.call(claim(&holder, 3)), Some(Reply::Granted));
+
+    // A claim that is being resolved must end first.
+    leader.wait(3000);
+    let late = leader.send(claim(&holder, 4), true);
+    leader.call(release(coin, 2));
+    assert_eq!(leader.reply(late), None);
+    leader.call(release(coin, 3));
+    leader.round();
+    assert_eq!(leader.reply(late), Some(Reply::Granted));
+}
+
+#[test]
+fn a_holder_keeps_its_seniority_when_its_new_claim_overlaps_its_old() {
+    let mut leader = Leader::new();
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    leader.call(claim(&holder, 2));
+    leader.send(release(coin, 2), true);
+    leader.send_with(claim(&holder, 3), after_dry_run(2));
+    leader.round();
+
+    let junior = leader.send_with(claim(&pay(coin, 1), 5), after_dry_run(4));
+    leader.wait(300);
+    assert_eq!(leader.reply(junior), refused(Obstacle::Held { holder: holder.id() }));
 }
 
 #[test]
