@@ -48,6 +48,8 @@ pub enum Bug {
     VoteTwice,
     /// A starting replica does not ask a learner whose promotion is pending.
     SkipPromoted,
+    /// A starting replica asks only the old voters of a joint membership.
+    SkipNewcomer,
     /// A leader confirms every batch of reads under the same context.
     ReuseRead,
     /// A starting replica asks nobody outside its group.
@@ -57,7 +59,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 15] = [
+    pub const ALL: [(&str, Bug); 16] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -70,6 +72,7 @@ impl Bug {
         ("skip-rejoin", Bug::SkipRejoin),
         ("vote-twice", Bug::VoteTwice),
         ("skip-promoted", Bug::SkipPromoted),
+        ("skip-newcomer", Bug::SkipNewcomer),
         ("reuse-read", Bug::ReuseRead),
         ("no-bystanders", Bug::NoBystanders),
         ("vouch-for-torn", Bug::VouchForTorn),

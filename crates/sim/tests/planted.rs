@@ -10,6 +10,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
     match bug {
         Bug::VoteTwice => Some("second-vote"),
         Bug::SkipPromoted => Some("hidden-promotion"),
+        Bug::SkipNewcomer => Some("hidden-swap"),
         Bug::ReuseRead => Some("replayed-read"),
         Bug::NoBystanders => Some("revival"),
         Bug::VouchForTorn => Some("damaged-log"),

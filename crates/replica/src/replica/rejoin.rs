@@ -208,12 +208,14 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         inquiry.canvass.iter().for_each(|canvass| canvass.ask(io, self.group));
     }
 
-    /// The other voters, by the newest membership that anyone has shown.
+    /// The other voters, by the newest membership that anyone has shown. If it is joint, those of both configurations.
     fn witnesses(&self, inquiry: &Inquiry) -> Vec<ReplicaId> {
         let own = self.testimony();
         let (newest, testimonies) = (&own.membership, inquiry.answers.values().flatten().chain([&own]));
         let promoted = testimonies.flat_map(|testimony| testimony.promoted.iter().copied());
-        let voters = newest.voters().chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
+        let is_asked =
+            |id: &ReplicaId| !planted(Bug::SkipNewcomer) || newest.old_voters().any(|old| old == *id);
+        let voters = newest.voters().filter(is_asked).chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
         voters.filter(|&id| id != self.id && !newest.has_removed(id)).collect()
     }
 
