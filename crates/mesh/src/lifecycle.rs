@@ -93,7 +93,7 @@ impl Hub {
         let error = tokio::select! {
             Err(error) = receive(self, peer.node, &link, socket) => error,
             Err(error) = self.relieve(peer, &link) => error,
-            error = self.watch(peer, &link) => error,
+            error = self.watch(peer, &link, dialler) => error,
             refusal = self.identity.until_refused(&session.peer, peer.node) => invalid(refusal),
         };
         match error.kind() {
@@ -116,7 +116,7 @@ impl Hub {
     }
 
     /// Returns why the link should close.
-    async fn watch(&self, peer: &Peer, link: &Arc<Link>) -> io::Error {
+    async fn watch(&self, peer: &Peer, link: &Arc<Link>, dialler: NodeId) -> io::Error {
         // All links tick together, in one wake-up of the runtime.
         let mut ticks = interval_at(self.started, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -136,6 +136,11 @@ impl Hub {
                     let mut frame = Vec::new();
                     Header::signal(Kind::Heard, self.config.node, peer.node).append(&mut frame, |_| {});
                     self.write(link, &frame);
+                    // The link that was preferred to this one has died. The peer may have moved, so a dial won't do.
+                    if !peer.has_link() {
+                        peer.link_up(self.now(), link, dialler);
+                        self.resume(peer);
+                    }
                 }
                 Finding::Silent => return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"),
                 Finding::Idle => return io::Error::other("it was idle"),

@@ -158,3 +158,18 @@ async fn a_call_needs_only_a_certificate() {
     assert_eq!(call(&joiner, from, &a.proxy.address, b"join").await.unwrap(), "JOIN");
     assert_eq!(a.proxy.connections_from(from), 1);
 }
+
+#[tokio::test]
+async fn a_node_that_moves_just_after_it_was_dialled_is_reached_by_its_own_link() {
+    let (authority, [a, hung]) = cluster(Routing::Direct).await;
+    let moved = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
+    moved.mesh.set_addresses([a.entry()]);
+    a.reach(&hung, REPLICATION).await;
+    hung.proxy.cut(a.listener.ip());
+    until("a reply gets through", || {
+        moved.send(&a, REPLICATION, b"question");
+        a.send(&moved, REPLICATION, b"answer");
+        !moved.take_messages().is_empty()
+    })
+    .await;
+}
