@@ -10,6 +10,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
+- [twins.md](twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had blessed the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and what cost majorities.

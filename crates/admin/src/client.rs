@@ -7,10 +7,12 @@ use reqwest::{Certificate, Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_client::Endpoint;
 
-use crate::{Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
+use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_millis(250);
+/// A node needs nobody's help to list its own alarms, and a hung one must not delay the report on the others.
+const ALARMS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(25);
 
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +56,11 @@ impl Admin {
         fetch(self.request(Method::GET, "/v1/admin/status")).await
     }
 
+    /// What this node's own replicas are waiting for at this moment. It needs no directory.
+    pub async fn own_alarms(&self) -> Result<Vec<Alarm>, Error> {
+        fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
+    }
+
     /// One look at the books. Payments that are still settling show as problems.
     pub async fn audit(&self) -> Result<Audit, Error> {
         fetch(self.request(Method::GET, "/v1/admin/audit")).await
@@ -88,12 +95,12 @@ impl Admin {
         act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
     }
 
-    /// Through the directory, which must have a leader.
-    pub async fn vouch(&self, vouch: &Vouch) -> Result<(), Error> {
-        act(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
+    /// For processes that are running now, and that this node can reach. Returns the names of those that took it.
+    pub async fn vouch(&self, vouch: &Vouch) -> Result<Vec<String>, Error> {
+        fetch(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
     }
 
-    /// For this node's own disk. It needs no directory.
+    /// For this node's own disk, until its process ends.
     pub async fn vouch_here(&self, seconds: u32) -> Result<(), Error> {
         act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}"))).await
     }

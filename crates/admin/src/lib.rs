@@ -1,7 +1,7 @@
 //! The operator's side of a node's API: the JSON that its routes take and give, and a client for them.
 //!
 //! [`Admin`] talks to one node. Any node can speak for the whole cluster; only [`Admin::stats`],
-//! [`Admin::is_ready`] and [`Admin::vouch_here`] are about the node itself.
+//! [`Admin::is_ready`], [`Admin::own_alarms`] and [`Admin::vouch_here`] are about the node itself.
 
 mod client;
 mod reports;
@@ -9,6 +9,6 @@ mod reports;
 pub use client::{Admin, Error};
 pub use reports::{Audit, CredentialInfo, Issued, NodeStats, OldClaim, Vouch};
 pub use tollgate_directory::{
-    AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
+    Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
 };
 pub use tollgate_topology::Scope;

@@ -8,6 +8,7 @@ use crate::{
     Command, Envelope, Message, Origin, Outcome, Refusal, Standing, View, Vitals,
     message::{RequestId, Stamp, Update},
     view::Fact,
+    vouch::Vouching,
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -48,6 +49,9 @@ pub struct Agent {
     reported_at: Now,
     report_at: Now,
     commands: BTreeMap<u64, Pending>,
+    vouches: BTreeMap<u64, Vouching>,
+    /// If so, the lane takes no vouch, and whoever gives one is told that.
+    pub has_torn_write: bool,
     next_number: u64,
     events: Vec<Event>,
 }
@@ -71,6 +75,8 @@ impl Agent {
             reported_at: now,
             report_at: now,
             commands: BTreeMap::new(),
+            vouches: BTreeMap::new(),
+            has_torn_write: false,
             next_number: 0,
             events: Vec::new(),
         }
@@ -87,10 +93,17 @@ impl Agent {
 
     /// Ends in one [`Event::Outcome`]. The command takes effect at most once, however often it is resent.
     pub fn command(&mut self, now: Now, tag: u64, command: Command) {
-        if self.commands.len() == MAX_COMMANDS {
+        if self.commands.len() + self.vouches.len() == MAX_COMMANDS {
             return self.events.push(Event::Outcome(tag, Err(Refusal::Unavailable)));
         }
         self.next_number += 1;
+        if let Command::Vouch { node, seconds } = command {
+            let id = RequestId { origin: self.origin, number: self.next_number };
+            let all = self.view.nodes.iter().filter(|it| !it.standing.is_retired()).map(|it| it.id);
+            let nodes = node.map_or_else(|| all.collect(), |node| vec![node]);
+            self.vouches.insert(id.number, Vouching::new(now, id, tag, nodes, seconds));
+            return;
+        }
         self.commands
             .insert(self.next_number, Pending { tag, command, send_at: now, deadline: now + COMMAND_WITHIN });
     }
@@ -111,7 +124,23 @@ impl Agent {
             }
             Message::Order(order) => self.events.push(Event::Order(order)),
             Message::Redirect(route) => self.follow(&route),
-            Message::Update(_) | Message::Outcome(..) => {}
+            Message::Vouch { id, to, seconds } => {
+                let has_torn_write = self.has_torn_write;
+                let is_taken = to == Some(self.origin.incarnation) && !has_torn_write;
+                self.events.extend(is_taken.then_some(Event::Vouch(Duration::from_secs(seconds.into()))));
+                let reply = Message::VouchReply { id, from: self.origin, is_taken, has_torn_write };
+                self.events.push(Event::Send((from, id.origin.lane, reply)));
+            }
+            Message::VouchReply { id, from, is_taken, has_torn_write } if id.origin == self.origin => {
+                if let Some(vouching) = self.vouches.get_mut(&id.number) {
+                    if has_torn_write {
+                        vouching.leave_out(from.node)
+                    } else {
+                        vouching.hear(now, from, is_taken)
+                    }
+                }
+            }
+            Message::Update(_) | Message::Outcome(..) | Message::VouchReply { .. } => {}
         }
     }
 
@@ -120,6 +149,7 @@ impl Agent {
         if now >= self.report_at {
             self.report(now, vitals());
         }
+        self.vouches.retain(|_, vouching| vouching.tick(now, &mut self.events));
         for (_, pending) in self.commands.extract_if(.., |_, pending| now >= pending.deadline) {
             self.events.push(Event::Outcome(pending.tag, Err(Refusal::Unavailable)));
         }
@@ -134,7 +164,8 @@ impl Agent {
 
     /// When [`Agent::tick`] next has something to do.
     pub fn deadline(&self) -> Now {
-        self.commands.values().map(|pending| pending.send_at).fold(self.report_at, Now::min)
+        let vouches = self.vouches.values().map(|vouching| vouching.send_at);
+        self.commands.values().map(|pending| pending.send_at).chain(vouches).fold(self.report_at, Now::min)
     }
 
     pub fn take_events(&mut self) -> Vec<Event> {
@@ -191,9 +222,6 @@ impl Agent {
         if update.report_again {
             self.hurry();
             self.commands.values_mut().for_each(|pending| pending.send_at = now);
-        }
-        if update.vouched_ms > 0 {
-            self.events.push(Event::Vouch(Duration::from_millis(update.vouched_ms)));
         }
         if (update.since..update.version).contains(&self.view.version) {
             self.view.version = update.version;

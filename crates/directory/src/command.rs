@@ -18,8 +18,9 @@ pub enum Command {
     Undrain(NodeId),
     /// Forgets a node that is drained or down, and revokes its certificate.
     Remove(NodeId),
-    /// Lets the replicas of one node, or of all, trust their disks if they start within this time. A disk that
-    /// was in fact rolled back can then lose payments. It ends early if the directory changes its leader.
+    /// Lets the replicas of one node, or of all, trust their disks for this long. A disk that was in fact rolled
+    /// back can then lose payments. It covers only the processes that are running now, and needs no directory.
+    /// Answered by [`Reply::Vouched`].
     Vouch {
         node: Option<NodeId>,
         seconds: u32,
@@ -39,6 +40,8 @@ pub enum Reply {
     Done,
     Joined(Box<Welcome>),
     Status(Box<ClusterStatus>),
+    /// The nodes that have taken the vouch. There is at least one.
+    Vouched(Vec<NodeId>),
 }
 
 /// All that a new node needs to start.
@@ -54,6 +57,10 @@ pub enum Refusal {
     /// The only one worth a retry.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,
+    #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]
+    NotRunning,
+    #[error("the node takes no vouch, since its log may have lost a synced write; see the runbook")]
+    TornWrite,
     #[error("there is no node {0}")]
     UnknownNode(NodeId),
     #[error("there is no credential named {0}")]

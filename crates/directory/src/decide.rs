@@ -36,9 +36,6 @@ pub(crate) fn command(command: &Command, state: &State, cluster: &Cluster) -> Re
             check_removal(id, cluster)?;
             vec![with_standing(node, Standing::Removed)]
         }
-        Command::Vouch { node: Some(id), .. } if view.node(*id).is_none() => {
-            return Err(Refusal::UnknownNode(*id));
-        }
         Command::Vouch { .. } | Command::Status => Vec::new(),
         Command::Issue(credential) => {
             if view.credential(&credential.name).is_some() {

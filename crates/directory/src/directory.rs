@@ -46,8 +46,6 @@ pub struct Directory {
 struct Leader {
     watch: Watch,
     planner: Planner,
-    /// When each vouch ends; the key `None` stands for every node.
-    vouches: BTreeMap<Option<NodeId>, Now>,
     /// Routes that the log has yet to hear of.
     news: BTreeMap<GroupId, Route>,
     /// Those yet to be answered. The first may be in the log.
@@ -130,8 +128,6 @@ impl Directory {
     fn report(&mut self, now: Now, origin: Origin, since: u64, vitals: Option<Vitals>) {
         let Some(leader) = &mut self.leader else { return };
         let (facts, version) = self.state.facts_since(since);
-        let vouched_until =
-            [None, Some(origin.node)].iter().filter_map(|whom| leader.vouches.get(whom)).max();
         let update = Update {
             to: origin.incarnation,
             stamp: Stamp { leader: self.incarnation, at_ms: millis(now) },
@@ -139,7 +135,6 @@ impl Directory {
             since,
             version,
             report_again: vitals.is_none() || version < self.state.view.version,
-            vouched_ms: vouched_until.map_or(0, |until| millis(until.saturating_sub(now))),
         };
         self.outbox.push((origin.node, origin.lane, Message::Update(update)));
         if let Some(vitals) = vitals {
@@ -189,14 +184,8 @@ impl Directory {
         let Some(leader) = &mut self.leader else { return };
         let (_, command) =
             leader.requests.pop_front().expect("a request stays queued while it is in the log");
-        match command {
-            _ if receipt.refusal.is_some() => {}
-            Command::Join { token, .. } => leader.watch.welcome(now, self.state.joined[&token]),
-            Command::Vouch { node, seconds } => {
-                tracing::warn!(?node, seconds, "an operator vouches for disks");
-                leader.vouches.insert(node, now + Duration::from_secs(seconds.into()));
-            }
-            _ => {}
+        if let (Command::Join { token, .. }, None) = (&command, &receipt.refusal) {
+            leader.watch.welcome(now, self.state.joined[token]);
         }
         self.answer(receipt, &command);
     }
@@ -219,7 +208,6 @@ impl Leader {
         Self {
             watch: Watch::new(now),
             planner: Planner::default(),
-            vouches: BTreeMap::new(),
             news: BTreeMap::new(),
             requests: VecDeque::new(),
             proposal: None,

@@ -24,6 +24,7 @@ mod status;
 mod survey;
 mod traffic;
 mod view;
+mod vouch;
 mod watch;
 
 pub use agent::{Agent, Event};

@@ -27,9 +27,26 @@ pub enum Message {
     Order(Order),
     /// From a node that does not lead the directory: what it knows of the group.
     Redirect(Route),
+    /// From one agent to another. It has no effect unless `to` names the start that receives it.
+    Vouch {
+        id: RequestId,
+        to: Option<Incarnation>,
+        seconds: u32,
+    },
+    /// Says who is running, and whether it took the vouch.
+    VouchReply {
+        id: RequestId,
+        from: Origin,
+        is_taken: bool,
+        has_torn_write: bool,
+    },
 }
 
 impl Message {
+    pub fn is_vouch(&self) -> bool {
+        matches!(self, Self::Vouch { .. })
+    }
+
     /// Whether it goes to [`crate::Directory::receive`] if this lane leads the directory. Otherwise, and like
     /// every other message, it goes to [`crate::Agent::receive`].
     pub fn is_for_leader(&self) -> bool {
@@ -40,7 +57,7 @@ impl Message {
 /// The answer to a report.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Update {
-    /// The start that sent the report. No other heeds this, so a late copy vouches for no later one.
+    /// The start that sent the report. No other heeds this.
     pub to: Incarnation,
     pub stamp: Stamp,
     /// They bring a view from version `since` to `version`.
@@ -49,8 +66,6 @@ pub struct Update {
     pub version: u64,
     /// More facts are waiting, or the report's stamp was stale.
     pub report_again: bool,
-    /// For how much longer an operator vouches for the node's disk.
-    pub vouched_ms: u64,
 }
 
 /// A reading of the leader's clock. Agents echo the latest, so that the leader can tell a late message from a

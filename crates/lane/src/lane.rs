@@ -10,7 +10,7 @@ use tollgate_directory::{
 use tollgate_ledger::{Book, Reply, Request, Requester, Shard};
 use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
 use tollgate_replica::disk::{Corrupt, Disk, Done, History};
-use tollgate_replica::{Founding, Host, Status};
+use tollgate_replica::{Founding, Host, Status, Superseded};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, Order, Route};
 use tollgate_validator::{Dispatch, Validator};
 
@@ -54,6 +54,8 @@ pub struct Output {
     /// `None` if the node has no such replica, or a blank one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
     pub view_changed: bool,
+    /// Another process has taken this node's place, and this one must end.
+    pub superseded: Option<Superseded>,
 }
 
 pub struct Lane<D: Disk + History> {
@@ -222,7 +224,11 @@ impl<D: Disk + History + 'static> Lane<D> {
                 Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
                     directory.receive(now, from, message);
                 }
-                _ => self.agent.receive(now, from, message),
+                _ => {
+                    // Finding that out reads the disk, so it is done only when it matters.
+                    self.agent.has_torn_write = message.is_vouch() && self.host.has_torn_write();
+                    self.agent.receive(now, from, message);
+                }
             },
             Message::Inspect { group, asker, tag } => {
                 self.outbox
@@ -281,6 +287,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.again |= has_backlog;
         output.strained.append(&mut self.strained_shards);
         output.inspections.append(&mut self.inspections);
+        output.superseded = self.host.superseded();
     }
 
     /// When to poll again if nothing arrives.

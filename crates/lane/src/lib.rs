@@ -13,5 +13,5 @@ pub use lane::{Config, Lane, Output, Tuning};
 pub use message::{Inspection, Message};
 pub use report::{ReplicaStats, Stats};
 pub use tollgate_ledger::{Audit, Tuning as LedgerTuning};
-pub use tollgate_replica::{Phase, Status, Tuning as ReplicaTuning};
+pub use tollgate_replica::{Phase, Status, Superseded, Tuning as ReplicaTuning};
 pub use tollgate_validator::Tuning as ValidatorTuning;

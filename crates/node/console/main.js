@@ -1,5 +1,5 @@
 // Asks for the cluster's status again and again, and shows it. The directory has heard from every node,
-// so one request is enough however large the cluster is.
+// so one request is enough however large the cluster is. While the directory is silent, this node's own alarms are shown.
 
 import { Denied, get, token } from "./api.js";
 import { Chart } from "./chart.js";
@@ -8,6 +8,8 @@ import { lookUp } from "./lookup.js";
 import { showMaps } from "./maps.js";
 
 const ALARMS_SHOWN_OF_A_KIND = 3;
+/** Longer than an election. The node itself waits much longer for the directory. */
+const LATE_AFTER_MS = 3000;
 /** These stop payments. The others only leave less to spare. */
 const GRAVE = ["rejoin_stalled", "no_leader"];
 
@@ -26,19 +28,33 @@ let latest = { nodes: [], shards: [] };
 
 async function watch() {
   for (;;) {
+    const status = get("/v1/admin/status");
+    const late = setTimeout(showOwnAlarms, LATE_AFTER_MS, "the directory is slow to answer", status);
     try {
-      latest = await get("/v1/admin/status");
+      latest = await status.finally(() => clearTimeout(late));
       showPage({ signedIn: true, stale: false });
       showStatus(latest);
     } catch (error) {
       if (error instanceof Denied) return askForToken(error.message);
-      showPage({ signedIn: true, stale: true });
-      showHealth("bad", "No news");
-      $("#trouble").textContent = error.message;
+      await showOwnAlarms(error.message);
     }
     // A large cluster's status is more work for the directory.
     await new Promise((resume) => setTimeout(resume, 1000 + 2 * latest.nodes.length));
   }
+}
+
+/** Shows nothing if the `status` that is still awaited comes first. */
+async function showOwnAlarms(trouble, status) {
+  const own = get("/v1/node/alarms").catch(() => []);
+  const alarms = await (status ? Promise.race([own, status.then(() => null, () => null)]) : own);
+  if (alarms === null) return;
+  // The node's reason, once it has given one, says more than that the answer is late.
+  if (!status || $("#trouble").hidden) {
+    $("#trouble").textContent = `${trouble}. Any alarms below are this node's own; the figures are old.`;
+  }
+  showPage({ signedIn: true, stale: true });
+  showAlarms(alarms);
+  if (alarms.length === 0) showHealth("bad", "No news");
 }
 
 function askForToken(refusal) {

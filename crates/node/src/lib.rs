@@ -16,6 +16,7 @@
 
 mod access;
 mod admission;
+mod alarms;
 mod audit;
 mod coalesce;
 pub mod config;

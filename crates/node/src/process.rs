@@ -11,6 +11,19 @@ use tollgate_storage::{Failure, FailureKind};
 pub const NETWORK_THREAD: &str = "network";
 pub const API_THREAD: &str = "api";
 
+/// The exit status after which a supervisor should not start the node again, or the two would oust each other in turn.
+const SUPERSEDED: i32 = 3;
+
+/// Ends a process whose place another has taken.
+pub fn step_aside(evidence: impl Display) -> ! {
+    tracing::error!(
+        "this node is out of service: another process has started as this node, from a copy of its data, and has \
+         superseded this one ({evidence}). This disk is now out of date: never vouch for it, and start it again \
+         only if the other process is gone"
+    );
+    std::process::exit(SUPERSEDED)
+}
+
 /// Ends the process at once. Whatever was acknowledged is on disk, so there is nothing to tidy.
 pub fn die(reason: impl Display) -> ! {
     tracing::error!("this node is out of service: {reason}");

@@ -1,6 +1,6 @@
 //! The operator's routes. `tollgate-admin` has their types, and a client.
 
-use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
@@ -9,10 +9,11 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use tollgate_admin::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
 use tollgate_api::{ApiError, Scope, require};
-use tollgate_directory::{ClusterStatus, Command, Credential, Refusal, Reply, Settings, View};
+use tollgate_directory::{Alarm, ClusterStatus, Command, Credential, Refusal, Reply, Settings};
 use tollgate_lane::Phase;
 use tollgate_topology::NodeId;
 
+use crate::alarms::{names, own_alarms};
 use crate::metrics::Snapshot;
 use crate::node::{Node, Stage};
 use crate::{access, audit, coalesce, console};
@@ -34,6 +35,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/credentials", get(credentials).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/vouch", post(vouch))
+        .route("/v1/node/alarms", get(alarms))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
         .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
     let for_monitoring =
@@ -73,7 +75,7 @@ async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
     }
 }
 
-/// Without the directory there are no alarms, so the node says what it knows itself.
+/// For those who read only the error. [`own_alarms`] says more.
 async fn explain_silence(node: &Node) -> String {
     let view = node.view.borrow().clone();
     let members = names(&view, view.directory.membership.nodes());
@@ -93,9 +95,8 @@ async fn awaited(node: &Node) -> Option<String> {
     Some(names(&node.view.borrow(), awaited)).filter(|names| !names.is_empty())
 }
 
-fn names(view: &View, nodes: impl Iterator<Item = NodeId>) -> String {
-    let name = |id| view.node(id).map_or(id.to_string(), |node| node.profile.name.clone());
-    Vec::from_iter(BTreeSet::from_iter(nodes.map(name))).join(", ")
+async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
+    Json(own_alarms(&node).await)
 }
 
 async fn audit(node: ThisNode) -> Result<Json<Audit>> {
@@ -119,9 +120,15 @@ async fn remove(node: ThisNode, name: Param<String>) -> Result {
     order(&node, Command::Remove(find(&node, &param(name)?)?)).await
 }
 
-async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result {
+async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result<Json<Vec<String>>> {
     let Vouch { node: name, seconds } = read(vouch)?;
-    order(&node, Command::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds }).await
+    tracing::warn!(node = ?name, seconds, "an admin vouches for disks");
+    let command = Command::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds };
+    let Reply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
+        unreachable!("that answers another command")
+    };
+    let view = node.view.borrow();
+    Ok(Json(ids.into_iter().filter_map(|id| Some(view.node(id)?.profile.name.clone())).collect()))
 }
 
 async fn vouch_here(node: ThisNode, seconds: Param<u32>) -> Result {

@@ -56,6 +56,8 @@ pub enum Bug {
     NoBystanders,
     /// A node takes a vouch though its log has lost its last write.
     VouchForTorn,
+    /// Any start that answers a hello counts, even if a later one has rejoined.
+    TrustTwins,
 }
 
 impl Bug {
@@ -76,6 +78,7 @@ impl Bug {
         ("reuse-read", Bug::ReuseRead),
         ("no-bystanders", Bug::NoBystanders),
         ("vouch-for-torn", Bug::VouchForTorn),
+        ("trust-twins", Bug::TrustTwins),
     ];
 }
 

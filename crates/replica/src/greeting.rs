@@ -1,9 +1,9 @@
 //! Which start of each other node is the current one.
 //!
 //! What an earlier start sent must not count: its disk may since have forgotten what it acknowledged.
-//! Starts cannot be numbered, since a counter would roll back with the disk and a clock may be wrong. So
-//! we ask. A reply to a nonce drawn after we last changed our mind comes from a start that was alive after
-//! the one that we then believed in. Belief therefore only moves forward, however late messages are.
+//! So we ask. A reply to a nonce drawn after we last changed our mind comes from a start that was alive after
+//! the one that we then believed in. Belief therefore never returns to a start that has ended, however late
+//! messages are. It can return to one that was only asleep, which [`crate::starts`] deals with.
 
 use std::{collections::BTreeMap, time::Duration};
 

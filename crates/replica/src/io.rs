@@ -8,12 +8,16 @@ use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 use crate::disk::LogWrite;
 use crate::greeting::Greetings;
 use crate::message::{Body, Content, Letter};
+use crate::starts::{Start, Starts};
 use crate::vouch::Vouches;
-use crate::{Message, Tuning};
+use crate::{Message, Superseded, Tuning};
 
 pub(crate) struct Io<D> {
     pub node: NodeId,
     pub incarnation: Incarnation,
+    /// The highest that a replica here has claimed for this start.
+    pub generation: u64,
+    pub superseded: Option<Superseded>,
     pub tuning: Tuning,
     pub now: Now,
     pub random: StdRng,
@@ -24,7 +28,7 @@ pub(crate) struct Io<D> {
     /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
     pub unreachable: BTreeSet<NodeId>,
     /// A range that each shard has had whole during this start of the node. Any shard that begins inside one is new.
-    pub unsplit: BTreeMap<GroupId, IdRange>,
+    pub unsplit: BTreeMap<GroupId, (IdRange, Start)>,
     pub outbox: Vec<(NodeId, Message)>,
     /// These will be log job number `sequence`.
     pub writes: Vec<LogWrite>,
@@ -72,7 +76,13 @@ impl<D> Io<D> {
         if recipient.is_none() {
             self.greet(to.node, group);
         }
-        Some(Letter { recipient: recipient?, from, to, newborn: false, content })
+        Some(Letter { recipient: recipient?, from, to, newborn: false, starts: Starts::default(), content })
+    }
+
+    /// If `group` was split off during this start of the node: the start under which its ancestor had rejoined.
+    pub fn start_before_split(&self, group: GroupId) -> Option<Start> {
+        let ancestor = self.unsplit.values().find(|(range, _)| range.split(group.first()).is_some());
+        ancestor.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
     }
 
     pub fn post(&mut self, group: GroupId, letter: Letter) {

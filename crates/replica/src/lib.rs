@@ -3,6 +3,7 @@
 //! The `raft` crate elects leaders and copies logs. This crate adds what it leaves to its user:
 //!
 //! - `greeting`, `rejoin`: a start is safe even when the disk has silently gone back in time;
+//! - `starts`, `supersede`: a process stops counting once another has started as the same node;
 //! - `serve`: batched proposals, and reads that a quorum confirms;
 //! - `checkpoint`, `snapshot`: state is copied out piece by piece while entries go on being applied;
 //! - `moves`, `split`: a group changes its members and its range through its own log.
@@ -18,10 +19,11 @@ mod log;
 mod machine;
 mod message;
 mod replica;
+mod starts;
 mod tuning;
 mod vouch;
 
-pub use host::{Founding, Host};
+pub use host::{Founding, Host, Superseded};
 pub use machine::Machine;
 pub use message::Message;
 pub use replica::{Phase, Status};

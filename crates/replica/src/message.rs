@@ -8,6 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
 
 use crate::disk::{Cursor, Piece, Position};
+use crate::starts::Starts;
 
 /// It may be lost, copied, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +60,8 @@ pub(crate) struct Letter {
     pub to: ReplicaId,
     /// The recipient was added to the group during this very start of its node.
     pub newborn: bool,
+    /// All that the sender knows, its own included. Empty if the host writes on a replica's behalf.
+    pub starts: Starts,
     pub content: Content,
 }
 
@@ -74,6 +77,8 @@ pub(crate) enum Content {
         round: u64,
         testimony: Testimony,
     },
+    /// To a start that is below the one in this letter's table.
+    Outranked,
     /// To a replica that does not know that it was removed.
     Farewell(Membership),
     /// Asks for a piece of the checkpoint at this log index.

@@ -18,6 +18,8 @@ const AUDIT_EVERY: u64 = 16;
 #[derive(Default)]
 pub struct Chronicle {
     pub groups: BTreeMap<GroupId, Group>,
+    /// Nodes with two processes awake, neither of which holds all that the node has promised.
+    pub twinned: BTreeSet<NodeId>,
     /// Who has ever synced each entry, by its group, index and term.
     synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
 }
@@ -63,7 +65,8 @@ impl Chronicle {
             if applied.is_multiple_of(AUDIT_EVERY) && id != GroupId::DIRECTORY {
                 group.compare(node, applied, || lane.inspection(id).expect("it has a state").audit);
             }
-            if !group.forgetful.is_empty() && matches!(phase, Phase::Following | Phase::Leading) {
+            let takes_part = matches!(phase, Phase::Following | Phase::Leading);
+            if !group.forgetful.is_empty() && takes_part && !self.twinned.contains(&node) {
                 group.note_progress(route.membership.on(node).expect("it is a member").id, applied);
             }
         }
@@ -121,6 +124,13 @@ impl Chronicle {
         let remembers =
             |it: &Group| it.membership.on(node).is_some_and(|me| !it.forgetful.contains_key(&me.id));
         self.groups.iter().filter(|(_, group)| remembers(group)).map(|(&id, _)| id).collect()
+    }
+
+    /// Whether every group that the node is in counts it as forgetful.
+    pub fn may_have_forgotten_all(&self, node: NodeId) -> bool {
+        self.groups
+            .values()
+            .all(|group| group.membership.on(node).is_none_or(|it| group.forgetful.contains_key(&it.id)))
     }
 
     /// Whether the node's disk holds all that it ever promised to the groups that it is in.

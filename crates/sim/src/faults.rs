@@ -26,6 +26,8 @@ pub enum Fault {
     Ambush,
     /// A power cut, after which the end of the log is unreadable.
     DamagedLog,
+    /// The node hangs, a stand-in starts from a backup, and later the first one wakes.
+    Twin,
     /// A crash, and a return with an empty disk, as a new node.
     Wipe,
     /// A crash for good. Another machine is bought.
@@ -58,6 +60,7 @@ impl Fault {
         Self::Ambush,
         Self::Ambush,
         Self::DamagedLog,
+        Self::Twin,
         Self::Wipe,
         Self::Death,
         Self::ZoneLoss,
@@ -81,6 +84,7 @@ pub enum Sequel {
     /// The end of a graceful stop.
     Restart(usize),
     Spring(Ambush),
+    WakeTwin(usize),
     Cut(Cut, Duration),
     Resume(usize),
     FreeMemory(usize),
@@ -147,6 +151,7 @@ impl World {
                 self.crash_for(victim, outage);
                 self.damage_log(victim);
             }
+            Fault::Twin => self.replace_by_stand_in(victim, outage),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
                 if self.chronicle.try_to_forget(node) {
@@ -216,6 +221,7 @@ impl World {
             return false;
         }
         reached("fault: a disk rolled back");
+        self.copied.insert(victim);
         tracing::info!(node = ?server.node, backup, "rolled back");
         let (image, view) = server.backups[backup].clone();
         for (id, header) in image.headers() {
@@ -232,6 +238,7 @@ impl World {
     }
 
     pub fn lose_disk(&mut self, victim: usize, for_good: bool) {
+        self.end_twin(victim);
         let server = &mut self.servers[victim];
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");
@@ -285,6 +292,7 @@ impl World {
             Sequel::Start(server) => self.start(server),
             Sequel::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
             Sequel::Spring(ambush) => _ = self.spring(ambush),
+            Sequel::WakeTwin(server) => _ = self.wake_twin(server),
             Sequel::Cut(cut, outage) => self.cut(cut, outage),
             Sequel::Resume(server) => self.resume(server),
             Sequel::FreeMemory(server) => self.feed_all(server, || Input::Memory(Memory::default())),
@@ -299,6 +307,7 @@ impl World {
         self.aimed.clear();
         self.mix.weather.clear_up();
         for server in 0..self.servers.len() {
+            self.end_twin(server);
             if let Some(process) = &mut self.servers[server].process {
                 process.clock.set_pace(self.agenda.now(), Clock::TRUE_PACE);
             }

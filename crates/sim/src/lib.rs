@@ -30,6 +30,7 @@ mod report;
 mod script;
 mod server;
 mod starvation;
+mod twins;
 mod workload;
 mod world;
 mod zone_loss;

@@ -136,7 +136,9 @@ impl World {
                 self.transmit(relay, Packet { via: None, ..packet });
             }
             Some(_) => tollgate_probe::reached("network: lost with its relay"),
-            None => self.feed(server, packet.message.lane_key(), Input::Message(packet.from, packet.message)),
+            None => self.reach(server, packet.from, |world| {
+                world.feed(server, packet.message.lane_key(), Input::Message(packet.from, packet.message));
+            }),
         }
     }
 }

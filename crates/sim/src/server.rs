@@ -12,6 +12,7 @@ use tollgate_topology::{ClientId, GroupId, Incarnation, NodeId, Order};
 use crate::agenda::Time;
 use crate::clock::Clock;
 use crate::disk::{Drive, Image, LaneDisk, Queue, Sighting};
+use crate::twins::Twin;
 use crate::world::{Event, World};
 
 const EPOCH_TO_START: Duration = Duration::from_secs(1_800_000_000);
@@ -29,6 +30,8 @@ pub struct Server {
     pub view: View,
     pub backups: Vec<(Image, View)>,
     pub process: Option<Process>,
+    /// An earlier process of the same node, on another machine.
+    pub twin: Option<Twin>,
     stopped_at: Time,
 }
 
@@ -52,8 +55,8 @@ pub struct Thread {
 /// A lane of one start of a node.
 #[derive(Debug, Clone, Copy)]
 pub struct Place {
-    server: usize,
-    incarnation: Incarnation,
+    pub server: usize,
+    pub incarnation: Incarnation,
     lane: usize,
 }
 
@@ -75,7 +78,17 @@ pub enum Input {
 impl Server {
     pub fn new(profile: Profile, node: Option<NodeId>, view: View) -> Self {
         let (drive, backups) = Default::default();
-        Self { profile, node, destroyed: None, drive, view, backups, process: None, stopped_at: Time::ZERO }
+        Self {
+            profile,
+            node,
+            destroyed: None,
+            drive,
+            view,
+            backups,
+            process: None,
+            twin: None,
+            stopped_at: Time::ZERO,
+        }
     }
 
     pub fn is_awake(&self) -> bool {
@@ -196,6 +209,7 @@ impl World {
 
     pub fn poll(&mut self, place: Place) {
         let (time, node) = (self.agenda.now(), self.servers[place.server].node);
+        let is_twins_turn = self.is_twins_turn;
         let (Some(process), Some(node)) = (Self::process_at(&mut self.servers, place), node) else { return };
         let Thread { lane, polls, .. } = &mut process.threads[place.lane];
         polls.pop();
@@ -206,6 +220,9 @@ impl World {
         let mut output = Output::default();
         lane.poll(process.clock.read(time), &mut output);
         let rest = process.clock.until(time, lane.deadline()).max(self.mix.poll_lag);
+        if output.superseded.is_some() {
+            return self.step_aside(place.server);
+        }
         self.chronicle.watch(node, lane);
         self.poll_within(place, rest);
         self.watch_disk(place.server);
@@ -214,13 +231,16 @@ impl World {
             self.steps.extend(step_of(&message));
             self.send(node, to, message);
         }
-        for (tag, answer) in output.answers {
+        // A twin's clients gave up when it hung.
+        for (tag, answer) in output.answers.extract_if(.., |_| !is_twins_turn) {
             self.steps.push("answer a client");
             self.answered(tag, answer);
         }
         output.outcomes.into_iter().for_each(|(tag, outcome)| self.commanded(tag, outcome));
         self.dismiss_torn_write(place.server);
-        self.take_aim(place.server);
+        if !is_twins_turn {
+            self.take_aim(place.server);
+        }
     }
 
     pub fn work_disk(&mut self, place: Place, queue: Queue) {

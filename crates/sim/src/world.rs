@@ -2,7 +2,10 @@
 //!
 //! The other files each add one part of the world's behaviour to the same struct.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tollgate_directory::Genesis;
 use tollgate_payment::{Ledger, LedgerId, Payment, PublicKey, Question};
@@ -54,6 +57,10 @@ pub struct World {
     pub is_stormy: bool,
     /// The run ended without progress, because some group had lost its majority for good.
     pub was_excused: bool,
+    /// Some server's twin is in the place of its process, for the length of one event.
+    pub is_twins_turn: bool,
+    /// Servers that have had a twin, or an old disk. No other may find itself superseded.
+    pub copied: BTreeSet<usize>,
     /// Faults that wait for a step to strike at.
     pub aimed: Vec<Fault>,
     /// A zone is to be lost during the next moves.
@@ -92,6 +99,8 @@ impl World {
             chronicle: Chronicle::default(),
             is_stormy: true,
             was_excused: false,
+            is_twins_turn: false,
+            copied: BTreeSet::new(),
             aimed: Vec::new(),
             is_zone_loss_due: false,
             steps: Vec::new(),
@@ -129,14 +138,15 @@ impl World {
         assert!(self.events < MOST_EVENTS, "something spins");
         self.fingerprint.update(&self.agenda.now().subsec_nanos().to_le_bytes());
         self.happen(event);
+        self.end_twins_of_new_members();
         true
     }
 
     fn happen(&mut self, event: Event) {
         match event {
             Event::Arrive(packet) => self.arrive(packet),
-            Event::Poll(place) => self.poll(place),
-            Event::WorkDisk(place, queue) => self.work_disk(place, queue),
+            Event::Poll(place) => self.at(place, |world| world.poll(place)),
+            Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
             Event::Ask(question) => self.ask(question),
             Event::Sequel(sequel) => self.follow_up(sequel),
             Event::Episode | Event::Fault | Event::Change if !self.is_stormy => {}

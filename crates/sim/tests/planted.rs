@@ -14,6 +14,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::ReuseRead => Some("replayed-read"),
         Bug::NoBystanders => Some("revival"),
         Bug::VouchForTorn => Some("damaged-log"),
+        Bug::TrustTwins => Some("twin"),
         _ => None,
     }
 }

@@ -58,7 +58,7 @@ pub use crate::{
 };
 
 /// Raise it with any change to what is stored, the encoding of entries, states and pieces included.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 const FORMAT: &str = "format";
 const LOG: &str = "log";

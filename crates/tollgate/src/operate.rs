@@ -13,7 +13,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 const VOUCH_RISK: &str = "\
 A replica that restarts waits to hear from the others of its shard, because its disk may have gone back in
-time without showing it. Vouching lets it go on without those that stay silent.
+time without showing it. Vouching lets it go on without those that stay silent. It covers only
+the processes that are running now: a node that starts again needs another vouch.
 
 If a disk that you vouch for was restored from a backup or a snapshot, or lost writes that it had synced,
 ACKNOWLEDGED PAYMENTS CAN BE LOST AND THEIR COINS SPENT AGAIN. Bring the missing node back instead, if you can.";
@@ -106,10 +107,10 @@ pub struct VouchArgs {
     /// Vouch for this node's disk
     #[arg(group = "whom")]
     node: Option<String>,
-    /// Vouch for every node's disk, as when nodes must restart while a zone is out
+    /// Vouch for every running node's disk, as when nodes must restart while a zone is out
     #[arg(long, group = "whom")]
     all: bool,
-    /// Vouch for the disks of the nodes at --endpoints. It works when the directory is itself stalled
+    /// Vouch for the disks of the nodes at --endpoints. It works even if no other node can reach them
     #[arg(long, group = "whom")]
     here: bool,
     /// With --here, vouch only for these shards, named as in `status --shards`, or `directory`
@@ -129,8 +130,10 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     eprintln!("{VOUCH_RISK}\n");
     ensure!(args.accept_risk, "nothing was done; to go ahead, add --accept-risk");
     let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
+    let mut vouched = Vec::new();
     if args.here {
         for endpoint in args.connect.endpoints()? {
+            vouched.push(endpoint.url().to_owned());
             let admin = Admin::new(endpoint)?;
             if args.shards.is_empty() {
                 admin.vouch_here(seconds).await?;
@@ -140,10 +143,10 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
             }
         }
     } else {
-        let vouched = connect(&args.connect).await?.vouch(&Vouch { node: args.node, seconds }).await;
-        vouched.context("the directory did not take it; if the directory is stalled too, use --here")?;
+        vouched = connect(&args.connect).await?.vouch(&Vouch { node: args.node, seconds }).await?;
     }
-    println!("Vouched, for {}.", humantime::format_duration(args.duration));
+    let duration = humantime::format_duration(args.duration);
+    println!("Vouched for {}: for {duration}, or until the process ends.", vouched.join(", "));
     Ok(())
 }
 

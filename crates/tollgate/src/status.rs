@@ -4,7 +4,8 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
-use tollgate_admin::{ClusterStatus, NodeStatus, ShardStatus, TrafficStatus};
+use tokio::task::JoinSet;
+use tollgate_admin::{Admin, Alarm, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus};
 use tollgate_client::ConnectArgs;
 use tollgate_topology::NodeId;
 
@@ -14,6 +15,8 @@ use crate::operate::{connect, print_json};
 const FEW_SHARDS: usize = 32;
 
 /// Show the cluster: nodes, shards, leaders, balance, moves and alarms
+///
+/// If the directory does not answer, each of the endpoints is asked what it is waiting for.
 #[derive(clap::Args)]
 pub struct Args {
     /// List every shard, however many there are
@@ -27,7 +30,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status = connect(&args.connect).await?.status().await?;
+    let status = match connect(&args.connect).await?.status().await {
+        Err(Error::Refused { code, message, .. }) if code == "directory_unavailable" => {
+            return show_without_directory(&args, message).await;
+        }
+        status => status?,
+    };
     if args.json {
         return print_json(&status);
     }
@@ -49,11 +57,48 @@ pub async fn run(args: Args) -> Result<()> {
         });
         print_table(["MOVING", "FROM", "TO", "COPIED"], rows);
     }
-    if !status.alarms.is_empty() {
-        println!();
-        status.alarms.iter().for_each(|alarm| println!("ALARM {}: {}", label(alarm.kind), alarm.message));
-    }
+    print_alarms(&status.alarms);
     Ok(())
+}
+
+/// All that can be said while the directory is silent.
+#[derive(Default, Serialize)]
+struct PartialStatus {
+    directory_unavailable: String,
+    silent_endpoints: Vec<String>,
+    alarms: Vec<Alarm>,
+}
+
+async fn show_without_directory(args: &Args, directory_unavailable: String) -> Result<()> {
+    let mut asking = JoinSet::new();
+    for endpoint in args.connect.endpoints()? {
+        let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
+        asking.spawn(async move { admin.own_alarms().await.map_err(|_| url) });
+    }
+    let mut status = PartialStatus { directory_unavailable, ..Default::default() };
+    for answer in asking.join_all().await {
+        match answer {
+            Ok(alarms) => status.alarms.extend(alarms),
+            Err(url) => status.silent_endpoints.push(url),
+        }
+    }
+    status.silent_endpoints.sort();
+    status.alarms.sort_by_key(|alarm| (alarm.kind, alarm.node));
+    if args.json {
+        return print_json(&status);
+    }
+    println!("ALARM directory_unavailable: {}", status.directory_unavailable);
+    println!("\nThis is only what each of the endpoints says of itself.");
+    status.silent_endpoints.iter().for_each(|url| println!("No answer from {url}"));
+    print_alarms(&status.alarms);
+    Ok(())
+}
+
+fn print_alarms(alarms: &[Alarm]) {
+    if !alarms.is_empty() {
+        println!();
+        alarms.iter().for_each(|alarm| println!("ALARM {}: {}", label(alarm.kind), alarm.message));
+    }
 }
 
 fn print_summary(status: &ClusterStatus) {

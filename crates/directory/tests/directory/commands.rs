@@ -87,6 +87,22 @@ fn a_vouch_reaches_no_start_after_its_end() {
 }
 
 #[test]
+fn a_vouch_covers_only_the_start_that_is_running() {
+    let mut model = Model::new(6);
+    model.recording = Some(Vec::new());
+    let vouch = Command::Vouch { node: Some(NodeId(5)), seconds: 300 };
+    assert_eq!(model.command(vouch.clone()), Ok(Reply::Vouched(vec![NodeId(5)])));
+
+    model.vouched.clear();
+    model.stop(5);
+    assert_eq!(model.command(vouch), Err(Refusal::NotRunning));
+    model.start(5);
+    model.in_flight = model.recording.take().unwrap();
+    model.run(5);
+    assert_eq!(model.vouched, [].into());
+}
+
+#[test]
 fn credentials_are_issued_and_revoked_everywhere() {
     let mut model = Model::new(6);
     let shop = Credential::new("shop", [tollgate_topology::Scope::Pay], "token");

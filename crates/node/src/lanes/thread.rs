@@ -7,7 +7,7 @@ use std::time::{Instant, SystemTime};
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
 use tollgate_directory::{Genesis, Origin, Outcome};
-use tollgate_lane::{Config, Inspection, Lane, Message, Output};
+use tollgate_lane::{Config, Inspection, Lane, Message, Output, Superseded};
 use tollgate_mesh::Options;
 use tollgate_replica::disk::Corrupt;
 use tollgate_storage::LaneDisk;
@@ -115,6 +115,10 @@ impl Runner<'_> {
     fn poll(&mut self) {
         let now = self.node.started.elapsed();
         self.lane.poll(now, &mut self.output);
+        if let Some(Superseded { group, witness }) = self.output.superseded {
+            let witness = crate::alarms::names(self.lane.view(), [witness].into_iter());
+            process::step_aside(format_args!("{witness} has heard from it in group {group}"));
+        }
         self.send_messages();
         self.unanswered.answer(now, &mut self.output.answers, &self.node.meters);
         if !self.output.contested.is_empty() {

@@ -8,6 +8,7 @@ use crate::disk::{Disk, Job, LogWrite, Position};
 use crate::log::Log;
 use crate::message::{Body, Content, Letter, Raft, Testimony};
 use crate::replica::{Replica, Vitals};
+use crate::starts::{Start, Starts};
 use crate::{Machine, Message};
 
 /// Each snapshot on its way in holds a second copy of at most one shard.
@@ -69,7 +70,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             {
                 return;
             }
-            self.create_blank(group, letter.to, letter.newborn);
+            self.create_blank(group, letter.to, letter.newborn, Starts::default());
         }
 
         let io = &mut self.io;
@@ -91,7 +92,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
         }
         replica.note_sender(letter.from);
+        if !replica.admit(io, &letter) {
+            return;
+        }
         match letter.content {
+            Content::Outranked => {}
             Content::Raft(Raft(message)) if replica.is_overtaken(&message, sent_ms) => {
                 reached("a leader's late message dropped");
             }
@@ -101,7 +106,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
             Content::Question { round, committed } => {
                 replica.learn_commit(committed);
-                io.reply(group, &letter, Content::Answer { round, testimony: replica.testimony() });
+                replica.send_once_saved(
+                    io,
+                    letter.from,
+                    Content::Answer { round, testimony: replica.testimony() },
+                );
             }
             Content::Answer { round, testimony } => replica.take_answer(io, letter.from, round, testimony),
             Content::Farewell(membership) => replica.heed(io, &membership),
@@ -150,11 +159,17 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     /// Every replica begins like this. It takes the place of an older one. A `newborn` was added to the group
     /// during this start of the node.
-    pub(super) fn create_blank(&mut self, group: GroupId, id: ReplicaId, newborn: bool) {
+    pub(super) fn create_blank(&mut self, group: GroupId, id: ReplicaId, newborn: bool, mut starts: Starts) {
+        // One that will not rejoin may claim no more than this start has been granted.
+        let first = Start { generation: 0, incarnation: self.io.incarnation };
+        if let Some(granted) = newborn.then_some(first).or_else(|| self.io.start_before_split(group)) {
+            starts.set(id, granted);
+        }
         self.delete(group);
         self.tombstones.remove(&group);
         let log = Log::new(group, self.io.disk.clone(), Position::default());
-        let mut replica = Replica::new(&mut self.io, group, &Vitals::at(id, Position::default()), log, None);
+        let mut replica =
+            Replica::new(&mut self.io, group, &Vitals::at(id, Position::default(), starts), log, None);
         if newborn {
             replica.skip_rejoin();
         }

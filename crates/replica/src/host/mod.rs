@@ -40,6 +40,14 @@ pub struct Host<M, D: Disk> {
     unneeded: Vec<IdRange>,
 }
 
+/// Word that another process has started as this node, after this one had rejoined.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Superseded {
+    pub group: GroupId,
+    /// The node that said so.
+    pub witness: NodeId,
+}
+
 impl<M: Machine, D: Disk> Host<M, D> {
     pub fn disk_done(&mut self, now: Now, done: Done) {
         let io = &mut self.io;
@@ -112,6 +120,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     /// For this long, a replica that is rejoining does not wait for voters that stay silent. If this disk
     /// is in truth an old one, that can lose acknowledged payments. So it does nothing after a torn write,
     /// of which no operator can know whether it was acknowledged.
+    /// It ends with this start, or on word of another.
     pub fn vouch(&mut self, now: Now, duration: Duration) {
         self.take_vouch(None, now + duration);
     }
@@ -129,6 +138,15 @@ impl<M: Machine, D: Disk> Host<M, D> {
             return tracing::warn!("refusing a vouch, since the log may have lost a synced write");
         }
         self.io.vouches.add(group, until);
+    }
+
+    pub fn has_torn_write(&self) -> bool {
+        self.io.disk.has_torn_write()
+    }
+
+    /// If so, the process must end. Safety does not rest on that: those who know of the later start refuse this one.
+    pub fn superseded(&self) -> Option<Superseded> {
+        self.io.superseded
     }
 
     /// Gives away every leadership, and takes none from now on.
@@ -249,7 +267,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         let group = birth.group;
         if !self.replicas.contains_key(&group) && !self.tombstones.contains_key(&group) {
             let member = birth.state.membership.on(self.io.node).expect("a child has its parent's members");
-            self.create_blank(group, member.id, false);
+            self.create_blank(group, member.id, false, birth.starts.clone());
         }
         // If the child has already left this node, nothing else would free its share of the parent's history.
         self.unneeded.extend(birth.parent.map(|_| birth.state.range));

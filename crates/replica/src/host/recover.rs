@@ -46,6 +46,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
         let io = Io {
             node,
             incarnation,
+            generation: 1,
+            superseded: None,
             tuning,
             now,
             random: StdRng::seed_from_u64(seed),
@@ -83,10 +85,18 @@ impl<M: Machine, D: Disk> Host<M, D> {
     fn recover(&mut self, founding: Vec<Founding<M>>) -> Result<(), Corrupt> {
         let mut births: Vec<Birth<M>> = founding.into_iter().map(|it| it.into_birth(self.io.node)).collect();
         let mut stateless = BTreeMap::new();
+        let mut groups = Vec::new();
         for stored in self.io.disk.stored()? {
+            let saved = borsh::from_slice(&stored.state)
+                .map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
+            // Above the claims of all groups, since a child on another node may have taken over its parent's.
+            if let Saved::Alive(Vitals { id, starts, .. }) = &saved {
+                self.io.generation = self.io.generation.max(starts.of(*id).map_or(0, |it| it.generation + 1));
+            }
+            groups.push((stored, saved));
+        }
+        for (stored, saved) in groups {
             let group = stored.group;
-            let saved =
-                borsh::from_slice(&stored.state).map_err(|_| Corrupt(format!("the state of {group}")))?;
             let leftover = stored.checkpoint.is_some();
             match saved {
                 Saved::Removed(tombstone) => drop(self.tombstones.insert(group, tombstone)),
@@ -180,6 +190,6 @@ impl<M> Founding<M> {
     fn into_birth(self, node: NodeId) -> Birth<M> {
         let Route { group, range, membership, leader, .. } = self.route;
         let state = State::new(self.machine, range, membership, FOUNDED_AT);
-        Birth { group, parent: None, state, should_lead: leader == Some(node) }
+        Birth { group, parent: None, state, starts: Default::default(), should_lead: leader == Some(node) }
     }
 }

@@ -11,6 +11,7 @@ mod saved;
 mod serve;
 mod snapshot;
 mod split;
+mod supersede;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -27,6 +28,7 @@ use crate::disk::{Disk, Header, LogWrite, OpenSplit, Position};
 use crate::io::{Io, decode, encode};
 use crate::log::Log;
 use crate::message::{Content, Letter, Raft};
+use crate::starts::Starts;
 use crate::{Machine, Tuning};
 
 /// How long the replica that is meant to lead a new group keeps standing without waiting for a timeout.
@@ -39,6 +41,7 @@ pub(crate) struct Replica<M, D: Disk> {
     /// `None` while the replica is blank: it can vote, but needs a snapshot before it can follow.
     pub state: Option<State<M>>,
     standing: Standing,
+    pub starts: Starts,
     /// The newest members that it has heard of, which its log may not have reached. At first empty.
     heard: Membership,
     /// Proof that this replica was removed. It does nothing more, and the host will bury it.
@@ -130,7 +133,7 @@ pub struct Status {
 }
 
 impl<M: Machine, D: Disk> Replica<M, D> {
-    /// A replica that has yet to rejoin.
+    /// A replica that has yet to rejoin. The caller must save it.
     pub fn new(
         io: &mut Io<D>,
         group: GroupId,
@@ -138,12 +141,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         log: Log<D>,
         state: Option<State<M>>,
     ) -> Self {
-        Self {
+        let mut replica = Self {
             group,
             id: vitals.id,
             raft: start_raft(&io.tuning, vitals, log, state.as_ref()),
             state,
             standing: Standing::starting(io),
+            starts: vitals.starts.clone(),
             heard: Membership::default(),
             removed: None,
             parent: None,
@@ -159,7 +163,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             capture: None,
             fetch: None,
             lent_until: Now::ZERO,
+        };
+        let own = replica.starts.of(replica.id);
+        if own.is_none_or(|own| own.incarnation != io.incarnation) {
+            replica.claim_start(io, own);
         }
+        replica.hold_letters_until_saved(io);
+        replica
     }
 
     fn stand_eagerly(&mut self, io: &Io<D>) {
@@ -341,10 +351,16 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         // A heartbeat's reply promises nothing about the disk, so a slow sync need not cost the leader its seat.
         let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
         let to = ReplicaId::from_raft(message.to);
-        let Some(letter) = self.address(io, to, Content::Raft(Raft(Box::new(message)))) else { return };
+        let content = Content::Raft(Raft(Box::new(message)));
+        if after_sync { self.send_once_saved(io, to, content) } else { self.send(io, to, content) }
+    }
+
+    /// Sends it once all that this replica has written is synced.
+    pub fn send_once_saved(&mut self, io: &mut Io<D>, to: ReplicaId, content: Content) {
+        let Some(letter) = self.address(io, to, content) else { return };
         match self.unsynced.back_mut() {
-            Some(write) if after_sync => write.letters.push(letter),
-            _ => io.post(self.group, letter),
+            Some(write) => write.letters.push(letter),
+            None => io.post(self.group, letter),
         }
     }
 
@@ -352,7 +368,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let letter = io.address(self.group, self.id, to, content)?;
         let member = self.membership().and_then(|membership| membership.on(to.node));
         let newborn = member.is_some_and(|it| it.id == to && it.added_during == Some(letter.recipient));
-        Some(Letter { newborn, ..letter })
+        Some(Letter { newborn, starts: self.starts.clone(), ..letter })
     }
 
     fn send(&self, io: &mut Io<D>, to: ReplicaId, content: Content) {
@@ -375,7 +391,14 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
         // Commit can run ahead of the entries handed to the disk, and a restart must find all that it covers.
         let stored = self.raft.raft.raft_log.unstable.offset - 1;
-        Vitals { id: self.id, term, vote, commit: commit.min(stored), base: self.raft.store().base() }
+        Vitals {
+            id: self.id,
+            term,
+            vote,
+            commit: commit.min(stored),
+            base: self.raft.store().base(),
+            starts: self.starts.clone(),
+        }
     }
 
     pub fn save(&self, io: &mut Io<D>) {

@@ -172,6 +172,21 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// The answers so far were given to a lower claim, and a higher start may have rejoined since.
+    pub(super) fn ask_afresh(&mut self, io: &mut Io<D>) {
+        if let Some(inquiry) = &mut self.standing.inquiry {
+            inquiry.round = io.token();
+            inquiry.answers.values_mut().for_each(|answer| *answer = None);
+        }
+    }
+
+    /// The start that gave it may have slept through what a later one promised.
+    pub(super) fn forget_answer(&mut self, from: ReplicaId) {
+        if let Some(answer) = self.standing.inquiry.as_mut().and_then(|it| it.answers.get_mut(&from)) {
+            *answer = None;
+        }
+    }
+
     pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
         self.heed(io, &testimony.membership);
         self.learn_commit(testimony.committed);
@@ -200,12 +215,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         self.conclude(io);
         let Some(inquiry) = &self.standing.inquiry else { return };
+        inquiry.canvass.iter().for_each(|canvass| canvass.ask(io, self.group));
+        let question = Content::Question { round: inquiry.round, committed: self.committed() };
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
         let witnesses = self.witnesses(inquiry).into_iter();
         for id in witnesses.chain(inquiry.answers.keys().copied()).collect::<BTreeSet<_>>() {
-            self.send(io, id, Content::Question { round: inquiry.round, committed: self.committed() });
+            self.send_once_saved(io, id, question.clone());
         }
-        inquiry.canvass.iter().for_each(|canvass| canvass.ask(io, self.group));
     }
 
     /// The other voters, by the newest membership that anyone has shown. If it is joint, those of both configurations.

@@ -5,6 +5,7 @@ use tollgate_topology::ReplicaId;
 
 use crate::disk::Position;
 use crate::message::Testimony;
+use crate::starts::Starts;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Saved {
@@ -20,12 +21,13 @@ pub(crate) struct Vitals {
     pub commit: u64,
     /// The entry before the log's first.
     pub base: Position,
+    pub starts: Starts,
 }
 
 impl Vitals {
     /// Of a replica whose log is empty and starts after `base`.
-    pub fn at(id: ReplicaId, base: Position) -> Self {
-        Self { id, term: base.term, vote: 0, commit: base.index, base }
+    pub fn at(id: ReplicaId, base: Position, starts: Starts) -> Self {
+        Self { id, term: base.term, vote: 0, commit: base.index, base, starts }
     }
 }
 

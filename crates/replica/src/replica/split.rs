@@ -22,12 +22,14 @@ use super::{Replica, State};
 use crate::Machine;
 use crate::disk::{Disk, Header, OpenSplit};
 use crate::io::Io;
+use crate::starts::Starts;
 
 /// A group that comes into being with its state whole: a founding one, or the child of a split.
 pub(crate) struct Birth<M> {
     pub group: GroupId,
     pub parent: Option<GroupId>,
     pub state: State<M>,
+    pub starts: Starts,
     pub should_lead: bool,
 }
 
@@ -40,10 +42,14 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let (lower, upper) = state.range.split(at).expect("the leader checked the split");
         state.range = lower;
         state.open_split = Some(OpenSplit { at, position: state.applied });
+        // The parent may have heard of later members, whose IDs the child will give to others.
+        let mut starts = self.starts.clone();
+        starts.retain(|id| state.membership.includes(id));
         self.births.push(Birth {
             group: self.group.child(at),
             parent: Some(self.group),
             state: State::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
+            starts,
             should_lead: self.serving.is_some(),
         });
         self.raft.store().checkpoint_wanted.set(true);
@@ -126,14 +132,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             && self.group != GroupId::DIRECTORY
             && self.standing.is_news(state.applied.index + 1)
         {
-            io.unsplit.entry(self.group).or_insert(state.range);
+            io.unsplit.entry(self.group).or_insert((state.range, self.own_start()));
         }
     }
 
     /// A shard that was split off during this start of the node has no earlier start whose promises it could forget.
     pub fn skip_rejoin_if_new(&mut self, io: &Io<D>) {
-        let is_new = || io.unsplit.values().any(|range| range.split(self.group.first()).is_some());
-        if !self.standing.has_joined() && self.group != GroupId::DIRECTORY && is_new() {
+        if !self.standing.has_joined() && io.start_before_split(self.group).is_some() {
             self.skip_rejoin();
         }
     }

@@ -9,6 +9,7 @@ mod resolver;
 mod snapshots;
 mod splits;
 mod stage;
+mod twins;
 
 use std::time::Duration;
 
@@ -75,6 +76,18 @@ pub enum Attack {
     OnlyChild,
     /// A node is cut off just after two splits, and then needs snapshots of both parents and both children
     PinnedFetches,
+    /// A node hangs, a stand-in runs on a backup of its disk, and then the first one wakes
+    Twin,
+    /// The same, but both partners lose power before it wakes
+    TwinAfterBlackout,
+    /// The same, but one partner is rolled back to before the stand-in, and hears the first one before the other
+    TwinAfterRollback,
+    /// The same, but both partners have been replaced by nodes that never knew the first one
+    TwinAmongStrangers,
+    /// A node that is vouched for hangs before it has rejoined, and wakes after its stand-in has died
+    VouchedTwin,
+    /// A vouch for a sound disk is handed to a later start on an old one
+    LingeringVouch,
 }
 
 impl Attack {
@@ -88,6 +101,8 @@ impl Attack {
             | Self::DeathMidMove
             | Self::UndoneMove => (3, 6),
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
+            Self::Twin | Self::TwinAfterBlackout | Self::TwinAfterRollback | Self::VouchedTwin => (3, 3),
+            Self::TwinAmongStrangers | Self::LingeringVouch => (3, 6),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
@@ -128,6 +143,12 @@ impl Attack {
     pub(crate) fn play(self, world: &mut World) {
         let mut stage = Stage::set(world);
         match self {
+            Self::Twin => twins::twin(&mut stage),
+            Self::TwinAfterBlackout => twins::after_blackout(&mut stage),
+            Self::TwinAfterRollback => twins::after_rollback(&mut stage),
+            Self::TwinAmongStrangers => twins::among_strangers(&mut stage),
+            Self::VouchedTwin => twins::vouched(&mut stage),
+            Self::LingeringVouch => twins::lingering_vouch(&mut stage),
             Self::SecondVote => second_vote(&mut stage),
             Self::HiddenPromotion => hidden_promotion(&mut stage),
             Self::DamagedLog => damaged_log(&mut stage),

@@ -108,8 +108,12 @@ impl<'a> Stage<'a> {
         mints.find(|mint| range.contains(&mint.id())).expect("there is no end to them")
     }
 
+    /// A node that is not running refuses the connection.
     pub fn ask(&mut self, node: NodeId, question: Question<Payment>) {
-        self.world.call(self.server(node), question);
+        let server = self.server(node);
+        if self.world.servers[server].process.is_some() {
+            self.world.call(server, question);
+        }
     }
 
     /// Has the shard accept something. A client's own retries go to any node, and perhaps to one that is stuck.

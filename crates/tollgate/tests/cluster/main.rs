@@ -13,4 +13,5 @@ mod payments;
 mod races;
 mod setting_up;
 mod support;
+mod twins;
 mod wallet;

@@ -1,0 +1,70 @@
+//! What this node's own replicas are waiting for.
+//!
+//! The cluster's alarms come from the directory, which can be stalled by the same fault as the shards. These need
+//! no other node, and are what `tollgate status` and the console show then.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_directory::{Alarm, AlarmKind, View};
+use tollgate_lane::{Phase, Status};
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::node::Node;
+
+/// The gravest first. Groups that wait for the same nodes share an alarm.
+pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
+    let mut waits: BTreeMap<_, Vec<GroupId>> = BTreeMap::new();
+    for replica in node.lane_stats().await.replicas {
+        if let Some(wait) = wait_of(&replica.status) {
+            waits.entry(wait).or_default().push(replica.status.group);
+        }
+    }
+    let (view, me) = (node.view.borrow().clone(), node.identity.certificate().name);
+    let alarm = |((kind, nodes), groups): ((AlarmKind, BTreeSet<NodeId>), Vec<GroupId>)| {
+        let (subject, nodes) = (describe(&groups), names(&view, nodes.into_iter()));
+        let message = match kind {
+            AlarmKind::RejoinStalled if node.storage.has_torn_write() => format!(
+                "{me} has restarted after a torn write, and cannot rejoin {subject} until it hears from {nodes}. \
+                 Start {nodes}"
+            ),
+            AlarmKind::RejoinStalled => format!(
+                "{me} has restarted, and cannot rejoin {subject} until it hears from {nodes}. Start {nodes}; or, if \
+                 you are sure that the disk was not rolled back, run `tollgate vouch {me}`"
+            ),
+            _ => format!(
+                "{me} knows of no leader for {subject}: a majority of {nodes} must be running and have rejoined"
+            ),
+        };
+        Alarm { kind, node: Some(node.id), group: (groups.len() == 1).then(|| groups[0]), message }
+    };
+    waits.into_iter().map(alarm).collect()
+}
+
+/// Why a replica cannot serve, and the nodes that can end that.
+fn wait_of(status: &Status) -> Option<(AlarmKind, BTreeSet<NodeId>)> {
+    match (&status.phase, &status.route) {
+        (Phase::Rejoining { waiting_for }, _) if !waiting_for.is_empty() => {
+            Some((AlarmKind::RejoinStalled, waiting_for.iter().copied().collect()))
+        }
+        (_, Some(route)) if route.leader.is_none() => {
+            Some((AlarmKind::NoLeader, route.membership.voters().map(|voter| voter.node).collect()))
+        }
+        _ => None,
+    }
+}
+
+fn describe(groups: &[GroupId]) -> String {
+    let shards = Vec::from_iter(groups.iter().filter(|&&group| group != GroupId::DIRECTORY));
+    let directory = (shards.len() < groups.len()).then(|| "the directory".to_owned());
+    let shards = match shards[..] {
+        [] => None,
+        [shard] => Some(format!("shard {shard}")),
+        _ => Some(format!("{} shards", shards.len())),
+    };
+    Vec::from_iter(directory.into_iter().chain(shards)).join(" and ")
+}
+
+pub fn names(view: &View, nodes: impl Iterator<Item = NodeId>) -> String {
+    let name = |id| view.node(id).map_or(id.to_string(), |node| node.profile.name.clone());
+    Vec::from_iter(BTreeSet::from_iter(nodes.map(name))).join(", ")
+}

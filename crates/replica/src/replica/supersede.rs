@@ -1,0 +1,95 @@
+//! Keeping a replica's table of starts, and refusing letters by it. [`crate::starts`] gives the rules.
+
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::ReplicaId;
+
+use super::{Replica, Unsynced};
+use crate::Machine;
+use crate::disk::Disk;
+use crate::io::Io;
+use crate::message::{Content, Letter};
+use crate::starts::Start;
+
+impl<M: Machine, D: Disk> Replica<M, D> {
+    /// Learns the starts that a letter names. Returns whether the rest of it counts.
+    pub fn admit(&mut self, io: &mut Io<D>, letter: &Letter) -> bool {
+        if planted(Bug::TrustTwins) {
+            return true;
+        }
+        let mut has_changed = false;
+        for (id, start) in letter.starts.iter() {
+            has_changed |= match id == self.id {
+                true => self.meet_own_start(io, start, letter.from),
+                false => self.learn_start(io, id, start),
+            };
+        }
+        if has_changed {
+            self.save(io);
+            self.hold_letters_until_saved(io);
+        }
+        // A letter that names no start is not from a replica that votes.
+        let is_outranked =
+            letter.starts.of(letter.from).is_some_and(|it| Some(it) < self.starts.of(letter.from));
+        if is_outranked && !matches!(letter.content, Content::Outranked) {
+            reached("starts: a letter of a lower start refused");
+            self.send(io, letter.from, Content::Outranked);
+        }
+        !is_outranked && io.superseded.is_none()
+    }
+
+    /// Takes a generation above `other`'s. All replicas of a lane aim for the same, so that a shard and its child agree.
+    pub(super) fn claim_start(&mut self, io: &mut Io<D>, other: Option<Start>) {
+        io.generation = io.generation.max(other.map_or(0, |other| other.generation + 1));
+        self.starts.set(self.id, Start { generation: io.generation, incarnation: io.incarnation });
+    }
+
+    /// Questions and answers wait for the log job that holds the table, as votes and acknowledgements do.
+    pub(super) fn hold_letters_until_saved(&mut self, io: &Io<D>) {
+        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
+    }
+
+    pub(super) fn own_start(&self) -> Start {
+        self.starts.of(self.id).expect("a replica claims a start when it is made")
+    }
+
+    /// Returns whether the table has changed.
+    fn meet_own_start(&mut self, io: &mut Io<D>, start: Start, witness: ReplicaId) -> bool {
+        let own = self.own_start();
+        if start == own || start.generation < own.generation {
+            return false;
+        }
+        if start.incarnation == io.incarnation {
+            // This very process claimed it in the parent, from which another node's child took its table.
+            self.starts.set(self.id, start);
+            return true;
+        }
+        if self.standing.has_joined() {
+            if start > own {
+                io.superseded.get_or_insert(crate::Superseded { group: self.group, witness: witness.node });
+            }
+            return false;
+        }
+        reached("starts: a claim raised");
+        // The disk has missed a start of its node, which whoever vouched for it cannot have known.
+        if std::mem::take(&mut io.vouches).covers(self.group, io.now) {
+            tracing::warn!(group = %self.group, "the vouch is void: this node has since run on another disk");
+        }
+        self.claim_start(io, Some(start));
+        self.ask_afresh(io);
+        true
+    }
+
+    fn learn_start(&mut self, io: &Io<D>, id: ReplicaId, start: Start) -> bool {
+        let known = self.starts.of(id);
+        if Some(start) <= known || self.heard.has_removed(id) {
+            return false;
+        }
+        self.starts.retain(|id| id == self.id || !self.heard.has_removed(id));
+        self.starts.set(id, start);
+        if known.is_some_and(|known| known.incarnation != start.incarnation) {
+            self.forget(io, id.node);
+            self.forget_answer(id);
+        }
+        true
+    }
+}

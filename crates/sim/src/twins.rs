@@ -1,0 +1,131 @@
+//! Two processes with one identity: a node hangs, a stand-in starts from a backup, and the first one wakes.
+//!
+//! The stand-in takes the server's place, so clients, faults and checks go on as before. The first process and its
+//! disk wait beside it as its *twin*, and change places with it for each event that is theirs.
+
+use std::{cell::RefCell, mem, rc::Rc, time::Duration};
+
+use tollgate_probe::reached;
+use tollgate_topology::NodeId;
+
+use crate::disk::Drive;
+use crate::faults::Sequel;
+use crate::server::{Place, Process};
+use crate::world::World;
+
+pub struct Twin {
+    process: Option<Process>,
+    drive: Rc<RefCell<Drive>>,
+    /// The nodes whose messages come to it and not to the stand-in. Both can send to anybody.
+    hears: Vec<NodeId>,
+}
+
+impl World {
+    pub fn replace_by_stand_in(&mut self, server: usize, outage: Duration) {
+        let node = self.servers[server].node.expect("it runs");
+        if self.servers[server].twin.is_some() || !self.chronicle.try_to_forget(node) {
+            return;
+        }
+        let backup = self.dice.number(0..=self.servers[server].backups.len() - 1);
+        let delay = self.dice.millis(1.0..=500.0);
+        let machine = &mut self.servers[server];
+        let (mut process, drive) = (machine.process.take().expect("it runs"), mem::take(&mut machine.drive));
+        process.backlog.get_or_insert_default();
+        machine.twin = Some(Twin { process: Some(process), drive, hears: Vec::new() });
+        self.hang_up(server);
+        self.roll_back(server, backup, delay);
+        self.later(delay + outage, Sequel::WakeTwin(server));
+    }
+
+    /// Whichever of the two goes on will lack what the other promised, so the groups must be able to bear that.
+    pub fn wake_twin(&mut self, server: usize) -> Option<()> {
+        let node = self.servers[server].node?;
+        self.servers[server].twin.as_ref()?;
+        if !self.chronicle.try_to_forget(node) {
+            self.end_twin(server);
+            return None;
+        }
+        reached("twin: woken");
+        self.chronicle.twinned.insert(node);
+        let share = self.dice.pick(&[0.5, 1.0]);
+        let hears = self.nodes().into_iter().filter(|&it| it != node && self.dice.chance(share)).collect();
+        self.servers[server].twin.as_mut()?.hears = hears;
+        if self.dice.chance(0.5) {
+            let outage = self.outage();
+            self.crash_for(server, outage);
+        }
+        self.as_twin(server, |world| world.resume(server));
+        Some(())
+    }
+
+    pub fn end_twin(&mut self, server: usize) {
+        let machine = &mut self.servers[server];
+        if let (Some(_), Some(node)) = (machine.twin.take(), machine.node) {
+            self.chronicle.twinned.remove(&node);
+        }
+    }
+
+    /// A group that has just added the node has not agreed to bear its forgetting.
+    pub fn end_twins_of_new_members(&mut self) {
+        for node in self.chronicle.twinned.clone() {
+            if let Some(server) =
+                self.server_of(node).filter(|_| !self.chronicle.may_have_forgotten_all(node))
+            {
+                self.end_twin(server);
+            }
+        }
+    }
+
+    /// A process that is superseded exits. The operator starts it again, unless it is the twin.
+    pub fn step_aside(&mut self, server: usize) {
+        assert!(self.copied.contains(&server), "a node whose disk was never copied was superseded");
+        if self.is_twins_turn {
+            self.note("twin: superseded");
+            self.servers[server].process = None;
+        } else {
+            let may_have_a_rival = self.steps_taken.contains_key("twin: woken");
+            self.note(if may_have_a_rival {
+                "twin: the stand-in superseded"
+            } else {
+                "twin: a lone start superseded"
+            });
+            let outage = self.outage();
+            self.crash_for(server, outage);
+        }
+    }
+
+    /// Lets something happen to the process that `place` is part of.
+    pub fn at(&mut self, place: Place, event: impl FnOnce(&mut Self)) {
+        let twin = self.servers[place.server].twin.as_ref().and_then(|twin| twin.process.as_ref());
+        match twin.is_some_and(|process| process.incarnation == place.incarnation) {
+            true => self.as_twin(place.server, event),
+            false => event(self),
+        }
+    }
+
+    /// Lets something happen to the process that messages from `sender` reach.
+    pub fn reach(&mut self, server: usize, sender: NodeId, event: impl FnOnce(&mut Self)) {
+        match self.servers[server].twin.as_ref().is_some_and(|twin| twin.hears.contains(&sender)) {
+            true => self.as_twin(server, event),
+            false => event(self),
+        }
+    }
+
+    fn as_twin(&mut self, server: usize, event: impl FnOnce(&mut Self)) {
+        self.change_places(server);
+        event(self);
+        let has_ended = self.servers[server].process.is_none();
+        self.change_places(server);
+        if has_ended {
+            self.end_twin(server);
+        }
+    }
+
+    fn change_places(&mut self, server: usize) {
+        let machine = &mut self.servers[server];
+        let twin = machine.twin.as_mut().expect("it has a twin");
+        mem::swap(&mut machine.process, &mut twin.process);
+        mem::swap(&mut machine.drive, &mut twin.drive);
+        self.is_twins_turn ^= true;
+    }
+}

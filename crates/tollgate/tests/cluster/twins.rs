@@ -1,0 +1,111 @@
+//! Two starts of one node: a hung node that wakes after its stand-in, and a vouch that must not outlive its start.
+
+use std::{fs, process::Command, time::Duration};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tollgate_admin::{AlarmKind, Vouch};
+use tollgate_client::Error;
+use tollgate_local::LocalCluster;
+
+use crate::support::{Cluster, PATIENCE, eventually};
+
+/// Long enough for several elections.
+const A_WHILE: Duration = Duration::from_secs(8);
+
+/// A cluster folder with a copy of one node, which listens elsewhere and is not started.
+async fn back_up(cluster: &mut Cluster, node: usize) -> (TempDir, LocalCluster) {
+    let dir = tempfile::tempdir().unwrap();
+    cluster.local.node_mut(node).kill();
+    fs::copy(cluster.local.dir().join("local.json"), dir.path().join("local.json")).unwrap();
+    let copied = Command::new("cp").arg("-R").arg(cluster.local.node(node).dir()).arg(dir.path()).status();
+    assert!(copied.unwrap().success());
+    cluster.local.start().await.unwrap();
+
+    let mut copy = LocalCluster::open(dir.path()).unwrap().unwrap();
+    copy.node_mut(node).binary = cluster.local.spec().binary.clone();
+    copy.node_mut(node).set("api_listen", "127.0.0.1:0");
+    copy.node_mut(node).set("peer_listen", "127.0.0.1:0");
+    (dir, copy)
+}
+
+async fn wait_for_a_stalled_rejoin(cluster: &Cluster, node: usize) {
+    let is_stalled = async || {
+        let alarms = cluster.admin(node).own_alarms().await.ok()?;
+        alarms.iter().all(|it| it.kind == AlarmKind::RejoinStalled).then_some(alarms.first()?.kind)
+    };
+    eventually("a stalled rejoin", is_stalled).await;
+}
+
+#[tokio::test]
+async fn a_hung_node_that_wakes_after_its_stand_in_counts_for_nothing_and_exits() {
+    let (holder, hung, laggard) = (0, 1, 2);
+    let mut cluster = Cluster::start().await;
+    let (_dir, mut stand_in) = back_up(&mut cluster, hung).await;
+    let coins = cluster.coins(1).await;
+
+    cluster.local.node_mut(hung).pause();
+    stand_in.node_mut(hung).start().unwrap();
+    stand_in.wait_until_ready().await.unwrap();
+    cluster.local.node_mut(laggard).pause();
+    // Only then have the links to the laggard timed out, so that the payment cannot wait in its sockets.
+    tokio::time::sleep(A_WHILE).await;
+    cluster.via(holder).submit(&cluster.spend(&coins)).await.unwrap();
+
+    // The two that are awake now are a majority, and neither has heard of the payment.
+    cluster.local.node_mut(holder).pause();
+    stand_in.node_mut(hung).pause();
+    cluster.local.node_mut(hung).resume();
+    cluster.local.node_mut(laggard).resume();
+    let answer = cluster.via(laggard).with_deadline(A_WHILE).submit(&cluster.spend(&coins)).await;
+    assert!(matches!(answer, Err(Error::InDoubt(..))), "the second spend was answered with {answer:?}");
+    let woken = cluster.local.node_mut(hung);
+    assert_eq!(woken.wait_for_exit(PATIENCE).await.expect("it must exit").code(), Some(3));
+    assert!(woken.log_tail(5).contains("superseded"), "{}", woken.log_tail(5));
+
+    cluster.local.node_mut(holder).resume();
+    stand_in.kill_all();
+    cluster.local.start().await.unwrap();
+    cluster.assert_spent(&coins).await;
+    cluster.audit().await;
+}
+
+#[tokio::test]
+async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
+    let mut cluster = Cluster::start().await;
+    let coins = cluster.coins(12).await;
+    cluster.local.node_mut(2).kill();
+    cluster.local.node_mut(0).restart().unwrap();
+    wait_for_a_stalled_rejoin(&cluster, 0).await;
+
+    let everyone = Vouch { node: None, seconds: 300 };
+    let is_taken = async || cluster.admin(1).vouch(&everyone).await.ok().filter(|it| it.len() == 2);
+    assert_eq!(eventually("the vouch", is_taken).await, ["node-1", "node-2"]);
+    cluster.via(1).submit(&cluster.spend(&coins)).await.unwrap();
+
+    cluster.local.node_mut(0).restart().unwrap();
+    tokio::time::sleep(A_WHILE).await;
+    wait_for_a_stalled_rejoin(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn status_says_what_each_node_waits_for_while_the_directory_is_stalled() {
+    let mut cluster = Cluster::start().await;
+    cluster.local.node_mut(2).kill();
+    cluster.local.node_mut(0).restart().unwrap();
+    let status = |args: &[&str]| {
+        let output = cluster.local.command().arg("status").args(args).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+
+    let lines = [
+        "ALARM rejoin_stalled: node-1 has restarted, and cannot rejoin the directory and 6 shards until it hears from \
+         node-3.",
+        "ALARM no_leader: node-2 knows of no leader for the directory and 6 shards",
+        &format!("No answer from {}", cluster.endpoints[2].url()),
+    ];
+    let says_it_all = async || status(&[]).filter(|text| lines.iter().all(|line| text.contains(line)));
+    eventually("each node's alarms", says_it_all).await;
+    let json: Value = serde_json::from_str(&status(&["--json"]).unwrap()).unwrap();
+    assert_eq!(json["alarms"][0]["kind"], "rejoin_stalled");
+}

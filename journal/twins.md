@@ -1,0 +1,66 @@
+# Two starts of one node
+
+- **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every letter. A vouch
+  names the process that it is for. Neither a vouch nor a node's own alarms need the directory.
+- **Status:** In use.
+- **Key figure:** Each of five twin attacks gives a wrong answer in 50 seeds of 50 with the rule taken out, and in none with it.
+- **What lost:** Ordering starts by a clock, a counter on disk or the directory; remembering old starts only in memory. These were argued, not built.
+
+## What was wrong
+
+A hostile reading of the code found three faults, and showed each.
+
+1. **A double spend, with nobody vouching.** Node B hangs. An operator starts a stand-in from B's backup, which rejoins properly and
+   acknowledges a payment together with A. Then the first B wakes. It had rejoined long ago, so it votes at once, and with C, who missed
+   the payment, it is a majority. We took whichever start answered a fresh challenge for the latest. That proves only that it is alive.
+2. **A vouch outlived its start.** The directory's leader gave it to whichever process reported as that node within five minutes, even
+   one that had since been started on an old disk.
+3. **Nothing said why a small cluster stood still.** Alarms came only from the directory, and with three nodes the restart that stalls
+   the shards stalls the directory too. So `rejoin_stalled` could not show in just the case that it was written for.
+
+## Why our tests missed them
+
+The simulator had one slot for each server's process, and a start required that slot to be empty. The fault scenarios kill a node before
+they restore its disk. So both had the protocol's unstated assumption built in, and no number of seeds could have broken it. The simulated
+operator vouched straight into the running process, and never through the command that real operators use. A unit test of that command replayed
+it only *after* its time was up. For the third fault we had a test, but it asked only that the error name the missing node.
+
+## Ordering starts
+
+| option | why not |
+| --- | --- |
+| The time of the start | No promise may rest on a clock. |
+| A counter on the node's disk | The stand-in's disk is a copy, so its counter may be behind or equal. |
+| A number from the directory | Shards could not restart without it, and its own members need ordering too. |
+| Never return to a start that we have left, in memory | A partner that restarts forgets it, and a new member never knew (`twin-after-blackout`, `twin-among-strangers`). It may also meet the two in the wrong order (`twin-after-rollback`). |
+
+A start already has to hear from every other voter, so we let it register a generation with them in the same round. That is the crash vector of
+Michael et al. (2017); `crates/replica/src/starts.rs` has the rules. It costs 24 bytes a member in each letter between replicas, which is 76
+bytes with three, and a sync before each question and answer of a rejoin. It adds no sync or round trip to a payment.
+
+A replica that hears, while it rejoins, of a start that its disk does not know also drops any vouch. The operator cannot have known what that
+start promised (`vouched-twin`).
+
+## What went wrong on the way
+
+- **Healthy nodes exited,** in 3 of the first 3,000 random runs. A child inherited its parent's whole table. A lagging parent had already heard of a member
+  added after the split, and the child later gave the same replica ID to a new replica on the same node. It now inherits only its own members. The
+  simulator found this because it fails any run in which a node whose disk was never copied is superseded.
+- **A stand-in was never answered,** in the test with real processes. A partner that had only just dialled the hung process preferred that link to the
+  stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
+  that has no link to write to now takes one on which it hears messages.
+
+## Vouching, and status
+
+The node that gets `tollgate vouch` asks the target which incarnation is running, and then vouches for that one by name. A late copy of
+the message means nothing to a later start. The directory's table of vouches is gone, and the command says which nodes took it.
+
+Each node lists what its own replicas wait for at `/v1/node/alarms`. When the directory is silent, `status` asks all its endpoints, and the
+console asks its own node. We did not have one node gather them from all the others: during an outage that would be one more thing that waits.
+
+## What remains
+
+- A stand-in that is *vouched for* has not registered with the silent voter, who would still accept the first process. The vouch rule forbids
+  vouching for a copied disk for that reason too.
+- A process that hung while it was still rejoining some groups can supersede its stand-in in those, so that both exit.
+- `status` waits 8 s for the directory before it asks the nodes.
