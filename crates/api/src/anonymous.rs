@@ -7,8 +7,11 @@
 //!   of HTTP/2 requests run outside those turns, but only a turn can start one or send its response.
 //! - **Memory.** Each may send only so many bytes and requests in its whole life.
 //! - **Number.** When there are too many, the address that has the most loses its oldest. So they cannot use up the
-//!   places of clients that have a credential.
+//!   places of clients that have a credential. A newcomer that does not come from a less crowded address displaces
+//!   only a connection that has had time for its handshake. Otherwise a crowd that keeps reconnecting would never
+//!   finish one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv6Addr};
@@ -16,7 +19,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -38,6 +41,7 @@ const REST_FACTOR: u32 = 3;
 /// All anonymous connections of one server.
 pub(crate) struct AnonymousPool {
     limit: usize,
+    grace: Duration,
     members: Mutex<Members>,
     /// Whoever holds it may run. It guards the CPU time that was used since the last rest.
     turn: FairMutex<Duration>,
@@ -54,8 +58,8 @@ struct Members {
 struct Network {
     /// Only its holder waits for the pool's turn, so a network with many connections gets no more turns.
     turn: Arc<FairMutex<()>>,
-    /// The way to drop each connection, oldest first.
-    connections: BTreeMap<u64, CancellationToken>,
+    /// When each connection came and the way to drop it, oldest first.
+    connections: BTreeMap<u64, (Instant, CancellationToken)>,
 }
 
 /// What one connection has used. None of its limits apply once it is [lifted](Self::lift).
@@ -78,21 +82,22 @@ pub(crate) struct Allowance {
 pub(crate) struct Spent(pub CancellationToken);
 
 impl AnonymousPool {
-    pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, members: Mutex::default(), turn: FairMutex::default() })
+    pub fn new(limit: usize, grace: Duration) -> Arc<Self> {
+        Arc::new(Self { limit, grace, members: Mutex::default(), turn: FairMutex::default() })
     }
 
-    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Arc<Allowance> {
-        let mut members = self.members.lock();
+    /// Returns nothing if there is no room.
+    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Arc<Allowance>> {
+        let (mut members, network) = (self.members.lock(), network_of(from));
         if members.count >= self.limit {
-            members.drop_one();
+            members.displace_for(network, self.grace)?.cancel();
         }
         members.count += 1;
         members.admitted += 1;
-        let (network, number, dropped) = (network_of(from), members.admitted, CancellationToken::new());
+        let (number, dropped) = (members.admitted, CancellationToken::new());
         let Network { turn, connections } = members.by_network.entry(network).or_default();
-        connections.insert(number, dropped.clone());
-        Arc::new(Allowance {
+        connections.insert(number, (Instant::now(), dropped.clone()));
+        Some(Arc::new(Allowance {
             pool: self.clone(),
             network,
             number,
@@ -103,23 +108,25 @@ impl AnonymousPool {
             has_read_this_turn: false.into(),
             spent: CancellationToken::new(),
             dropped,
-        })
+        }))
     }
 }
 
 impl Members {
-    fn drop_one(&mut self) {
+    /// Takes out the oldest connection of the most crowded network, if it must give way to the newcomer.
+    fn displace_for(&mut self, newcomer: IpAddr, grace: Duration) -> Option<CancellationToken> {
         let oldest = self.by_network.iter().filter_map(|(network, Network { connections, .. })| {
-            Some((std::cmp::Reverse(connections.len()), *connections.first_key_value()?.0, *network))
+            let (number, (came, _)) = connections.first_key_value()?;
+            Some((Reverse(connections.len()), *number, *came, *network))
         });
-        if let Some(dropped) = oldest.min().and_then(|(_, number, network)| self.remove(network, number)) {
-            dropped.cancel();
-        }
+        let (Reverse(most), number, came, network) = oldest.min()?;
+        let with_newcomer = 1 + self.by_network.get(&newcomer).map_or(0, |it| it.connections.len());
+        if most > with_newcomer || came.elapsed() >= grace { self.remove(network, number) } else { None }
     }
 
     fn remove(&mut self, network: IpAddr, number: u64) -> Option<CancellationToken> {
         let connections = &mut self.by_network.get_mut(&network)?.connections;
-        let removed = connections.remove(&number)?;
+        let (_, removed) = connections.remove(&number)?;
         if connections.is_empty() {
             self.by_network.remove(&network);
         }
@@ -283,12 +290,10 @@ impl AsyncWrite for MeteredSocket {
 mod tests {
     use std::future::poll_fn;
 
-    use tokio::time::Instant;
-
     use super::*;
 
     fn admit(pool: &Arc<AnonymousPool>, address: &str) -> Arc<Allowance> {
-        pool.admit(address.parse().unwrap())
+        pool.admit(address.parse().unwrap()).unwrap()
     }
 
     /// Always has more to do, and uses a millisecond of CPU time in each of its turns.
@@ -305,7 +310,7 @@ mod tests {
 
     #[tokio::test]
     async fn addresses_share_a_quarter_of_a_core_equally_however_many_connections_they_open() {
-        let (pool, began) = (AnonymousPool::new(100), Instant::now());
+        let (pool, began) = (AnonymousPool::new(100, Duration::ZERO), Instant::now());
         let [crowded, alone] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
         for host in 0..50 {
             tokio::spawn(busy(admit(&pool, &format!("2001:db8::{host}")), crowded.clone()));
@@ -321,7 +326,7 @@ mod tests {
 
     #[test]
     fn the_address_with_the_most_connections_loses_its_oldest() {
-        let pool = AnonymousPool::new(3);
+        let pool = AnonymousPool::new(3, Duration::ZERO);
         let known = admit(&pool, "192.0.2.2");
         known.lift();
         let all = ["192.0.2.1", "192.0.2.2", "192.0.2.2", "192.0.2.3"].map(|address| admit(&pool, address));
@@ -331,5 +336,15 @@ mod tests {
         drop(all);
         let members = pool.members.lock();
         assert_eq!((members.count, members.by_network.len()), (0, 0));
+    }
+
+    #[test]
+    fn within_its_grace_a_connection_gives_way_only_to_a_less_crowded_address() {
+        let pool = AnonymousPool::new(3, Duration::MAX);
+        let crowd = [(); 3].map(|()| admit(&pool, "192.0.2.1"));
+        assert!(pool.admit("192.0.2.1".parse().unwrap()).is_none());
+        let _other = admit(&pool, "192.0.2.2");
+        assert!(pool.admit("192.0.2.2".parse().unwrap()).is_none());
+        assert_eq!(crowd.each_ref().map(|it| it.dropped.is_cancelled()), [true, false, false]);
     }
 }

@@ -39,6 +39,8 @@ pub struct Limits {
     pub connections_per_client: usize,
     /// Those that have not yet shown a credential with the `pay` scope. Beyond this, they displace each other.
     pub anonymous_connections: usize,
+    /// For this long, an anonymous connection gives way only to one from a less crowded address.
+    pub anonymous_grace: Duration,
     /// gRPC health needs no credential, so its calls are counted by address. A watch holds little.
     pub health_calls_per_address: usize,
     /// Nor does reflection, whose streams may each hold a window of unread requests.
@@ -69,6 +71,7 @@ impl Default for Limits {
             connections_per_address: 1024,
             connections_per_client: 512,
             anonymous_connections: 512,
+            anonymous_grace: Duration::from_secs(3),
             health_calls_per_address: 1024,
             reflections_per_address: 8,
             requests_per_client: 16_384,
@@ -133,7 +136,7 @@ impl Server {
         };
 
         let addresses = Quota::new(limits.connections_per_address);
-        let anonymous = AnonymousPool::new(limits.anonymous_connections);
+        let anonymous = AnonymousPool::new(limits.anonymous_connections, limits.anonymous_grace);
         let mut connections = JoinSet::new();
         let mut stop = pin!(stop);
         loop {
@@ -141,8 +144,9 @@ impl Server {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
                 accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
-                    Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1) {
-                        let allowance = anonymous.admit(peer.ip());
+                    Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1)
+                        && let Some(allowance) = anonymous.admit(peer.ip())
+                    {
                         // Where no credential is asked for, nobody is anonymous.
                         if door.service.authorize(None, Scope::Pay).is_ok() {
                             allowance.lift();

@@ -74,7 +74,8 @@ async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
 
 #[tokio::test]
 async fn silent_connections_displace_each_other_and_no_client() {
-    let limits = Limits { connections: 20, anonymous_connections: 4, ..patient() };
+    let limits =
+        Limits { connections: 20, anonymous_connections: 4, anonymous_grace: Duration::ZERO, ..patient() };
     let mut door = Door::with_limits(limits).await;
     let (questions, _answers) = door.stream().await;
     let mut silent = Vec::new();
