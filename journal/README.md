@@ -37,6 +37,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](public-api.md): what a batch and a payment cost at the door.
+- [hostile-clients.md](hostile-clients.md): what a stranger or a token could take through the public port, and the limits now.
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.

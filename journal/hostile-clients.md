@@ -1,0 +1,76 @@
+# Clients that mean harm
+
+- **Decision:** The public port has threads of its own. Before any routing, a connection counts against a client's quotas, or else
+  against a small allowance that all anonymous connections share. Rate limits go by cost and are on by default. Tokens have scopes.
+- **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` has yet to be measured on a quiet machine.
+- **Key figure:** With no token, 3 MB of requests held 4,254 MiB of a node. The same requests now hold 13 MiB, or 162 MiB with a token.
+- **What lost:** Mending only the OpenAPI route, limiting only the bytes of responses, and always displacing the oldest connection.
+
+## The problem
+
+A hostile reading of e2d949f found that `/v1/openapi.json` needed no token, was serialised anew for each request, and ran on the
+threads that also carried Raft. HTTP/2 repeats a request in 13 bytes, and a client need not read the response. It also found that a rate
+limit counted requests, though one payment can add 2,047 coins, and that no token had a limit unless the operator gave it one.
+
+The figures here are single runs of throwaway scripts against three nodes with TLS, on a 32-core machine whose load average was 40 to 110.
+Trust the counts and the memory, and not the times. Another client paid ten times a second throughout.
+
+| attack | at e2d949f | now |
+| --- | --- | --- |
+| No token: 180 connections ask for the description for 30 s | 3 of the other client's 280 payments were accepted | All were. The script's connections were closed within a second. |
+| No token: 900 connections send 256 requests each, and read nothing | 4,254 MiB held | 13 MiB |
+| The first, with a payer's token | not run | All were accepted, but the median rose from 5 ms to between 54 and 243 ms. |
+| The second, with a payer's token | not run | 162 MiB |
+| Dust, 100 payments a second | 3.5 million coins fill a node of 300 MiB in 14 s | 383,000 coins in 57 s, at the default limit |
+
+## The port
+
+**Mending the route is not enough.** The description is now serialised once, and every response shares its bytes. But handshakes, pings,
+resets, gRPC reflection and the console need no token either, and the next route would have the same fault. The third row shows what shared
+bytes and separate threads achieve alone, since a payer's connections are not rationed: replication goes on, and other clients are slowed.
+
+So there are three layers, none of which knows a route.
+
+1. The API has its own tokio runtime, at a lower priority. `/metrics`, `/v1/node` and `/readyz` reach into the lanes, so concurrent requests
+   share one gathering, and there are at most 50 of those a second.
+2. A connection is anonymous until it shows a token with the `pay` scope. Anonymous connections are polled one at a time, in turns by address,
+   and rest three times as long as they worked. We ration CPU time and not requests, because a handshake or a ping is no request.
+   Under the floods of `hostile-client`, which reconnect at once, a node's API threads used 0.31 of a core. Without a flood they used 0.13.
+3. A payer has quotas of connections, requests under way, bodies and unread responses.
+
+Three things were wrong in our first version.
+
+- **We bounded a payer's unread responses by their bytes.** A request costs about 3 kB whatever its response, and so does the refusal, so a token
+  still held 419 MiB, on the 512 connections that we then allowed it. Requests beyond 16,384 are now reset, which leaves nothing behind.
+  Unary gRPC calls had no quota at all, and one token could take all of a node's connections.
+- **A client whose token had expired got no 401 for a large body.** We discarded 64 KiB before answering, but its first frame could be larger
+  than all that we read of an anonymous connection. We now answer when we stop reading.
+- **The newest connection always displaced the oldest.** We noticed that 1,000 attackers held only 6 MiB, and reasoned that they were
+  dropping each other in mid-handshake. Honest clients behind one address would do the same after a restart. A connection now has three
+  seconds, unless the newcomer's address is less crowded.
+
+We did not ration a payer's CPU time. The turns are taken one at a time, which would hold an honest busy client to one thread, and a token
+can be revoked. [The guarantees](../docs/guarantees.md#known-limits) list this, and floods from hundreds of addresses. A token can also hold
+about 6 MiB on each of its 256 streams by really sending that much and then stalling. We have not measured what the second runtime costs in throughput.
+
+## Limits by cost
+
+A look-up costs 1. A payment costs 1 for each input and output, and 8 more for each coin that it adds, since a coin stays in three replicas' memory.
+The 8 and the default of 20,000 a second are a judgement: together they allow 1,800 ordinary payments a second at each node, or one of the widest.
+The cost is read from the header, so a refusal decodes nothing. The bucket is `governor`'s, in place of our own.
+
+A cap on each client's coins would stop dust and not just slow it. But a coin does not record which token sent it, and the count would have to
+be agreed across shards. So the limit only buys time to revoke the token. Dust that filled a node in seconds now takes some minutes at
+300 MiB, and hours on a real machine.
+
+## Why our tests missed this
+
+- Every scenario ran without TLS or tokens, so nobody in them was a stranger, and no rate limit applied.
+- Their clients were our own libraries, which read what they ask for. `overload` sent too many payments, and so tested the one path that we had
+  thought of as load. We had bounded what a client may *send* to that path, and never what a node *returns* or holds for it.
+- The API's tests put the server in front of a scripted service. It had no replicas to starve, and the simulator has no API.
+- The test of the rate limit used look-ups, which all cost the same. A test of tokens asserted only that a client is no admin.
+
+`hostile-client` now runs with TLS and tokens, and writes its HTTP/2 frames by hand. It also sends the attacks of [bounded-turns.md](bounded-turns.md).
+Its first draft demanded that a full shard refuse a single payment that moves 2,047 coins in, and failed against a ledger that leaves room for 4,096
+on purpose. It now tries to move in 16,376, and holds the ledger to that stated bound.
