@@ -2,7 +2,7 @@
 
 - **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every letter. A vouch
   names the process that it is for. Neither a vouch nor a node's own alarms need the directory.
-- **Status:** In use.
+- **Status:** In use since aef098a.
 - **Key figure:** Each of five twin attacks gives a wrong answer in 50 seeds of 50 with the rule taken out, and in none with it.
 - **What lost:** Ordering starts by a clock, a counter on disk or the directory; remembering old starts only in memory. These were argued, not built.
 
@@ -48,7 +48,7 @@ start promised (`vouched-twin`).
   simulator found this because it fails any run in which a node whose disk was never copied is superseded.
 - **A stand-in was never answered,** in the test with real processes. A partner that had only just dialled the hung process preferred that link to the
   stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
-  that has no link to write to now takes one on which it hears messages.
+  that has no link to write to now takes one on which it hears messages (f1dd1ad).
 
 ## Vouching, and status
 

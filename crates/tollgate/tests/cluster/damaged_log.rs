@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use tollgate_admin::Error;
+use tollgate_admin::{Error, Vouch};
 use tollgate_payment::Input;
 
 use crate::support::{Cluster, eventually};
@@ -45,6 +45,12 @@ async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
             Err(_) => None,
         });
         assert_eq!(refusal.await, "torn_write");
+        let by_name = Vouch { node: Some(cluster.local.node(HARMED).name.clone()), seconds: 600 };
+        let is_told = async || {
+            let refusal = cluster.admin(BEHIND).vouch(&by_name).await.expect_err("the vouch was taken");
+            refusal.to_string().contains("takes no vouch").then_some(())
+        };
+        eventually("the refusal to reach another node", is_told).await;
         cluster.local.node_mut(HARMED).restart().unwrap();
     }
 
