@@ -61,7 +61,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 16] = [
+    pub const ALL: [(&str, Bug); 17] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
