@@ -45,7 +45,7 @@ use tollgate_replica::disk::Done;
 use crate::{
     alarm::{Alarm, Worker},
     checkpoints::Checkpoints,
-    failure::Result,
+    failure::{At, Result},
     files::Task,
     history::HistoryStore,
     log::{Log, LogJob, LogWriter},
@@ -61,6 +61,7 @@ pub use crate::{
 const FORMAT_VERSION: u32 = 5;
 
 const FORMAT: &str = "format";
+const PENDING_FORMAT: &str = "format-pending";
 const LOG: &str = "log";
 const SYNCED: &str = "synced";
 const TORN: &str = "torn";
@@ -189,16 +190,22 @@ pub fn has_been_opened(dir: &Path) -> bool {
 
 fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, LogWriter)> {
     dir::check_unmarked(dir)?;
-    // The format file is written last, so from then on whatever is missing has been lost.
-    let is_new = small_file::load(&dir.join(FORMAT), FORMAT_VERSION)?.is_none();
+    // The format file is written first and gets its name last, so from then on whatever is missing has been lost.
+    let (format, pending) = (dir.join(FORMAT), dir.join(PENDING_FORMAT));
+    let is_new = small_file::load(&format, FORMAT_VERSION)?.is_none();
     if is_new {
+        if dir.join(LOG).exists() && !pending.exists() {
+            return Err(Failure::corrupt("this file is missing")).at(&format);
+        }
+        small_file::save(&pending, FORMAT_VERSION, &[])?;
         [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
     }
     let (log, log_writer) = Log::open(dir, options.log_file_bytes, is_new)?;
     let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
     let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
     if is_new {
-        small_file::save(&dir.join(FORMAT), FORMAT_VERSION, &[])?;
+        std::fs::rename(&pending, &format).at(&format)?;
+        dir::sync(dir)?;
     }
     let (dir, alarm) = (dir.to_owned(), alarm.clone());
     Ok((Shared { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() }, log_writer))

@@ -136,6 +136,20 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
     }
 }
 
+/// Found by fuzzing: without its format file the directory passed for new, and got a new record of syncs.
+#[test]
+fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
+    let log = Log::write(&[10, 10]);
+    let copy = log.copy(&log.bytes[..log.place(1).end], 2);
+    ["format", "synced"].iter().for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
+    assert_eq!(log.start(copy.path()), Found::Damage);
+
+    let half_made = tempdir().unwrap();
+    drop(open(half_made.path()).unwrap());
+    fs::rename(half_made.path().join("format"), half_made.path().join("format-pending")).unwrap();
+    open(half_made.path()).unwrap();
+}
+
 #[test]
 fn a_half_written_record_of_syncs_is_not_damage() {
     let log = Log::write(&[10, 10]);
