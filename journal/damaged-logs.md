@@ -61,3 +61,7 @@ but a disk that is detached and mounted again loses its cache within one boot, s
 - `crates/tollgate/tests/cluster/damaged_log.rs` plays the story above with real processes, and another with a torn write.
 - The simulator's random mix takes synced writes off logs, and its operator vouches for those disks in good faith. The attack
   `damaged-log` aims at it, and catches the planted bug `vouch-for-torn`.
+
+Seeds 7,000,000 to 7,003,999 at 3852de7 lost 1,226 synced writes and had no violation. With the bug planted, the attack fails in 20 seeds
+of 20, but 1,500 random seeds did not catch it: chance alone seldom joins the damage, an absent partner and a lagging one.
+[Fuzzing](fuzzing.md) then found two holes in this design.

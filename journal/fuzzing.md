@@ -2,7 +2,7 @@
 
 - **Decision:** Four libFuzzer targets, one for each way by which bytes reach a node. Their logic is an ordinary library.
 - **Status:** In use. `scripts/fuzz` runs all four for ten minutes.
-- **Key figure:** See the runs below.
+- **Key figure:** Two bugs, both in storage. None in 31 million inputs to the other three targets.
 - **What lost:** A separate fuzz workspace, and whole files as the input for storage.
 
 ## The problem
@@ -25,3 +25,32 @@ seeds with every other test, on stable. Only the entry points need nightly and l
 
 They leave out TLS, the parsing of HTTP itself, and the admin routes. Peers' messages are decoded but not acted on, since nodes are
 assumed not to lie. No edit repairs a checksum, so what lies behind the checksums is not fuzzed.
+
+## The runs
+
+Each had one thread on a busy 32-core machine, with overflow checks and debug assertions, and no sanitizer. Edges are libFuzzer's
+`cov`, and include those of libraries. Coverage was still creeping up at the end, so longer runs are worth making.
+
+| target | time | executions | edges | result |
+| --- | --- | --- | --- | --- |
+| `payment` | 10 min | 8,494,599 | 2,222 | nothing found |
+| `api` | 10 min | 1,120,071 | 13,525 | nothing found |
+| `peer_frames` | 10 min | 22,051,875 | 2,867 | nothing found |
+| `stored_files` | about 6 min | 46,075 | 4,683 | bug 1 |
+| `stored_files`, with up to four edits from the start | about 30 s | 8,827 | 4,529 | bug 1 again |
+| `stored_files`, after that fix | about 3.5 min | 62,563 | 4,771 | bug 2 |
+
+The first three ran on the code just before storage format 4 landed, with inputs of up to 4 KiB.
+
+## What they found
+
+Both bugs were in our new defence against [damaged logs](damaged-logs.md). Both need damage to two files at once, and our tests
+damaged one at a time. Each now has a test in `crates/storage/tests/log_end.rs`.
+
+1. The record of syncs has two slots. If the newer was damaged we believed the older, so the loss of the last write was not known for
+   damage. An unreadable slot now counts as the next number (3852de7).
+2. A directory without its format file passed for new, and got a fresh record of syncs. A directory is now new only if it has no log, or
+   bears the mark of an unfinished first start.
+
+Our wrong guess: we left libFuzzer to lengthen inputs by itself. At a hundred runs a second it tried only single edits for minutes.
+With the length set, it found bug 1 in half a minute, from the corpus of the first run.
