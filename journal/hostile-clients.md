@@ -74,3 +74,12 @@ be agreed across shards. So the limit only buys time to revoke the token. Dust t
 `hostile-client` now runs with TLS and tokens, and writes its HTTP/2 frames by hand. It also sends the attacks of [bounded-turns.md](bounded-turns.md).
 Its first draft demanded that a full shard refuse a single payment that moves 2,047 coins in, and failed against a ledger that leaves room for 4,096
 on purpose. It now tries to move in 16,376, and holds the ledger to that stated bound.
+
+One run each of `tollgate chaos --scenario hostile-client --capacity 4000 --hot-rate 20000 --seconds 15`, at a load average of about 20. The first
+ran its nodes with `--binary`, and had the ledger's fixes and the rate limits, but none of the port's. The second ran beside a compiler at first,
+so its quiet p99 of 224 ms means nothing.
+
+| nodes | p99 under floods | p99 under unread responses | memory held | outcome |
+| --- | --- | --- | --- | --- |
+| 15751ec | 3,391 ms | 1,139 ms | 1,274 MiB | fails |
+| with the port's fixes, up to 1e4ee6b | 25 ms | 10 ms | 55 MiB | passes |
