@@ -2,7 +2,7 @@
 
 - **Decision:** A leader screens about 8,000 inputs for a shard in one turn, and an early child resumes where it waited. A slot is
   divided into parts of at most 32,768 coins. A full shard has a ceiling on its coins. Only the range map says which shards a payment needs.
-- **Status:** In use. The parts will go with the coin table that they mend; `crates/ledger/tests/crowded_slot.rs` is meant to outlive both.
+- **Status:** In use. The parts will go with the coin table that they mend; `crates/core/ledger/tests/crowded_slot.rs` is meant to outlive both.
 - **Key figure:** 14 MiB of early children froze a node for 15 s. Now the slowest payment of another client takes 67 ms.
 - **What lost:** A deadline for each turn, a cap on the coins of a slot, and refusing every payment that adds a coin to a full shard.
 

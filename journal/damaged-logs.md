@@ -56,7 +56,7 @@ but a disk that is detached and mounted again loses its cache within one boot, s
 
 ## How it is tested now
 
-- `crates/storage/tests/log_end.rs` flips and cuts at every byte, and drops every set of blocks of a last write. `damage.rs` no longer
+- `crates/server/storage/tests/log_end.rs` flips and cuts at every byte, and drops every set of blocks of a last write. `damage.rs` no longer
   accepts an earlier state.
 - `crates/tollgate/tests/cluster/damaged_log.rs` plays the story above with real processes, and another with a torn write.
 - The simulator's random mix takes synced writes off logs, and its operator vouches for those disks in good faith. The attack

@@ -1,7 +1,7 @@
 # Links between nodes
 
 Figures are from the mesh's `cost` example (see [flush-policy.md](flush-policy.md)), on a busy machine.
-Commits d2fc779 and e1571f0 build only with `crates/mesh/src/lifecycle.rs` from b9829c1: it was left out by mistake.
+Commits d2fc779 and e1571f0 build only with `crates/server/mesh/src/lifecycle.rs` from b9829c1: it was left out by mistake.
 
 ## Dials that never finished
 

@@ -6,7 +6,7 @@ After growing, the busiest node should have at most 1.2 times the mean load. A n
 replication partners, because packets are what a small machine runs out of. And the planner must come to rest:
 every move copies a shard, and every handover stalls one for a moment.
 
-Unless it says otherwise, a figure here comes from the model in `crates/directory/tests`: the real directory and
+Unless it says otherwise, a figure here comes from the model in `crates/core/directory/tests`: the real directory and
 agents, with sketched shards that copy at 50 MB/s, two lanes a node, and load reports that stray by up to 10%.
 `cargo run --release -p tollgate-directory --example planning` prints the table. Its seconds are simulated.
 

@@ -5,7 +5,7 @@
 An old disk passes its own checksums. A replica that returns on one has forgotten votes and acknowledgements, and
 Raft's proof assumes that it never does. So at every start a replica asks every other voter what it may have
 forgotten, takes the highest term, and helps to elect nobody whose log is behind the highest position reported: its
-*fence*. The rules are in `crates/replica/src/replica/rejoin.rs`.
+*fence*. The rules are in `crates/core/multiraft/src/replica/rejoin.rs`.
 
 Scripted `raft` 0.7 groups broke our first draft in five ways, and each gave a rule: a disk from before a move asked
 only the old members; a replayed split made a blank voter; a delayed acknowledgement from before the rollback was

@@ -36,7 +36,7 @@ It leaves out signatures, admission, the API, TLS, the mesh's pacing and the rea
 
 ## Can it fail?
 
-`crates/sim/plant-bugs.sh` began with nine bugs, planted in turn. At ab3f19c each was caught within the first twelve seeds:
+`crates/testing/sim/plant-bugs.sh` began with nine bugs, planted in turn. At ab3f19c each was caught within the first twelve seeds:
 
 | bug | seed | how |
 | --- | --- | --- |
@@ -85,7 +85,7 @@ With three voters we could find no way to use the first, and with three that bec
 
 ## The exhaustive check
 
-`crates/sim/tests/claims` gives the real `Book` and `Attempt` to stateright: five cases of two or three attempts,
+`crates/testing/sim/tests/claims` gives the real `Book` and `Attempt` to stateright: five cases of two or three attempts,
 376,541 states in all, with no violation. With `no-tickets`, `trust-busy`, `no-floor` or `recreate` planted, it
 fails. At first it missed `recreate`: we kept a shard as a *set* of checkpoint pieces, which merged the two copies
 of a coin. We found that only because we planted the bug.

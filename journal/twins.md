@@ -35,7 +35,7 @@ it only *after* its time was up. For the third fault we had a test, but it asked
 | Never return to a start that we have left, in memory | A partner that restarts forgets it, and a new member never knew (`twin-after-blackout`, `twin-among-strangers`). It may also meet the two in the wrong order (`twin-after-rollback`). |
 
 A start already has to hear from every other voter, so we let it register a generation with them in the same round. That is the crash vector of
-Michael et al. (2017); `crates/replica/src/starts.rs` has the rules. It costs 24 bytes a member in each letter between replicas, which is 76
+Michael et al. (2017); `crates/core/multiraft/src/starts.rs` has the rules. It costs 24 bytes a member in each letter between replicas, which is 76
 bytes with three, and a sync before each question and answer of a rejoin. It adds no sync or round trip to a payment.
 
 A replica that hears, while it rejoins, of a start that its disk does not know also drops any vouch. The operator cannot have known what that

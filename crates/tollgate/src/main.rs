@@ -21,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "tollgate", version)]
 enum Command {
-    Demo(tollgate_lab::demo::Args),
+    Demo(tollgate_bench::demo::Args),
     Up(up::Args),
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
@@ -33,8 +33,8 @@ enum Command {
     Credential(credential::Command),
     Configure(operate::ConfigureArgs),
     Vouch(operate::VouchArgs),
-    Import(tollgate_lab::import::Args),
-    Bench(Box<tollgate_lab::bench::Args>),
+    Import(tollgate_bench::import::Args),
+    Bench(Box<tollgate_bench::bench::Args>),
     /// Make nodes fail under load, and check what clients saw against every promise
     Chaos(tollgate_chaos::Args),
     /// Judge the records that `tollgate chaos` left on one or more machines
@@ -59,7 +59,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Demo(args) => block_on(tollgate_lab::demo::run(args)),
+        Command::Demo(args) => block_on(tollgate_bench::demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
         Command::Init(args) => init::run(args),
@@ -69,8 +69,8 @@ fn run(command: Command) -> Result<()> {
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Vouch(args) => block_on(operate::vouch(args)),
-        Command::Import(args) => block_on(tollgate_lab::import::run(args)),
-        Command::Bench(args) => block_on(tollgate_lab::bench::run(*args)),
+        Command::Import(args) => block_on(tollgate_bench::import::run(args)),
+        Command::Bench(args) => block_on(tollgate_bench::bench::run(*args)),
         Command::Chaos(args) => block_on(tollgate_chaos::run(&args)),
         Command::Check(args) => tollgate_chaos::check::run(&args),
         Command::Completions { shell } => {

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tollgate_admin::{Admin, Audit, ShardStatus};
+use tollgate_bench::{audit_when_quiet, endpoints_of};
 use tollgate_client::{Client, Endpoint, Error};
-use tollgate_lab::{audit_when_quiet, endpoints_of};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment};
 

@@ -1,0 +1,309 @@
+//! The directory group's state machine, and what its leader does.
+//!
+//! The leader has one entry in the log at a time. That is plenty for operators' commands, news of routes
+//! gathers into batches meanwhile, and every decision sees the effect of the one before.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use tollgate_multiraft::Machine;
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now, Route};
+
+use crate::{
+    Command, Envelope, Genesis, Message, Origin, Reply, View, Vitals, Welcome,
+    cluster::Cluster,
+    decide,
+    message::{RequestId, Stamp, Update},
+    planner::Planner,
+    state::{Entry, Receipt, State},
+    survey::survey,
+    view::Fact,
+    watch::Watch,
+};
+
+const TICK_EVERY: Duration = Duration::from_millis(250);
+/// What each group adds to that, so that planning takes a small share of the lane in a cluster of any size.
+const TICK_PER_GROUP: Duration = Duration::from_micros(100);
+/// A message whose stamp is older than this is late, and is not believed.
+const FRESH_FOR_MS: u64 = 10_000;
+const MAX_REQUESTS: usize = 1024;
+
+pub struct Directory {
+    genesis: Genesis,
+    incarnation: Incarnation,
+    state: State,
+    leader: Option<Leader>,
+    /// What is left of the capture under way.
+    capture: VecDeque<u8>,
+    /// The pieces of a capture so far, until they are whole.
+    restoring: Vec<u8>,
+    outbox: Vec<Envelope>,
+}
+
+struct Leader {
+    watch: Watch,
+    planner: Planner,
+    /// Routes that the log has yet to hear of.
+    news: BTreeMap<GroupId, Route>,
+    /// Those yet to be answered. The first may be in the log.
+    requests: VecDeque<(RequestId, Command)>,
+    proposal: Option<Entry>,
+    awaiting_apply: bool,
+    tick_at: Now,
+}
+
+impl Directory {
+    /// The state before the first entry; also the blank into which a capture is restored.
+    pub fn new(genesis: &Genesis, incarnation: Incarnation) -> Self {
+        let (capture, restoring, outbox) = Default::default();
+        let state = State::new(genesis.view());
+        Self { genesis: genesis.clone(), incarnation, state, leader: None, capture, restoring, outbox }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.state.view
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Takes a message that [`Message::is_for_leader`]. Ignored unless it leads.
+    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        match message {
+            Message::Report { origin, stamp, since, vitals } if self.is_sound(from, &origin) => {
+                let fresh = stamp.is_some_and(|stamp| self.is_fresh(now, stamp));
+                self.report(now, origin, since, fresh.then_some(vitals));
+            }
+            Message::Request { id, stamp, command }
+                if self.is_sound(from, &id.origin) && self.is_fresh(now, stamp) =>
+            {
+                self.request(now, id, command);
+            }
+            _ => {}
+        }
+        self.propose(now);
+    }
+
+    /// Plans, if it leads and it is time to.
+    pub fn tick(&mut self, now: Now) {
+        let Some(leader) = self.leader.as_mut().filter(|leader| now >= leader.tick_at) else { return };
+        let view = &self.state.view;
+        leader.tick_at = now + TICK_EVERY + TICK_PER_GROUP * view.shards.routes().len() as u32;
+        leader.watch.tick(now, view);
+        if leader.watch.is_warm(now, view) {
+            let cluster = Cluster::new(now, view, self.genesis.replication, &leader.watch);
+            for (node, order) in leader.planner.plan(now, &cluster) {
+                tracing::debug!(group = %order.group, step = ?order.step, "ordering");
+                self.outbox.push((node, order.group.lane_key(), Message::Order(order)));
+            }
+        }
+        if leader.is_free() {
+            let facts = decide::standings(now, view, &leader.watch);
+            leader.proposal = (!facts.is_empty()).then(|| Entry { facts, ..Entry::default() });
+        }
+        self.propose(now);
+    }
+
+    /// When [`Directory::tick`] next has something to do.
+    pub fn deadline(&self) -> Option<Now> {
+        self.leader.as_ref().map(|leader| leader.tick_at)
+    }
+
+    pub fn take_messages(&mut self) -> Vec<Envelope> {
+        mem::take(&mut self.outbox)
+    }
+
+    fn is_sound(&self, from: NodeId, origin: &Origin) -> bool {
+        origin.node == from && origin.lane < origin.lanes && self.state.view.node(from).is_some()
+    }
+
+    fn is_fresh(&self, now: Now, stamp: Stamp) -> bool {
+        stamp.leader == self.incarnation && millis(now).saturating_sub(stamp.at_ms) < FRESH_FOR_MS
+    }
+
+    fn report(&mut self, now: Now, origin: Origin, since: u64, vitals: Option<Vitals>) {
+        let Some(leader) = &mut self.leader else { return };
+        let (facts, version) = self.state.facts_since(since);
+        let update = Update {
+            to: origin.incarnation,
+            stamp: Stamp { leader: self.incarnation, at_ms: millis(now) },
+            facts,
+            since,
+            version,
+            report_again: vitals.is_none() || version < self.state.view.version,
+        };
+        self.outbox.push((origin.node, origin.lane, Message::Update(update)));
+        if let Some(vitals) = vitals {
+            vitals.replicas.iter().for_each(|replica| leader.note_route(&replica.route, &self.state.view));
+            leader.watch.hear(now, origin, vitals);
+        }
+    }
+
+    fn request(&mut self, now: Now, id: RequestId, command: Command) {
+        let Some(leader) = &mut self.leader else { return };
+        if command == Command::Status {
+            // Until then it would call healthy nodes down. The agent asks again.
+            if leader.watch.is_warm(now, &self.state.view) {
+                let cluster = Cluster::new(now, &self.state.view, self.genesis.replication, &leader.watch);
+                let status = survey(now, &cluster, &leader.watch, &leader.planner);
+                let outcome = Message::Outcome(id, Ok(Reply::Status(Box::new(status))));
+                self.outbox.push((id.origin.node, id.origin.lane, outcome));
+            }
+        } else if let Some(receipt) = self.state.receipt(&id) {
+            self.answer(receipt.clone(), &command);
+        } else if leader.requests.len() < MAX_REQUESTS
+            && leader.requests.iter().all(|(queued, _)| *queued != id)
+        {
+            leader.requests.push_back((id, command));
+        }
+    }
+
+    /// Prepares the next entry, if the last is applied: the news so far, and one request.
+    fn propose(&mut self, now: Now) {
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.is_free()) else { return };
+        let view = &self.state.view;
+        let mut entry = Entry::default();
+        if let Some((id, command)) = leader.requests.front().filter(|_| leader.watch.is_warm(now, view)) {
+            let cluster = Cluster::new(now, view, self.genesis.replication, &leader.watch);
+            let decision = decide::command(command, &self.state, &cluster);
+            let receipt = Receipt { id: *id, refusal: decision.as_ref().err().cloned() };
+            entry = Entry { receipt: Some(receipt), ..decision.unwrap_or_default() };
+        }
+        entry.facts.extend(mem::take(&mut leader.news).into_values().map(Fact::Route));
+        if entry.receipt.is_some() || !entry.facts.is_empty() {
+            leader.proposal = Some(entry);
+        }
+    }
+
+    /// Ends the first request, now that its receipt is applied.
+    fn finish(&mut self, now: Now, receipt: Receipt) {
+        let Some(leader) = &mut self.leader else { return };
+        let (_, command) =
+            leader.requests.pop_front().expect("a request stays queued while it is in the log");
+        if let (Command::Join { token, .. }, None) = (&command, &receipt.refusal) {
+            leader.watch.welcome(now, self.state.joined[token]);
+        }
+        self.answer(receipt, &command);
+    }
+
+    fn answer(&mut self, Receipt { id, refusal }: Receipt, command: &Command) {
+        let outcome = match (refusal, command) {
+            (Some(refusal), _) => Err(refusal),
+            (None, Command::Join { token, .. }) => {
+                let (genesis, view) = (self.genesis.clone(), self.state.view.clone());
+                Ok(Reply::Joined(Box::new(Welcome { node: self.state.joined[token], genesis, view })))
+            }
+            (None, _) => Ok(Reply::Done),
+        };
+        self.outbox.push((id.origin.node, id.origin.lane, Message::Outcome(id, outcome)));
+    }
+}
+
+impl Leader {
+    fn new(now: Now) -> Self {
+        Self {
+            watch: Watch::new(now),
+            planner: Planner::default(),
+            news: BTreeMap::new(),
+            requests: VecDeque::new(),
+            proposal: None,
+            awaiting_apply: false,
+            tick_at: now,
+        }
+    }
+
+    fn is_free(&self) -> bool {
+        self.proposal.is_none() && !self.awaiting_apply
+    }
+
+    fn note_route(&mut self, route: &Route, view: &View) {
+        let members = &route.membership;
+        let is_whole = !members.members.is_empty() && members.nodes().all(|node| view.node(node).is_some());
+        if is_whole && view.route(route.group).is_none_or(|known| known.clone().merge(route)) {
+            self.news.entry(route.group).or_insert_with(|| route.clone()).merge(route);
+        }
+    }
+}
+
+impl Machine for Directory {
+    fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
+        let entry: Entry = borsh::from_slice(entry).expect("the directory's log holds only its own entries");
+        let receipt = entry.receipt.clone();
+        self.state.apply(entry);
+        if let Some(leader) = self.leader.as_mut().filter(|_| ours) {
+            leader.awaiting_apply = false;
+            if let Some(receipt) = receipt {
+                self.finish(now, receipt);
+            }
+            self.propose(now);
+        }
+    }
+
+    fn split(&mut self, _: u32) -> Self {
+        unreachable!("the directory is never split")
+    }
+
+    fn lead(&mut self, now: Now, leading: bool) {
+        self.leader = leading.then(|| Leader::new(now));
+    }
+
+    fn has_proposal(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.proposal.is_some())
+    }
+
+    fn take_proposal(&mut self) -> Vec<u8> {
+        let leader = self.leader.as_mut().expect("only a leader proposes");
+        leader.awaiting_apply = true;
+        encode(&leader.proposal.take().expect("it has a proposal"))
+    }
+
+    /// All that the directory tells is a hint, so it never needs a quorum to read.
+    fn close_reads(&mut self) -> bool {
+        false
+    }
+
+    fn answer_reads(&mut self, _: Now) {}
+
+    /// The state is a megabyte or two at most, so it is simply copied, with its length in front.
+    fn begin_capture(&mut self) {
+        self.capture = encode(&encode(&self.state)).into();
+    }
+
+    fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
+        let length = max_bytes.max(1).min(self.capture.len());
+        (length > 0).then(|| self.capture.drain(..length).collect())
+    }
+
+    fn abandon_capture(&mut self) {
+        self.capture = VecDeque::new();
+    }
+
+    fn restore_piece(&mut self, piece: &[u8]) {
+        self.restoring.extend(piece);
+        if let Some((length, state)) = self.restoring.split_first_chunk()
+            && state.len() == u32::from_le_bytes(*length) as usize
+        {
+            self.state =
+                borsh::from_slice(state).expect("a capture's pieces are checked before they are restored");
+            self.restoring = Vec::new();
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        const BYTES_PER_FACT: usize = 128;
+        let view = &self.state.view;
+        ((view.nodes.len() + view.shards.routes().len()) * BYTES_PER_FACT) as u64
+    }
+}
+
+fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
+}

@@ -1,0 +1,352 @@
+//! A small cluster to plan for. The directory and the agents are real; Raft and the shards are a sketch.
+
+mod shard;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use shard::BYTES_PER_COIN;
+pub use shard::{Shard, Work};
+use tollgate_directory::*;
+use tollgate_multiraft::Machine;
+use tollgate_payment::{Ledger, LedgerId, PublicKey};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
+
+const STEP: Duration = Duration::from_millis(50);
+pub const LANES: u8 = 2;
+
+pub struct Model {
+    pub now: Now,
+    pub genesis: Genesis,
+    pub groups: BTreeMap<GroupId, Shard>,
+    /// The agents of the nodes that are up.
+    pub agents: BTreeMap<NodeId, Vec<Agent>>,
+    /// Requests a second, spread over all IDs; how far each report strays from that; and the hot slots' own.
+    pub load: f64,
+    pub noise: f64,
+    pub hot_slots: BTreeMap<u16, f64>,
+    pub memory_limits: BTreeMap<NodeId, u64>,
+    /// Nodes whose syncs take this long, and not a millisecond.
+    pub sync_ms: BTreeMap<NodeId, u64>,
+    /// Nodes whose replicas are rejoining, and the node that they wait for.
+    pub rejoining: BTreeMap<NodeId, NodeId>,
+    /// The chance that a message is lost, and also that it is copied.
+    pub unreliability: f64,
+    pub work: Work,
+    /// The most snapshots that one node has received at once.
+    pub most_receiving: usize,
+    pub vouched: BTreeSet<NodeId>,
+    /// Every message sent, if it is not `None`.
+    pub recording: Option<Vec<(NodeId, Envelope)>>,
+    pub in_flight: Vec<(NodeId, Envelope)>,
+    /// By the real clock: the directory's longest tick, and all its work.
+    pub longest_tick: Duration,
+    pub directory_time: Duration,
+    directory: Directory,
+    directory_leader: Option<NodeId>,
+    saved_views: BTreeMap<NodeId, View>,
+    outcome: Option<Outcome>,
+    random: StdRng,
+}
+
+pub fn profile(number: usize, zone: usize) -> Profile {
+    Profile {
+        name: format!("node-{number}"),
+        zone: format!("zone-{zone}"),
+        peer_address: format!("node-{number}:7000"),
+        api_address: format!("node-{number}:8000"),
+        role: Role::Both,
+    }
+}
+
+/// Nodes take their zones in turn.
+pub fn genesis(nodes: usize, zones: usize, replication: u8) -> Result<Genesis, LayoutError> {
+    let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
+    let profiles = (0..nodes).map(|index| profile(index + 1, index % zones)).collect();
+    let credentials = vec![Credential::new("admin", [tollgate_topology::Scope::Admin], "secret")];
+    Genesis::lay_out(ledger, profiles, replication, credentials, Settings::default())
+}
+
+impl Model {
+    /// A settled cluster in three zones, with 20 million coins and some load.
+    pub fn new(nodes: usize) -> Self {
+        Self::found(genesis(nodes, 3, 3).unwrap(), 20_000_000)
+    }
+
+    pub fn found(genesis: Genesis, coins: u64) -> Self {
+        let mut model = Self {
+            now: Now::ZERO,
+            groups: BTreeMap::new(),
+            agents: BTreeMap::new(),
+            load: 50_000.0,
+            noise: 0.1,
+            hot_slots: BTreeMap::new(),
+            memory_limits: BTreeMap::new(),
+            sync_ms: BTreeMap::new(),
+            rejoining: BTreeMap::new(),
+            unreliability: 0.0,
+            work: Work::default(),
+            most_receiving: 0,
+            vouched: BTreeSet::new(),
+            recording: None,
+            in_flight: Vec::new(),
+            longest_tick: Duration::ZERO,
+            directory_time: Duration::ZERO,
+            directory: Directory::new(&genesis, Incarnation(0)),
+            directory_leader: None,
+            saved_views: BTreeMap::new(),
+            outcome: None,
+            random: StdRng::seed_from_u64(1),
+            genesis,
+        };
+        for route in model.genesis.view().routes() {
+            let mut shard = Shard::new(route.clone(), 0);
+            shard.coins = (coins as f64 * shard.share()) as u64;
+            model.groups.insert(route.group, shard);
+        }
+        (1..=model.genesis.nodes.len() as u32).for_each(|node| model.start(node));
+        model.settle();
+        model
+    }
+
+    pub fn start(&mut self, node: u32) {
+        let (node, incarnation) = (NodeId(node), Incarnation(self.random.random()));
+        let view = self.saved_views.remove(&node).unwrap_or_else(|| self.genesis.view());
+        let agent =
+            |lane| Agent::new(Origin { node, incarnation, lane, lanes: LANES }, view.clone(), self.now);
+        self.agents.insert(node, (0..LANES).map(agent).collect());
+    }
+
+    pub fn stop(&mut self, node: u32) {
+        let agents = self.agents.remove(&NodeId(node)).expect("it is up");
+        self.saved_views.insert(NodeId(node), agents[0].view().clone());
+    }
+
+    pub fn join(&mut self, profile: Profile) -> Result<NodeId, Refusal> {
+        let token = self.random.random();
+        let Reply::Joined(welcome) = self.command(Command::Join { profile, token })? else {
+            panic!("no welcome")
+        };
+        self.saved_views.insert(welcome.node, welcome.view);
+        self.start(welcome.node.0);
+        Ok(welcome.node)
+    }
+
+    /// Adds nodes, which take their zones in turn.
+    pub fn grow_to(&mut self, nodes: usize, zones: usize) {
+        for index in self.directory.view().nodes.len()..nodes {
+            self.join(profile(index + 1, index % zones)).unwrap();
+        }
+    }
+
+    /// Gives a command to the first node that is up, and waits for its outcome.
+    pub fn command(&mut self, command: Command) -> Outcome {
+        self.agents.values_mut().next().expect("a node is up")[1].command(self.now, 0, command);
+        loop {
+            self.step();
+            if let Some(outcome) = self.outcome.take() {
+                return outcome;
+            }
+        }
+    }
+
+    pub fn status(&mut self) -> ClusterStatus {
+        match self.command(Command::Status) {
+            Ok(Reply::Status(status)) => *status,
+            other => panic!("no status: {other:?}"),
+        }
+    }
+
+    pub fn view(&self) -> &View {
+        self.directory.view()
+    }
+
+    /// Returns the work done meanwhile.
+    pub fn run(&mut self, seconds: u64) -> Work {
+        let end = self.now + Duration::from_secs(seconds);
+        self.work = Work::default();
+        while self.now < end {
+            self.step();
+        }
+        self.work
+    }
+
+    /// Runs until the planner says that it is done. Returns the seconds that took.
+    pub fn settle(&mut self) -> u64 {
+        let began = self.now;
+        while !self.status().settled {
+            (0..10).for_each(|_| self.step());
+            assert!(self.now < began + Duration::from_secs(900), "it does not settle: {:#?}", self.status());
+        }
+        (self.now - began).as_secs()
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = &Shard> {
+        self.groups.values().filter(|shard| shard.route.group != GroupId::DIRECTORY)
+    }
+
+    /// The true load of the busiest active node over the mean; and the same for lanes.
+    pub fn balance(&self) -> (f64, f64) {
+        let active = self.view().nodes.iter().filter(|node| node.standing == Standing::Active);
+        let mut loads: BTreeMap<NodeId, _> = active.map(|node| (node.id, [0.0; LANES as usize])).collect();
+        for shard in self.shards() {
+            for node in shard.voters().into_iter().chain(shard.route.leader) {
+                let lane = usize::from(shard.route.group.lane_key() % LANES);
+                loads.entry(node).or_default()[lane] += self.true_load(shard);
+            }
+        }
+        let spread = |loads: Vec<f64>| {
+            loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / loads.iter().sum::<f64>()
+        };
+        let nodes = loads.values().map(|lanes| lanes.iter().sum()).collect();
+        (spread(nodes), spread(loads.into_values().flatten().collect()))
+    }
+
+    fn true_load(&self, shard: &Shard) -> f64 {
+        self.load * shard.share() + self.hot_slots_of(shard).map(|(_, load)| load).sum::<f64>()
+    }
+
+    fn hot_slots_of(&self, shard: &Shard) -> impl Iterator<Item = (u32, f64)> {
+        let slots = self.hot_slots.iter().map(|(&slot, &load)| (u32::from(slot) << 16, load));
+        slots.filter(|&(first, _)| shard.share() > 0.0 && shard.route.range.contains_prefix(first))
+    }
+
+    /// The best of 64 evenly spaced cuts, if it leaves each side a quarter of the load.
+    fn split_by_load(&self, shard: &Shard) -> Option<u32> {
+        let range = shard.route.range;
+        let lopsidedness = |sixtyfourths: u32| {
+            let at = range.first + (range.last - range.first) / 64 * sixtyfourths;
+            let hot: f64 =
+                self.hot_slots_of(shard).filter(|&(first, _)| first < at).map(|(_, load)| load).sum();
+            let below = self.load * shard.share() * f64::from(sixtyfourths) / 64.0 + hot;
+            ((below / self.true_load(shard) - 0.5).abs(), at)
+        };
+        let best = (1..64).map(lopsidedness).min_by(|a, b| a.0.total_cmp(&b.0));
+        best.filter(|&(off_centre, _)| off_centre <= 0.25).map(|(_, at)| at)
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let mut held: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
+        let mut receiving: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for (&group, shard) in &mut self.groups {
+            shard.advance(self.now, |node| {
+                self.agents.contains_key(&node) && !self.rejoining.contains_key(&node)
+            });
+            shard.route.membership.nodes().for_each(|node| held.entry(node).or_default().push(group));
+            if let Some(learner) = shard.route.membership.learner() {
+                *receiving.entry(learner.id.node).or_default() += 1;
+            }
+        }
+        self.most_receiving = receiving.into_values().fold(self.most_receiving, usize::max);
+
+        let mut agents = mem::take(&mut self.agents);
+        for (&node, lanes) in &mut agents {
+            for (lane, agent) in (0..).zip(lanes) {
+                agent.tick(self.now, || self.vitals(node, lane, held.get(&node).map_or(&[], Vec::as_slice)));
+                agent.take_events().into_iter().for_each(|event| self.handle(node, event));
+            }
+        }
+        self.agents = agents;
+        self.run_directory();
+    }
+
+    fn vitals(&mut self, node: NodeId, lane: u8, held: &[GroupId]) -> Vitals {
+        let used_bytes = held.iter().map(|group| self.groups[group].coins * BYTES_PER_COIN).sum();
+        let memory = Memory { used_bytes, limit_bytes: self.memory_limits.get(&node).copied().unwrap_or(0) };
+        let report = |group: &GroupId| {
+            let noise = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
+            let shard = &self.groups[group];
+            let state = match self.rejoining.get(&node) {
+                Some(&absent) => ReplicaState::Rejoining { waiting_for: vec![absent] },
+                None if shard.route.leader == Some(node) => ReplicaState::Leading,
+                None if shard.voters().contains(&node) => ReplicaState::Following { lag: 0 },
+                None => ReplicaState::Receiving { bytes: shard.copied_bytes(self.now) },
+            };
+            ReplicaReport {
+                route: shard.route.clone(),
+                coins: shard.coins,
+                bytes: shard.coins * BYTES_PER_COIN,
+                load: (self.true_load(shard) * noise) as u32,
+                split_by_coins: None,
+                split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
+                state,
+            }
+        };
+        let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
+        let syncing_us = 100_000 * self.sync_ms.get(&node).unwrap_or(&1);
+        let traffic = Box::new(Traffic { syncs: 100, syncing_us, ..Traffic::default() });
+        Vitals { memory, traffic, replicas, ..Vitals::default() }
+    }
+
+    fn handle(&mut self, node: NodeId, event: Event) {
+        match event {
+            Event::Send(envelope) => self.send(node, envelope),
+            Event::Order(order) => {
+                let shard =
+                    self.groups.get_mut(&order.group).filter(|shard| shard.route.leader == Some(node));
+                let child = shard.and_then(|shard| shard.obey(self.now, order, &mut self.work));
+                self.groups.extend(child.map(|child| (child.route.group, child)));
+            }
+            Event::Outcome(_, outcome) => self.outcome = Some(outcome),
+            Event::Vouch(_) => _ = self.vouched.insert(node),
+            Event::Route(_) | Event::ViewChanged => {}
+        }
+    }
+
+    fn send(&mut self, from: NodeId, envelope: Envelope) {
+        if let Some(recording) = &mut self.recording {
+            recording.push((from, envelope.clone()));
+        }
+        if self.random.random_bool(self.unreliability) {
+            self.in_flight.push((from, envelope.clone()));
+        }
+        if !self.random.random_bool(self.unreliability) {
+            self.in_flight.push((from, envelope));
+        }
+    }
+
+    fn run_directory(&mut self) {
+        let leader = self.groups[&GroupId::DIRECTORY].route.leader;
+        if mem::replace(&mut self.directory_leader, leader) != leader {
+            self.hand_over_directory();
+        }
+        let began = Instant::now();
+        self.directory.tick(self.now);
+        self.longest_tick = self.longest_tick.max(began.elapsed());
+        self.directory_time += began.elapsed();
+
+        for (from, (to, key, message)) in mem::take(&mut self.in_flight) {
+            if Some(to) == leader && message.is_for_leader() {
+                let began = Instant::now();
+                self.directory.receive(self.now, from, message);
+                self.directory_time += began.elapsed();
+            } else if let Some(lanes) = self.agents.get_mut(&to) {
+                lanes[usize::from(key % LANES)].receive(self.now, from, message);
+            }
+        }
+        while self.directory.has_proposal() {
+            let entry = self.directory.take_proposal();
+            self.directory.apply(self.now, &entry, true);
+        }
+        if let Some(leader) = leader {
+            self.directory.take_messages().into_iter().for_each(|envelope| self.send(leader, envelope));
+        }
+    }
+
+    /// The next leader gets the replicated state through a capture, and nothing else.
+    fn hand_over_directory(&mut self) {
+        let mut next = Directory::new(&self.genesis, Incarnation(self.random.random()));
+        self.directory.begin_capture();
+        while let Some(piece) = self.directory.capture_piece(1000) {
+            next.restore_piece(&piece);
+        }
+        assert_eq!(next.view(), self.directory.view());
+        next.lead(self.now, self.directory_leader.is_some());
+        self.directory = next;
+    }
+}

@@ -1,0 +1,73 @@
+//! The two kinds of Raft group, as one kind of machine.
+
+use tollgate_directory::Directory;
+use tollgate_ledger::Shard;
+use tollgate_multiraft::{Machine, disk::History};
+use tollgate_topology::Now;
+
+pub(crate) enum Group<H> {
+    Shard(Box<Shard<H>>),
+    Directory(Box<Directory>),
+}
+
+macro_rules! either {
+    ($group:expr, $machine:ident => $call:expr) => {
+        match $group {
+            Group::Shard($machine) => $call,
+            Group::Directory($machine) => $call,
+        }
+    };
+}
+
+impl<H: History> Machine for Group<H> {
+    fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
+        either!(self, machine => machine.apply(now, entry, ours))
+    }
+
+    fn split(&mut self, at: u32) -> Self {
+        match self {
+            Self::Shard(shard) => Self::Shard(Box::new(shard.split(at))),
+            Self::Directory(_) => unreachable!("the directory is never split"),
+        }
+    }
+
+    fn lead(&mut self, now: Now, leading: bool) {
+        either!(self, machine => machine.lead(now, leading))
+    }
+
+    fn has_proposal(&self) -> bool {
+        either!(self, machine => machine.has_proposal())
+    }
+
+    fn take_proposal(&mut self) -> Vec<u8> {
+        either!(self, machine => machine.take_proposal())
+    }
+
+    fn close_reads(&mut self) -> bool {
+        either!(self, machine => machine.close_reads())
+    }
+
+    fn answer_reads(&mut self, now: Now) {
+        either!(self, machine => machine.answer_reads(now))
+    }
+
+    fn begin_capture(&mut self) {
+        either!(self, machine => machine.begin_capture())
+    }
+
+    fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
+        either!(self, machine => machine.capture_piece(max_bytes))
+    }
+
+    fn abandon_capture(&mut self) {
+        either!(self, machine => machine.abandon_capture())
+    }
+
+    fn restore_piece(&mut self, piece: &[u8]) {
+        either!(self, machine => machine.restore_piece(piece))
+    }
+
+    fn size_bytes(&self) -> u64 {
+        either!(self, machine => machine.size_bytes())
+    }
+}

@@ -1,0 +1,92 @@
+//! Everything that one lane can say to another.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_ledger::{Audit, Reply, Request, Requester};
+use tollgate_topology::{GroupId, Route};
+
+/// It may be lost, copied, reordered or very late.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Requests {
+        group: GroupId,
+        from: Requester,
+        requests: Vec<Request>,
+    },
+    Replies {
+        group: GroupId,
+        to: Requester,
+        replies: Vec<(u64, Reply)>,
+        /// The work of shards is leaving the sender's lane no time for its own clients.
+        is_strained: bool,
+    },
+    /// Who leads the shard that has this group's first prefix?
+    Probe {
+        group: GroupId,
+        /// Of the leader in the asker's map.
+        term: u64,
+        lane: u8,
+    },
+    /// `serving` says that the sender does.
+    Route {
+        lane: u8,
+        route: Route,
+        serving: bool,
+    },
+    /// To the shard's leader, again and again: the sender follows it, and has no memory for more coins.
+    Full(GroupId),
+    Replica(tollgate_multiraft::Message),
+    Directory {
+        lane_key: u8,
+        message: tollgate_directory::Message,
+    },
+    Inspect {
+        group: GroupId,
+        asker: Requester,
+        tag: u64,
+    },
+    Inspected {
+        asker: Requester,
+        tag: u64,
+        inspection: Option<Inspection>,
+    },
+}
+
+/// One replica's books.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inspection {
+    /// The index of the last entry that it has applied.
+    pub applied: u64,
+    pub audit: Audit,
+}
+
+impl Message {
+    /// A node with `n` lanes hands it to lane `lane_key % n`.
+    pub fn lane_key(&self) -> u8 {
+        match self {
+            Self::Requests { group, .. }
+            | Self::Probe { group, .. }
+            | Self::Full(group)
+            | Self::Inspect { group, .. } => group.lane_key(),
+            Self::Replies { to: Requester { lane, .. }, .. }
+            | Self::Route { lane, .. }
+            | Self::Directory { lane_key: lane, .. } => *lane,
+            Self::Replica(message) => message.group().lane_key(),
+            Self::Inspected { asker, .. } => asker.lane,
+        }
+    }
+
+    /// Whether a client is waiting for it. The rest can ride along with other traffic.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
+            Self::Replica(message) => message.is_urgent(),
+            Self::Directory { .. } | Self::Full(_) => false,
+            _ => true,
+        }
+    }
+
+    /// Whether it may go by way of another node. Replicas have few partners, and talk to them directly.
+    pub fn may_relay(&self) -> bool {
+        matches!(self, Self::Requests { .. } | Self::Replies { .. } | Self::Probe { .. } | Self::Route { .. })
+    }
+}

@@ -1,0 +1,109 @@
+//! A client can put any number of coins in one slot. No single step may then copy them all.
+//!
+//! A step's work is measured by the bytes that it allocates, so these tests know nothing of the table's layout.
+
+use tollgate_ledger::{Book, Reply, Ticket, Write};
+use tollgate_multiraft::disk::{History, Record};
+use tollgate_payment::{
+    Amount, Draft, Input, MAX_INPUTS, MAX_OUTPUTS, Output, Payment, PaymentId, Placement, PublicKey,
+};
+use tollgate_topology::IdRange;
+
+/// Two million coins, which take 150 MB.
+const PAYMENTS: usize = 1000;
+const MOST_BYTES_IN_A_STEP: u64 = 12 << 20;
+const PIECE_BYTES: usize = 256 << 10;
+
+/// No payment here is sent twice or spends a spent coin, so none needs the history.
+#[derive(Clone)]
+struct NoHistory;
+
+impl History for NoHistory {
+    fn get(&self, _: &PaymentId) -> Option<Record> {
+        None
+    }
+
+    fn insert(&self, _: PaymentId, _: Record) {}
+}
+
+#[track_caller]
+fn step<T>(work: impl FnOnce() -> T) -> T {
+    let mut result = None;
+    let bytes = allocation_counter::measure(|| result = Some(work())).bytes_total;
+    assert!(bytes <= MOST_BYTES_IN_A_STEP, "one step allocated {} MiB", bytes >> 20);
+    result.unwrap()
+}
+
+fn output(amount: u64) -> Output {
+    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() }
+}
+
+fn commit(payment: &Payment) -> Write {
+    Write::Commit {
+        payment: payment.clone(),
+        ticket: Ticket { time_us: 1, validator: 1 },
+        claimed: Vec::new(),
+    }
+}
+
+/// A mint, and then a chain of payments that each leave as many small coins as they can in its slot.
+fn dust() -> impl Iterator<Item = Payment> {
+    let next = |parent: &Payment| {
+        let mut outputs = vec![output(1); MAX_OUTPUTS];
+        outputs[0] = output(parent.spend(0).amount.get() - (MAX_OUTPUTS as u64 - 1));
+        Draft { placement: Placement::Follow, ..Draft::transfer(vec![parent.spend(0)], outputs) }.seal().ok()
+    };
+    std::iter::successors(Draft::mint(0, vec![output(1 << 40)]).seal().ok(), next)
+}
+
+fn empty_book() -> Book<NoHistory> {
+    let slot = u32::from(dust().next().unwrap().id().slot()) << 16;
+    Book::new(IdRange { first: slot, last: slot | 0xffff }, NoHistory)
+}
+
+fn crowded_book() -> Book<NoHistory> {
+    let mut book = empty_book();
+    dust().take(PAYMENTS).for_each(|payment| assert_eq!(book.apply(&commit(&payment)), Reply::Accepted));
+    book
+}
+
+#[test]
+fn filling_it_takes_small_steps() {
+    let mut book = empty_book();
+    for payment in dust().take(PAYMENTS) {
+        assert_eq!(step(|| book.apply(&commit(&payment))), Reply::Accepted);
+    }
+}
+
+#[test]
+fn emptying_it_takes_small_steps() {
+    let mut book = crowded_book();
+    for parent in dust().take(PAYMENTS).skip(1) {
+        let inputs: Vec<Input> = (1..MAX_INPUTS as u16).map(|index| parent.spend(index)).collect();
+        let sweep = Draft::transfer(inputs, vec![output(MAX_INPUTS as u64 - 1)]).seal().unwrap();
+        assert_eq!(step(|| book.apply(&commit(&sweep))), Reply::Accepted);
+    }
+    assert_eq!(book.coin_count(), PAYMENTS as u64);
+}
+
+#[test]
+fn a_checkpoint_is_written_and_read_in_small_steps_while_the_slot_grows() {
+    let (mut book, mut restored) = (crowded_book(), empty_book());
+    let (expected, mut more) = (book.audit(), dust().skip(PAYMENTS));
+    step(|| book.begin_capture());
+    while let Some(piece) = step(|| book.capture_piece(PIECE_BYTES)) {
+        step(|| restored.restore_piece(&piece));
+        let write = commit(&more.next().unwrap());
+        assert_eq!(step(|| book.apply(&write)), Reply::Accepted);
+    }
+    assert_eq!(restored.audit(), expected);
+}
+
+#[test]
+fn a_split_inside_it_is_a_small_step_and_halves_it() {
+    let mut lower = crowded_book();
+    let before = lower.audit();
+    let upper = step(|| lower.split(lower.median_prefix().unwrap()));
+    assert_eq!(lower.audit().unspent + upper.audit().unspent, before.unspent);
+    assert!(lower.coin_count().abs_diff(upper.coin_count()) < before.coins / 20);
+}

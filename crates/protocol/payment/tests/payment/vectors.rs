@@ -1,0 +1,174 @@
+//! `docs/vectors.json`, which clients in other languages test against, must say what this crate does.
+//!
+//! After adding a case, run this test with `UPDATE_VECTORS=1`. An existing vector must never change.
+
+use std::{env, fs};
+
+use serde_json::{Value, json};
+use tollgate_payment::{Address, Placement, PublicKey, RejectReason as Reason};
+
+use super::*;
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors.json");
+
+/// Where the fields of [`transfer`] lie.
+const INPUT_AMOUNT: usize = 16 + 66;
+const SECOND_OUTPUT: usize = 16 + 74 + 40;
+const SECOND_OUTPUT_AMOUNT: usize = SECOND_OUTPUT + 32;
+
+fn valid_drafts() -> Vec<(&'static str, Draft)> {
+    let shared = vec![input(0, BOB, 1), input(258, ALICE, 2), input(2, BOB, 3)];
+    vec![
+        ("a transfer that follows", transfer()),
+        ("a transfer that scatters", Draft { placement: Placement::Scatter, ..transfer() }),
+        (
+            "a nonce and a reference",
+            Draft { nonce: u64::MAX - 1, reference: b"invoice 42".into(), ..transfer() },
+        ),
+        ("two owners, one of them twice", Draft::transfer(shared, vec![output(ALICE, 6)])),
+        ("the largest amount", Draft::transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)])),
+        ("a mint", Draft::mint(1, vec![output(ALICE, 1000), output(BOB, 1)])),
+        ("a redemption with change", Draft::redeem(vec![input(0, ALICE, 100)], vec![output(ALICE, 40)])),
+        (
+            "the issuer redeems its own coin, and signs twice",
+            Draft::redeem(vec![input(0, ISSUER, 5)], vec![]),
+        ),
+    ]
+}
+
+fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
+    let good = sign(&transfer()).bytes().to_vec();
+    let with = |at: usize, bytes: &[u8]| [&good[..at], bytes, &good[at + bytes.len()..]].concat();
+    let unsigned = |draft: Draft| draft.encode().unwrap();
+    let signed_by = |draft: Draft, signers: &[u8]| {
+        let payment = draft.seal().unwrap();
+        let signatures: Vec<_> =
+            signers.iter().map(|&who| key(who).sign(&ledger().id, &payment.digest())).collect();
+        [payment.body(), signatures.as_flattened()].concat()
+    };
+    let mint = || Draft::mint(1, vec![output(ALICE, 1)]);
+    let twice = Draft::transfer(vec![input(0, ALICE, 1); 2], vec![output(BOB, 2)]);
+    let two_owners = Draft::transfer(vec![input(0, ALICE, 1), input(1, BOB, 1)], vec![output(BOB, 2)]);
+    vec![
+        ("nothing", vec![], Reason::Malformed, None),
+        ("a body cut short", good[..100].to_vec(), Reason::Malformed, None),
+        ("version 2", with(0, &[2]), Reason::UnsupportedVersion, None),
+        ("kind 3", with(1, &[3]), Reason::Malformed, None),
+        ("placement 2", with(2, &[2]), Reason::Malformed, None),
+        ("a reference of 65 bytes", with(3, &[65]), Reason::ReferenceTooLong, None),
+        ("2,049 inputs", with(4, &[8, 1]), Reason::TooManyInputs, None),
+        ("2,049 outputs", with(6, &[8, 1]), Reason::TooManyOutputs, None),
+        ("a mint with an input", with(1, &[1, 0]), Reason::BadMint, None),
+        (
+            "a mint that follows",
+            unsigned(Draft { placement: Placement::Follow, ..mint() }),
+            Reason::BadMint,
+            None,
+        ),
+        ("a transfer from nothing", unsigned(Draft { inputs: vec![], ..transfer() }), Reason::NoInputs, None),
+        ("a transfer to nobody", unsigned(Draft { outputs: vec![], ..transfer() }), Reason::NoOutputs, None),
+        ("one coin twice", unsigned(twice), Reason::RepeatedInput, Some(1)),
+        ("an input of zero", with(INPUT_AMOUNT, &[0; 8]), Reason::ZeroAmount, Some(0)),
+        ("an output of zero", with(SECOND_OUTPUT_AMOUNT, &[0; 8]), Reason::ZeroAmount, None),
+        ("outputs that overflow", with(SECOND_OUTPUT_AMOUNT, &[0xff; 8]), Reason::Overflow, None),
+        ("more out than in", with(INPUT_AMOUNT, &99u64.to_be_bytes()), Reason::Unbalanced, None),
+        ("a redemption of nothing", with(1, &[2]), Reason::Unbalanced, None),
+        ("an output to the all-zero key", with(SECOND_OUTPUT, &[0; 32]), Reason::WeakOwner, None),
+        ("no signature", unsigned(transfer()), Reason::SignatureCount, None),
+        ("a byte too many", [&good[..], &[0]].concat(), Reason::SignatureCount, None),
+        ("a nonce changed after signing", with(15, &[1]), Reason::BadSignature, Some(0)),
+        (
+            "the second owner's signature forged",
+            signed_by(two_owners, &[ALICE, ALICE]),
+            Reason::BadSignature,
+            Some(1),
+        ),
+        ("a mint that the issuer did not sign", signed_by(mint(), &[ALICE]), Reason::BadSignature, None),
+    ]
+}
+
+fn valid_vector((name, draft): (&str, Draft)) -> Value {
+    let signed = sign(&draft);
+    assert_eq!(verify(std::slice::from_ref(&signed)), [Ok(())], "{name}");
+    let payment = signed.payment();
+    json!({
+        "name": name,
+        "fields": {
+            "kind": draft.kind,
+            "placement": draft.placement,
+            "nonce": draft.nonce.to_string(),
+            "inputs": draft.inputs,
+            "outputs": draft.outputs,
+            "reference": hex::encode(&draft.reference),
+            "signatures": Vec::from_iter(signed.signatures().iter().map(hex::encode)),
+        },
+        "body": hex::encode(payment.body()),
+        "digest": hex::encode(payment.digest()),
+        "id": payment.id(),
+        "signers": Vec::from_iter(payment.signers(&ledger())),
+        "signed_message": hex::encode(ledger().id.signed_message(&payment.digest())),
+        "encoded": hex::encode(signed.bytes()),
+    })
+}
+
+fn invalid_vector((name, bytes, reason, input): (&str, Vec<u8>, Reason, Option<u16>)) -> Value {
+    let verdict = SignedPayment::decode(bytes.clone().into())
+        .map_err(Rejection::from)
+        .and_then(|signed| verify(&[signed])[0]);
+    assert_eq!(verdict, Err(Rejection { reason, input }), "{name}");
+    json!({ "name": name, "encoded": hex::encode(bytes), "code": reason, "input": input })
+}
+
+fn invalid_addresses() -> Vec<Value> {
+    use bech32::{Bech32, ByteIterExt, Fe32, Fe32IterExt, Hrp, segwit};
+    let alice = key(ALICE).public();
+    let good = Address(alice).to_string();
+    let toll = Hrp::parse("toll").unwrap();
+    let digits = || alice.0.into_iter().bytes_to_fes();
+    let old_checksum = digits().with_checksum::<Bech32>(&toll).with_witness_version(Fe32::P);
+    let padded = digits().take(51).chain([digits().last().unwrap() + Fe32::P]);
+    let padded = padded.with_checksum::<bech32::Bech32m>(&toll).with_witness_version(Fe32::P);
+    let cases = [
+        ("a bare key", alice.to_string()),
+        ("one wrong character", format!("{}q{}", &good[..20], &good[21..])),
+        ("cut short", good[..good.len() - 1].to_owned()),
+        ("mixed case", good.replacen('t', "T", 1)),
+        ("another prefix", segwit::encode_v1(Hrp::parse("tool").unwrap(), &alice.0).unwrap()),
+        ("version 0", segwit::encode_v0(toll, &alice.0).unwrap()),
+        ("version 2", segwit::encode(toll, Fe32::Z, &alice.0).unwrap()),
+        ("the checksum of bech32, not bech32m", old_checksum.chars().collect()),
+        ("padding that is not zero", padded.chars().collect()),
+        ("a key of 31 bytes", segwit::encode_v1(toll, &alice.0[..31]).unwrap()),
+        ("the all-zero key", Address(PublicKey([0; 32])).to_string()),
+    ];
+    let vector = |(name, text): (&str, String)| {
+        assert!(text.parse::<Address>().is_err(), "{name}");
+        json!({ "name": name, "address": text })
+    };
+    cases.into_iter().map(vector).collect()
+}
+
+#[test]
+fn the_published_vectors_are_right() {
+    let keys = [ISSUER, ALICE, BOB].map(|who| {
+        let public = key(who).public();
+        json!({ "seed": hex::encode([who; 32]), "public": public, "address": Address(public) })
+    });
+    let invoice_keys = ["order 42", "café"].map(|invoice| {
+        let public = key(BOB).for_invoice(invoice).public();
+        json!({ "seed": hex::encode([BOB; 32]), "invoice": invoice, "public": public })
+    });
+    let vectors = json!({
+        "ledger": ledger(),
+        "keys": keys,
+        "invoice_keys": invoice_keys,
+        "weak_keys": Vec::from_iter(signatures::small_order_encodings().into_iter().map(PublicKey)),
+        "invalid_addresses": invalid_addresses(),
+        "valid": Vec::from_iter(valid_drafts().into_iter().map(valid_vector)),
+        "invalid": Vec::from_iter(invalid_submissions().into_iter().map(invalid_vector)),
+    });
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&fs::read(PATH).unwrap()).unwrap(), vectors);
+}

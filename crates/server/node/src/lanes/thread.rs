@@ -1,0 +1,195 @@
+//! One lane's thread: take all the mail, poll once, hand on what comes out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use borsh::BorshSerialize;
+use tokio::sync::oneshot;
+use tollgate_directory::{Genesis, Origin, Outcome};
+use tollgate_lane::{Config, Inspection, Lane, Message, Output, Superseded};
+use tollgate_mesh::Options;
+use tollgate_multiraft::disk::Corrupt;
+use tollgate_storage::LaneDisk;
+use tollgate_topology::Now;
+
+use super::{Ask, Asks, Input, unanswered::Unanswered};
+use crate::{node::Node, pace::Pace, process};
+
+struct Runner<'a> {
+    node: &'a Node,
+    lane: Lane<LaneDisk>,
+    output: Output,
+    unanswered: Unanswered,
+    commands: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
+    last_tag: u64,
+}
+
+/// Loads the lane's replicas, and then serves for good.
+pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
+    let lane = load(node, index, genesis).unwrap_or_else(|corrupt| {
+        let _ = tollgate_storage::mark_damaged(&node.config.data_dir, &corrupt.0);
+        process::die_of(corrupt.into())
+    });
+    let mut runner = Runner {
+        node,
+        lane,
+        output: Output::default(),
+        unanswered: Unanswered::default(),
+        commands: BTreeMap::new(),
+        inspections: BTreeMap::new(),
+        last_tag: 0,
+    };
+    let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now(), node.lanes.count()));
+    loop {
+        let is_strained = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        runner.lane.set_strained(is_strained);
+        let now = Instant::now();
+        let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
+        inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
+        runner.poll();
+        node.lanes.0[index].gather(next_round);
+    }
+}
+
+fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
+    let (lanes, count) = (node.lanes.clone(), node.lanes.count());
+    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([Input::Disk(done)]));
+    let config = Config {
+        origin: Origin {
+            node: node.id,
+            incarnation: node.incarnation,
+            lane: index as u8,
+            lanes: count as u8,
+        },
+        seed: rand::random(),
+        wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        tuning: node.config.lane_tuning(),
+    };
+    let known = node.view.borrow().clone();
+    Lane::start(config, &known, genesis, disk, node.started.elapsed())
+}
+
+impl Runner<'_> {
+    fn take(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Asks(asks) => self.ask(now, asks),
+            Input::FromPeer(message) => match decode(&message) {
+                Ok(decoded) => self.lane.receive(now, message.from, decoded),
+                Err(error) => tracing::warn!(from = %message.from, %error, "dropping a message"),
+            },
+            Input::FromLane(message) => self.lane.receive(now, self.node.id, message),
+            Input::Disk(done) => self.lane.disk_done(now, done),
+            Input::Command(command, reply) => {
+                self.last_tag += 1;
+                self.commands.insert(self.last_tag, reply);
+                self.lane.command(now, self.last_tag, *command);
+            }
+            Input::Inspect(node, group, reply) => {
+                self.last_tag += 1;
+                self.inspections.retain(|_, earlier| !earlier.is_closed());
+                self.inspections.insert(self.last_tag, reply);
+                self.lane.inspect(self.last_tag, node, group);
+            }
+            Input::Stats(reply) => _ = reply.send(self.lane.stats()),
+            Input::Memory(memory) => self.lane.set_memory(memory),
+            Input::Traffic(traffic) => self.lane.set_traffic(*traffic),
+            Input::Vouch(duration) => self.lane.vouch(now, duration),
+            Input::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
+            Input::HandOver => self.lane.hand_over(),
+        }
+    }
+
+    fn ask(&mut self, now: Now, Asks { stream, arrived, started, asks, .. }: Asks) {
+        let waited = (self.node.started + now).saturating_duration_since(started);
+        self.node.meters.signatures.lock().record(waited, asks.len());
+        let arrived = arrived.saturating_duration_since(self.node.started);
+        let (number, party) = (stream.number, stream.party);
+        self.unanswered.expect(stream, asks.len());
+        for Ask { tag, cost, question } in asks {
+            self.lane.ask(now, self.unanswered.add(now, arrived, number, tag, cost), party, question);
+        }
+    }
+
+    fn poll(&mut self) {
+        let now = self.node.started.elapsed();
+        self.lane.poll(now, &mut self.output);
+        if let Some(Superseded { group, witness }) = self.output.superseded {
+            let witness = crate::alarms::names(self.lane.view(), [witness].into_iter());
+            process::step_aside(format_args!("{witness} has heard from it in group {group}"));
+        }
+        self.send_messages();
+        self.unanswered.answer(now, &mut self.output.answers, &self.node.meters);
+        if !self.output.contested.is_empty() {
+            let mut spent = self.node.spent.write();
+            self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
+        }
+        for shard in self.output.strained.drain(..) {
+            self.node.strained.write().hear(self.node.started + now, shard);
+        }
+        reply(&mut self.commands, &mut self.output.outcomes);
+        reply(&mut self.inspections, &mut self.output.inspections);
+        if std::mem::take(&mut self.output.view_changed) {
+            self.publish_view();
+        }
+    }
+
+    fn send_messages(&mut self) {
+        let Node { id, lanes, mesh, .. } = self.node;
+        let mut batch = mesh.batch();
+        for (to, message) in self.output.messages.drain(..) {
+            if to == *id {
+                lanes.0[lanes.index_of(message.lane_key())].post([Input::FromLane(message)]);
+            } else {
+                let options = Options { urgent: message.is_urgent(), may_relay: message.may_relay() };
+                let write = |bytes: &mut Vec<u8>| message.serialize(bytes).expect("a vector takes any bytes");
+                batch.send(to, message.lane_key(), options, write);
+            }
+        }
+    }
+
+    /// Each lane has a view of its own. The node's is the newest of them.
+    fn publish_view(&self) {
+        let view = self.lane.view();
+        self.node.view.send_if_modified(|known| {
+            let is_newer = view.version > known.version;
+            if is_newer {
+                *known = Arc::new(view.clone());
+            }
+            is_newer
+        });
+    }
+}
+
+/// Only a direct link proves who sent a message, so votes and log entries must not come any other way.
+fn decode(message: &tollgate_mesh::Message) -> anyhow::Result<Message> {
+    let decoded: Message = borsh::from_slice(&message.payload)?;
+    anyhow::ensure!(!message.relayed || decoded.may_relay(), "one of this kind is never relayed");
+    Ok(decoded)
+}
+
+fn reply<T>(callers: &mut BTreeMap<u64, oneshot::Sender<T>>, replies: &mut Vec<(u64, T)>) {
+    for (tag, reply) in replies.drain(..) {
+        callers.remove(&tag).map(|caller| caller.send(reply));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_topology::{GroupId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_cannot_pass_on_what_only_travels_directly() {
+        let is_taken = |message: &Message, relayed| {
+            let payload = borsh::to_vec(message).unwrap().into();
+            decode(&tollgate_mesh::Message { from: NodeId(2), relayed, lane_key: 0, payload }).is_ok()
+        };
+        let group = GroupId::shard(0, 0);
+        assert!(is_taken(&Message::Probe { group, term: 1, lane: 0 }, true));
+        assert!(is_taken(&Message::Full(group), false));
+        assert!(!is_taken(&Message::Full(group), true));
+    }
+}

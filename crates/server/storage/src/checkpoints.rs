@@ -1,0 +1,149 @@
+//! Checkpoints: a sealed file for each group, with a frame for each piece of its state.
+//!
+//! History is not in these files. It only grows, so the node's one store serves every checkpoint. But the
+//! log cannot bring back rows from before a checkpoint, so each notes which edition of the history it needs.
+//!
+//! A group may rightly have no checkpoint, so a list says which do. A group is listed after its first checkpoint
+//! is in place, and taken off the list before its file is deleted.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tollgate_multiraft::disk::Header;
+use tollgate_topology::GroupId;
+
+use crate::{
+    CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION, dir,
+    failure::{At, Failure, Result},
+    sealed::{SealedFile, Writer},
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Summary {
+    group: GroupId,
+    header: Header,
+    pieces: Vec<Range<u64>>,
+    history_edition: u64,
+}
+
+pub struct Checkpoint {
+    file: SealedFile,
+    summary: Summary,
+}
+
+impl Checkpoint {
+    pub fn header(&self) -> &Header {
+        &self.summary.header
+    }
+
+    pub fn piece_count(&self) -> u64 {
+        self.summary.pieces.len() as u64
+    }
+
+    pub fn piece(&self, number: u64) -> Result<Vec<u8>> {
+        self.file.read(self.summary.pieces[number as usize].clone())
+    }
+}
+
+/// A checkpoint that is being written. Dropping it discards it.
+pub struct Draft {
+    writer: Writer,
+    summary: Summary,
+}
+
+impl Draft {
+    pub fn append(&mut self, piece: &[u8]) -> Result<()> {
+        self.summary.pieces.push(self.writer.append(piece)?);
+        Ok(())
+    }
+}
+
+/// The finished checkpoints of all lanes.
+pub struct Checkpoints {
+    dir: PathBuf,
+    list: PathBuf,
+    by_group: Mutex<HashMap<GroupId, Arc<Checkpoint>>>,
+}
+
+impl Checkpoints {
+    /// Opens the checkpoints of `groups` and deletes all else: drafts, and what a crash left of a group that
+    /// was leaving, which must not be taken for the checkpoint of its next replica here.
+    pub fn open(data_dir: &Path, is_new: bool, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
+        let (dir, list) = (&data_dir.join(CHECKPOINTS), data_dir.join(CHECKPOINTED));
+        let listed: Option<BTreeSet<GroupId>> =
+            if is_new && !list.exists() { None } else { Some(SealedFile::open(&list, FORMAT_VERSION)?.1) };
+        let groups: HashMap<_, _> = groups.map(|group| (path_of(dir, group), group)).collect();
+        let mut by_group = HashMap::new();
+        for path in dir::list(dir)? {
+            let Some(&group) = groups.get(&path) else {
+                fs::remove_file(&path).at(&path)?;
+                continue;
+            };
+            let (file, summary) = SealedFile::open::<Summary>(&path, FORMAT_VERSION)?;
+            if summary.group != group {
+                return Err(file.damage(&format!("it is the checkpoint of group {}", summary.group)));
+            }
+            by_group.insert(group, Arc::new(Checkpoint { file, summary }));
+        }
+        let is_lost =
+            |group| listed.as_ref().is_some_and(|it| it.contains(group)) && !by_group.contains_key(group);
+        if let Some((path, _)) = groups.iter().find(|(_, group)| is_lost(group)) {
+            return Err(Failure::corrupt("this checkpoint is missing")).at(path);
+        }
+        // For those deletions, and for a checkpoint that a killed process had only just put in place.
+        dir::sync(dir)?;
+        let is_list_right = listed == Some(by_group.keys().copied().collect());
+        let checkpoints = Self { dir: dir.to_owned(), list, by_group: Mutex::new(by_group) };
+        if !is_list_right {
+            checkpoints.save_list()?;
+        }
+        Ok(checkpoints)
+    }
+
+    fn save_list(&self) -> Result<()> {
+        let groups: BTreeSet<GroupId> = self.by_group.lock().keys().copied().collect();
+        Writer::create(&self.list, FORMAT_VERSION)?.seal(&groups).map(drop)
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<Arc<Checkpoint>> {
+        self.by_group.lock().get(&group).cloned()
+    }
+
+    pub fn needed_history_edition(&self) -> u64 {
+        self.by_group.lock().values().map(|it| it.summary.history_edition).max().unwrap_or(0)
+    }
+
+    pub fn begin(&self, group: GroupId, header: Header) -> Result<Draft> {
+        let writer = Writer::create(&path_of(&self.dir, group), FORMAT_VERSION)?;
+        Ok(Draft { writer, summary: Summary { group, header, pieces: Vec::new(), history_edition: 0 } })
+    }
+
+    /// Returns the checkpoint that it replaced, which takes a while to drop.
+    pub fn finish(&self, draft: Draft, history_edition: u64) -> Result<Option<Arc<Checkpoint>>> {
+        let summary = Summary { history_edition, ..draft.summary };
+        let file = draft.writer.seal(&summary)?;
+        let replaced = self.by_group.lock().insert(summary.group, Arc::new(Checkpoint { file, summary }));
+        if replaced.is_none() {
+            self.save_list()?;
+        }
+        Ok(replaced)
+    }
+
+    pub fn delete(&self, group: GroupId) -> Result<()> {
+        let Some(checkpoint) = self.by_group.lock().remove(&group) else { return Ok(()) };
+        self.save_list()?;
+        checkpoint.file.delete()?;
+        dir::sync(&self.dir)
+    }
+}
+
+fn path_of(dir: &Path, group: GroupId) -> PathBuf {
+    dir.join(format!("{group}-{}", group.lane_key()))
+}

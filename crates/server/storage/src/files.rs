@@ -1,0 +1,124 @@
+//! The thread that does every job but the log's, one at a time and in order.
+
+use std::{collections::HashMap, sync::Arc};
+
+use crossbeam_channel::{Receiver, Sender};
+use tollgate_multiraft::disk::{Cursor, Done, Job, Piece};
+use tollgate_payment::PaymentId;
+use tollgate_topology::GroupId;
+
+use crate::{
+    OnDone, Shared,
+    checkpoints::{Checkpoint, Draft},
+    failure::Result,
+    history::{Frozen, Row, lowest_id, merge},
+};
+
+const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
+
+pub enum Task {
+    /// Any job but [`Job::Log`]. The lane has taken the rows of a [`Piece::History`] already.
+    Job(Job, OnDone),
+    /// Writes the oldest of a lane's frozen buffers to disk.
+    Flush(Arc<Frozen>),
+}
+
+pub fn serve(shared: Arc<Shared>, tasks: Receiver<Task>) -> Result<()> {
+    let (history_changed, changes) = crossbeam_channel::bounded(1);
+    let for_merger = shared.clone();
+    let _merger = shared.alarm.spawn("history-merge", move || merge::serve(&for_merger, &changes));
+    let mut files = Files { shared, history_changed, drafts: HashMap::new() };
+    for task in tasks {
+        match task {
+            Task::Job(job, on_done) => files.run(job, &*on_done)?,
+            Task::Flush(frozen) => frozen.flush_oldest(|rows| files.add_history(rows))?,
+        }
+    }
+    Ok(())
+}
+
+struct Files {
+    shared: Arc<Shared>,
+    /// Wakes the merger, and ends it when dropped.
+    history_changed: Sender<()>,
+    drafts: HashMap<GroupId, Draft>,
+}
+
+impl Files {
+    fn run(&mut self, job: Job, on_done: &dyn Fn(Done)) -> Result<()> {
+        let checkpoints = &self.shared.checkpoints;
+        match job {
+            Job::Log { .. } => unreachable!("the log has a queue of its own"),
+            Job::BeginCheckpoint(group, header) => {
+                self.drafts.remove(&group);
+                self.drafts.insert(group, checkpoints.begin(group, header)?);
+            }
+            Job::WritePiece { group, piece, token } => {
+                if let Piece::State(bytes) = piece {
+                    self.drafts.get_mut(&group).expect("a checkpoint was begun").append(&bytes)?;
+                    self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
+                }
+                on_done(Done::PieceWritten { group, token });
+            }
+            // The lane queued its history ahead of this job, and that is synced by now.
+            Job::FinishCheckpoint { group, token } => {
+                let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
+                let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
+                on_done(Done::CheckpointFinished { group, token });
+                drop(replaced);
+            }
+            Job::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
+            Job::DeleteCheckpoint(group) => checkpoints.delete(group)?,
+            Job::ForgetHistory(range) => {
+                self.shared.history.forget(range)?;
+                self.wake_merger();
+            }
+            Job::ReadPiece { group, index, cursor, token } => {
+                let checkpoint =
+                    checkpoints.get(group).filter(|found| found.header().position.index == index);
+                let read = match (checkpoint, cursor) {
+                    (Some(checkpoint), Cursor::State(number)) => read_state(group, &checkpoint, number)?,
+                    (Some(checkpoint), Cursor::History(from)) => Some(self.read_history(&checkpoint, from)?),
+                    (None, _) => None,
+                };
+                on_done(Done::PieceRead { group, token, read });
+            }
+        }
+        Ok(())
+    }
+
+    fn add_history(&self, rows: &[Row]) -> Result<()> {
+        self.shared.history.add(rows)?;
+        self.shared.stats.lock().history_written_bytes += (rows.len() * Row::BYTES) as u64;
+        self.wake_merger();
+        Ok(())
+    }
+
+    fn wake_merger(&self) {
+        // If the channel is full, it will wake anyway.
+        let _ = self.history_changed.try_send(());
+    }
+
+    fn read_history(&self, checkpoint: &Checkpoint, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
+        let rows = self.shared.history.scan(checkpoint.header().range, from, ROWS_PER_PIECE + 1)?;
+        let next = rows.get(ROWS_PER_PIECE).map(|row| Cursor::History(row.id()));
+        let rows = rows.iter().take(ROWS_PER_PIECE).map(|row| (row.id(), row.record()));
+        Ok((Piece::History(rows.collect()), next))
+    }
+}
+
+fn read_state(
+    group: GroupId,
+    checkpoint: &Checkpoint,
+    number: u64,
+) -> Result<Option<(Piece, Option<Cursor>)>> {
+    if number >= checkpoint.piece_count() {
+        return Ok(None);
+    }
+    let next = if number + 1 < checkpoint.piece_count() {
+        Some(Cursor::State(number + 1))
+    } else {
+        (group != GroupId::DIRECTORY).then(|| Cursor::History(lowest_id(checkpoint.header().range.first)))
+    };
+    Ok(Some((Piece::State(checkpoint.piece(number)?.into()), next)))
+}

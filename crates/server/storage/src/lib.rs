@@ -1,0 +1,212 @@
+//! A node's disk: the real [`Disk`](tollgate_multiraft::disk::Disk) and
+//! [`History`](tollgate_multiraft::disk::History).
+//!
+//! ```text
+//! format         the version of all that follows
+//! log/           the Raft logs of all groups, in one `raft-engine`
+//! synced         the number of the log's last synced write
+//! torn/          what was cut off the end of the log, until the node has caught up again
+//! checkpoints/   a file for each group
+//! checkpointed   the groups that have such a file
+//! history/       the accepted payments of all shards
+//! DAMAGED        there once damage has been found
+//! ```
+//!
+//! Lanes only read, and queue jobs. One thread writes the log, with one sync for all the jobs that wait.
+//! Another writes checkpoints and history, in steps small enough not to hold up those syncs, and a
+//! third merges history.
+//!
+//! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
+//! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
+//! replicas carry on.
+
+mod alarm;
+mod checkpoints;
+mod dir;
+mod failure;
+mod files;
+mod history;
+mod lane;
+mod log;
+mod sealed;
+pub mod small_file;
+mod stats;
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crossbeam_channel::Sender;
+use parking_lot::Mutex;
+use tollgate_multiraft::disk::Done;
+
+use crate::{
+    alarm::{Alarm, Worker},
+    checkpoints::Checkpoints,
+    failure::{At, Result},
+    files::Task,
+    history::HistoryStore,
+    log::{Log, LogJob, LogWriter},
+};
+pub use crate::{
+    dir::{mark_damaged, set_aside},
+    failure::{Failure, FailureKind},
+    lane::LaneDisk,
+    stats::Stats,
+};
+
+/// Raise it with any change to what is stored, the encoding of entries, states and pieces included.
+const FORMAT_VERSION: u32 = 5;
+
+const FORMAT: &str = "format";
+const PENDING_FORMAT: &str = "format-pending";
+const LOG: &str = "log";
+const SYNCED: &str = "synced";
+const TORN: &str = "torn";
+const CHECKPOINTS: &str = "checkpoints";
+const CHECKPOINTED: &str = "checkpointed";
+const HISTORY: &str = "history";
+
+type OnDone = Arc<dyn Fn(Done) + Send + Sync>;
+
+/// Sizes. The defaults suit both an idle node and a busy one.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The log is freed a file at a time.
+    pub log_file_bytes: u64,
+    /// The most rows of history that a lane gathers before they are written. Each takes under 50 bytes.
+    pub history_buffer_rows: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000 }
+    }
+}
+
+/// A node's open data directory. Clones share it. Once they and every [`LaneDisk`] are dropped, it finishes
+/// the jobs that wait, and closes.
+#[derive(Clone)]
+pub struct Storage(Arc<Open>);
+
+/// Dropped in this order: closing the queues ends the workers, and the lock outlasts them.
+struct Open {
+    /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
+    log_jobs: Sender<LogJob>,
+    tasks: Sender<Task>,
+    _workers: [Worker; 2],
+    shared: Arc<Shared>,
+    _lock: File,
+}
+
+/// What lanes and workers both use.
+struct Shared {
+    dir: PathBuf,
+    options: Options,
+    alarm: Arc<Alarm>,
+    log: Log,
+    checkpoints: Checkpoints,
+    history: HistoryStore,
+    stats: Mutex<Stats>,
+}
+
+impl Storage {
+    /// Creates `dir` if need be, and leaves alone other files in it.
+    ///
+    /// `on_failure` is for failures after this returns. It is called at most once, on any thread, and should
+    /// end the process. If it returns, that thread unwinds: the read gives no result and the job is never done.
+    pub fn open(
+        dir: &Path,
+        options: Options,
+        on_failure: impl Fn(Failure) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        dir::create(dir)?;
+        let lock = dir::lock(dir)?;
+        let alarm = Arc::new(Alarm::new(dir, on_failure));
+        let (shared, log_writer) =
+            recover(dir, options, &alarm).inspect_err(|failure| alarm.note(failure))?;
+        let shared = Arc::new(shared);
+
+        let (log_jobs, waiting_jobs) = crossbeam_channel::unbounded();
+        let (tasks, waiting_tasks) = crossbeam_channel::unbounded();
+        let (for_log, for_files) = (shared.clone(), shared.clone());
+        let workers = [
+            alarm.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
+            alarm.spawn("files", move || files::serve(for_files, waiting_tasks)),
+        ];
+        Ok(Self(Arc::new(Open { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
+    }
+
+    /// The handle of lane `index` out of `count`. Call it once, on that lane's thread. `on_done` must not block.
+    pub fn lane(
+        &self,
+        index: usize,
+        count: usize,
+        on_done: impl Fn(Done) + Send + Sync + 'static,
+    ) -> LaneDisk {
+        LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
+    }
+
+    /// Whether this start or an earlier one cut a write off the end of the log, without proof that it was never
+    /// synced. A power cut tears the write that is under way, but damage to the last synced one can look the same.
+    pub fn has_torn_write(&self) -> bool {
+        self.0.shared.log.torn.exist()
+    }
+
+    /// Ends [`Self::has_torn_write`], once the log jobs submitted so far are synced. It blocks until then.
+    pub fn dismiss_torn_write(&self) {
+        let (done, is_done) = crossbeam_channel::bounded(1);
+        let on_done = Arc::new(move |_| _ = done.send(()));
+        let _ = self.0.log_jobs.send(LogJob { sequence: 0, writes: Vec::new(), on_done });
+        if is_done.recv().is_ok() {
+            self.0.shared.alarm.unwrap(self.0.shared.log.torn.delete());
+        }
+    }
+
+    /// Lists the directory, so it is not for a lane's thread.
+    pub fn stats(&self) -> Stats {
+        let Shared { dir, history, .. } = &*self.0.shared;
+        Stats {
+            log_disk_bytes: dir::size_bytes(&dir.join(LOG)),
+            checkpoint_disk_bytes: dir::size_bytes(&dir.join(CHECKPOINTS)),
+            history_disk_bytes: dir::size_bytes(&dir.join(HISTORY)),
+            history_memory_bytes: history.memory_bytes(),
+            ..self.totals()
+        }
+    }
+
+    /// Without the present sizes, which take a walk through the folders.
+    pub fn totals(&self) -> Stats {
+        *self.0.shared.stats.lock()
+    }
+}
+
+/// Whether [`Storage::open`] has ever laid out `dir`.
+pub fn has_been_opened(dir: &Path) -> bool {
+    dir.join(FORMAT).exists()
+}
+
+fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, LogWriter)> {
+    dir::check_unmarked(dir)?;
+    // The format file is written first and gets its name last, so from then on whatever is missing has been lost.
+    let (format, pending) = (dir.join(FORMAT), dir.join(PENDING_FORMAT));
+    let is_new = small_file::load(&format, FORMAT_VERSION)?.is_none();
+    if is_new {
+        if dir.join(LOG).exists() && !pending.exists() {
+            return Err(Failure::corrupt("this file is missing")).at(&format);
+        }
+        small_file::save(&pending, FORMAT_VERSION, &[])?;
+        [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
+    }
+    let (log, log_writer) = Log::open(dir, options.log_file_bytes, is_new)?;
+    let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
+    let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
+    if is_new {
+        std::fs::rename(&pending, &format).at(&format)?;
+        dir::sync(dir)?;
+    }
+    let (dir, alarm) = (dir.to_owned(), alarm.clone());
+    Ok((Shared { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() }, log_writer))
+}

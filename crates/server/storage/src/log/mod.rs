@@ -1,0 +1,263 @@
+//! The Raft logs of all groups, in one `raft-engine`.
+//!
+//! The engine is trusted with bytes, but not with saying what exists. After a restart it may bring back
+//! entries that were dropped, and it does not notice a lost file. So each write also stores, atomically:
+//!
+//! - an [`Outline`] of each group that it touches: its state, and which entries it has, with their terms;
+//! - the roster of groups, if that changed;
+//! - a digest of all outlines, which holds only if every group is as it was at one and the same write;
+//! - a [`Stamp`] with the write's number.
+//!
+//! Those show that the log is as it once was. To show that it is as it *last* was, the number must be no lower than
+//! what [`synced`] recorded, or than what the bytes that were cut off its end prove ([`torn`]).
+//!
+//! A group lives in one of the engine's *regions*, and gets a fresh one after it is cleared. A region's
+//! number is never reused, so a purge that is copying the old log cannot mix it into the new one.
+
+mod purge;
+mod synced;
+mod torn;
+mod usage;
+mod writer;
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{ErrorKind, Read},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use raft_engine::{Config, Error, MessageExt, ReadableSize, RecoveryMode};
+use tollgate_multiraft::disk::{Corrupt, Entry, Stored};
+use tollgate_topology::GroupId;
+pub use writer::{LogJob, LogWriter};
+
+use self::{
+    synced::SyncedFile,
+    torn::{Stamp, TornWrites},
+};
+use crate::{
+    LOG, SYNCED, TORN,
+    alarm::catch_panic,
+    dir,
+    failure::{At, Failure, FailureKind, Result},
+};
+
+type Engine = raft_engine::Engine<TornWrites>;
+
+/// The region that holds the roster, the digest and the stamp.
+const HEAD: u64 = 0;
+const ROSTER: &[u8] = b"roster";
+const DIGEST: &[u8] = b"digest";
+const STAMP: &[u8] = b"stamp";
+/// The key of the outline, in each group's region.
+const OUTLINE: &[u8] = b"outline";
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Roster {
+    regions: BTreeMap<GroupId, u64>,
+    last_region: u64,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Outline {
+    state: Option<Vec<u8>>,
+    indexes: Range<u64>,
+    /// Roughly the size of those entries.
+    bytes: u64,
+    /// The first index of each run of entries that share a term, and that term. If the engine loses entries that
+    /// replaced others, it brings back the old ones, and only their terms give them away.
+    terms: Vec<(u64, u64)>,
+}
+
+impl Outline {
+    /// Notes the terms of entries that replace all from the first one's index on.
+    fn note_terms(&mut self, entries: &[Entry]) {
+        self.terms.retain(|&(first, _)| first < entries[0].index);
+        for entry in entries {
+            if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
+                self.terms.push((entry.index, entry.term));
+            }
+        }
+    }
+
+    /// Drops the entries before `first_kept`.
+    fn truncate(&mut self, first_kept: u64) {
+        self.indexes.start = first_kept.clamp(self.indexes.start, self.indexes.end);
+        let dropped =
+            if self.indexes.is_empty() { self.terms.len() } else { self.run_of(self.indexes.start) };
+        self.terms.drain(..dropped);
+    }
+
+    fn contradicts(&self, entry: &Entry) -> bool {
+        self.indexes.contains(&entry.index) && self.terms[self.run_of(entry.index)].1 != entry.term
+    }
+
+    fn run_of(&self, index: u64) -> usize {
+        self.terms.partition_point(|&(first, _)| first <= index) - 1
+    }
+}
+
+/// What one encoded outline adds to the digest, by XOR.
+fn digest_of(region: u64, outline: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(region as u32);
+    hasher.update(outline);
+    // CRCs are linear: without the product, like changes to two outlines would cancel out.
+    (u64::from(hasher.finalize()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+struct RaftEntry;
+
+impl MessageExt for RaftEntry {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+/// The reading side of the log.
+pub struct Log {
+    engine: Engine,
+    /// As of the last finished write.
+    roster: RwLock<Roster>,
+    synced: SyncedFile,
+    pub torn: TornWrites,
+}
+
+impl Log {
+    pub fn open(data_dir: &Path, file_bytes: u64, is_new: bool) -> Result<(Self, LogWriter)> {
+        let (dir, torn) = (&data_dir.join(LOG), TornWrites(data_dir.join(TORN)));
+        let (synced, last_synced) = SyncedFile::open(&data_dir.join(SYNCED), is_new)?;
+        let config = Config {
+            dir: dir
+                .to_str()
+                .ok_or_else(|| Failure::new(FailureKind::Io, "the path is not UTF-8"))
+                .at(dir)?
+                .into(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_threads: 1,
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(file_bytes),
+            enable_log_recycle: false,
+            ..Config::default()
+        };
+        let files = if dir.is_dir() { dir::list(dir)? } else { Vec::new() };
+        settle_tails(&files)?;
+        files.iter().try_for_each(|path| check_header(path).at(path))?;
+        catch_panic(|| {
+            let engine = Engine::open_with_file_system(config, Arc::new(torn.clone()))?;
+            // The engine does not sync the names of the first files that it makes.
+            dir::sync(dir)?;
+            let roster = load(&engine, HEAD, ROSTER)?.unwrap_or_default();
+            let log = Self { engine, roster: RwLock::new(roster), synced, torn };
+            let writer = LogWriter::recover(&log, is_new, last_synced)?;
+            Ok((log, writer))
+        })
+        .at(dir)
+    }
+
+    /// The groups that have a state, without their checkpoints.
+    pub fn stored(&self) -> std::result::Result<Vec<Stored>, Corrupt> {
+        let mut stored = Vec::new();
+        for (&group, &region) in &self.roster.read().regions {
+            if let Some(Outline { state: Some(state), indexes, .. }) = load(&self.engine, region, OUTLINE)? {
+                stored.push(Stored { group, state, last_index: indexes.last(), checkpoint: None });
+            }
+        }
+        Ok(stored)
+    }
+
+    pub fn entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<Entry>> {
+        let region = self.roster.read().regions.get(&group).copied();
+        let region = region.unwrap_or_else(|| panic!("group {group} has no log"));
+        let fetch = || {
+            let (mut entries, limit) = (Vec::new(), Some(max_bytes));
+            self.engine.fetch_entries_to::<RaftEntry>(
+                region,
+                indexes.start,
+                indexes.end,
+                limit,
+                &mut entries,
+            )?;
+            Ok::<_, Error>(entries)
+        };
+        // A purge may move an entry and delete its file between the engine's look-up and its read.
+        let entries = match fetch().or_else(|_| fetch()) {
+            Err(Error::EntryCompacted | Error::EntryNotFound) => {
+                panic!("group {group} has no entries {indexes:?}")
+            }
+            entries => entries.at(self.engine.path().as_ref())?,
+        };
+        let outline: Outline = load(&self.engine, region, OUTLINE)?.unwrap_or_default();
+        if let Some(stale) = entries.iter().find(|entry| outline.contradicts(entry)) {
+            let message = format!("group {group} has lost entry {}, and an older one is back", stale.index);
+            return Err(Failure::corrupt(message)).at(self.engine.path().as_ref());
+        }
+        Ok(entries)
+    }
+}
+
+/// Makes the newest file of each of the engine's queues read as it is on the disk, so that recovery builds on
+/// nothing that a power cut could still take away.
+fn settle_tails(files: &[PathBuf]) -> Result<()> {
+    let newest = |queue| files.iter().filter(|path| path.extension().is_some_and(|it| it == queue)).max();
+    for path in ["raftlog", "rewrite"].into_iter().filter_map(newest) {
+        let file = File::open(path).at(path)?;
+        // A killed process may have left a write in the page cache.
+        file.sync_data().at(path)?;
+        // After a failed sync, Linux goes on showing the writes that it lost, and takes them for written.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(std::io::Error::from)
+            .at(path)?;
+    }
+    Ok(())
+}
+
+/// A file's header has no checksum. It ends with an alignment, which we leave at zero, and the engine would try
+/// to allocate as many bytes as a damaged one says, which aborts the process.
+fn check_header(path: &Path) -> Result<()> {
+    const MAGIC_BYTES: usize = 53;
+    let mut header = Vec::new();
+    File::open(path)?.take(MAGIC_BYTES as u64 + 16).read_to_end(&mut header)?;
+    match header.get(MAGIC_BYTES..).and_then(|rest| rest.strip_prefix(&2u64.to_be_bytes())) {
+        Some(alignment) if alignment.iter().any(|&byte| byte != 0) => {
+            Err(Failure::corrupt("its header is wrong"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn load<T: BorshDeserialize>(
+    engine: &Engine,
+    region: u64,
+    key: &[u8],
+) -> std::result::Result<Option<T>, Corrupt> {
+    let value = engine.get(region, key).map(|bytes| borsh::from_slice(&bytes));
+    value.transpose().map_err(|error| Corrupt(format!("a record of the log does not parse: {error}")))
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            // The engine takes a bad last write of any file for a torn one, and then fails to cut it off
+            // because it opened the older files read-only.
+            Error::Io(error)
+                if error.kind() == ErrorKind::InvalidInput && error.to_string() == "ftruncate" =>
+            {
+                Self::corrupt("the last write of an older file fails its checksum")
+            }
+            Error::Io(error) => error.into(),
+            Error::TryAgain(_) => Self::new(FailureKind::Full, "no room for the log"),
+            Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => Self::corrupt(error),
+            // We never compress, but the flag that says so is outside the checksums.
+            Error::Other(_) if error.to_string().contains("ompress") => Self::corrupt(error),
+            _ => Self::new(FailureKind::Io, error),
+        }
+    }
+}

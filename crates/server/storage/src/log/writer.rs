@@ -1,0 +1,291 @@
+//! The thread that writes the log: every job that waits goes into one write and one sync.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    mem,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, bounded};
+use raft_engine::{Command, LogBatch, internals::LogQueue};
+use tollgate_multiraft::disk::{Done, Entry, LogWrite};
+use tollgate_topology::GroupId;
+
+use super::{
+    DIGEST, HEAD, Log, OUTLINE, Outline, ROSTER, RaftEntry, Roster, STAMP, Stamp, digest_of, load,
+    purge::Purge, usage::Usage,
+};
+use crate::{
+    OnDone, Shared,
+    alarm::{Worker, catch_panic},
+    failure::{At, Failure, Result},
+    sealed::encode,
+};
+
+/// A write takes no further job once it is this large. To read one entry, the engine reads its whole write.
+const FULL_WRITE_BYTES: usize = 4 << 20;
+
+/// A sync costs CPU whatever its size. So after a write this large, which shows that the node is busy, jobs
+/// gather until the gap has passed. A quiet node does not wait. Slow syncs are dear ones, and get a longer gap.
+const BUSY_WRITE_BYTES: usize = 8 << 10;
+const SHORTEST_BUSY_GAP: Duration = Duration::from_millis(2);
+const LONGEST_BUSY_GAP: Duration = Duration::from_millis(5);
+
+const DROP_ALL_ENTRIES: Command = Command::Compact { index: u64::MAX };
+
+pub struct LogJob {
+    pub sequence: u64,
+    pub writes: Vec<LogWrite>,
+    pub on_done: OnDone,
+}
+
+#[derive(Default)]
+struct Region {
+    outline: Outline,
+    /// Its part of the log's digest, as last written.
+    digest: u32,
+    usage: Usage,
+}
+
+#[derive(Default)]
+pub struct LogWriter {
+    /// Of the last write.
+    stamp: Stamp,
+    roster: Roster,
+    regions: BTreeMap<u64, Region>,
+    digest: u32,
+    active_file: u64,
+    /// Whether a file has filled up or entries were dropped since the last look at purging.
+    purge_due: bool,
+    purger: Worker,
+
+    // The write that is being put together.
+    batch: LogBatch,
+    touched: BTreeSet<u64>,
+    roster_changed: bool,
+}
+
+impl LogWriter {
+    /// Checks that the engine has every synced write and all that the outlines name, and drops whatever else it has.
+    pub(super) fn recover(log: &Log, is_new: bool, last_synced: u64) -> Result<Self> {
+        let (engine, roster) = (&log.engine, log.roster.read().clone());
+        let (first_file, active_file) = engine.file_span(LogQueue::Append);
+        let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(Stamp::of_new_log);
+        let last_synced = last_synced.max(log.torn.last_synced(&stamp)?);
+        if stamp.number < last_synced {
+            let message =
+                format!("it ends at write {}, but write {last_synced} had been synced", stamp.number);
+            return Err(Failure::corrupt(message));
+        }
+        let mut writer =
+            Self { stamp, roster: roster.clone(), active_file, purge_due: true, ..Self::default() };
+
+        for (&group, &number) in &roster.regions {
+            let lost = |what| Failure::corrupt(format!("group {group} has lost {what}"));
+            let outline: Outline = load(engine, number, OUTLINE)?.ok_or_else(|| lost("its state"))?;
+            let indexes = outline.indexes.clone();
+            if indexes.is_empty() {
+                writer.batch.add_command(number, DROP_ALL_ENTRIES);
+            } else if engine.first_index(number) <= Some(indexes.start)
+                && engine.last_index(number) == Some(indexes.end - 1)
+            {
+                writer.batch.add_command(number, Command::Compact { index: indexes.start });
+            } else {
+                return Err(lost("entries"));
+            }
+            let (digest, mut usage) = (digest_of(number, &encode(&outline)), Usage::default());
+            usage.add(indexes, first_file, outline.bytes);
+            writer.digest ^= digest;
+            writer.regions.insert(number, Region { outline, digest, usage });
+        }
+
+        let is_blank = is_new && engine.is_empty();
+        if !is_blank && load(engine, HEAD, DIGEST)? != Some(writer.digest) {
+            return Err(Failure::corrupt("some of its writes are missing"));
+        }
+
+        for number in engine.raft_groups() {
+            if number != HEAD && !writer.regions.contains_key(&number) {
+                writer.batch.add_command(number, Command::Clean);
+            }
+        }
+        // Nobody will hear of a group without a state, so nobody else would clear it.
+        for (&group, number) in &roster.regions {
+            if writer.regions[number].outline.state.is_none() {
+                writer.clear(group);
+            }
+        }
+        writer.commit(log)?;
+        log.synced.sync()?;
+        Ok(writer)
+    }
+
+    pub fn serve(mut self, shared: Arc<Shared>, jobs: Receiver<LogJob>) -> Result<()> {
+        // Dropped in the reverse order: the senders first, which ends the thread.
+        let _syncer;
+        let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
+        let for_syncer = shared.clone();
+        _syncer =
+            shared.alarm.spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
+
+        let mut next_write = Instant::now();
+        while let Ok(first) = jobs.recv() {
+            thread::sleep(next_write.saturating_duration_since(Instant::now()));
+            let mut taken = Vec::new();
+            for LogJob { sequence, writes, on_done } in [first].into_iter().chain(jobs.try_iter()) {
+                writes.into_iter().try_for_each(|write| self.stage(write))?;
+                taken.push((on_done, sequence));
+                if self.batch.approximate_size() >= FULL_WRITE_BYTES {
+                    break;
+                }
+            }
+
+            if !self.batch.is_empty() || !self.touched.is_empty() {
+                let start = Instant::now();
+                let bytes = catch_panic(|| self.commit(&shared.log)).at(shared.log.engine.path().as_ref())?;
+                // If the channel is full, a sync is coming anyway.
+                let _ = changed.try_send(());
+                if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
+                    next_write = start + (3 * start.elapsed()).clamp(SHORTEST_BUSY_GAP, LONGEST_BUSY_GAP);
+                }
+                let mut stats = shared.stats.lock();
+                stats.log_written_bytes += bytes;
+                stats.log_syncs += 1;
+                stats.log_sync_time += start.elapsed();
+            }
+
+            // Each lane hears only of its last job.
+            let mut told = HashSet::new();
+            for (on_done, sequence) in taken.iter().rev() {
+                if told.insert(Arc::as_ptr(on_done).addr()) {
+                    on_done(Done::Logged { sequence: *sequence });
+                }
+            }
+
+            if !self.purger.is_running() && mem::take(&mut self.purge_due) {
+                self.purger = self.start_purge(&shared);
+            }
+        }
+        Ok(())
+    }
+
+    fn stage(&mut self, write: LogWrite) -> Result<()> {
+        match write {
+            LogWrite::Append(group, entries) => self.append(group, &entries)?,
+            LogWrite::State(group, state) => self.touch(group).1.outline.state = Some(state),
+            LogWrite::Truncate(group, last) => self.truncate(group, last.saturating_add(1)),
+            LogWrite::Clear(group) => self.clear(group),
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, group: GroupId, entries: &[Entry]) -> Result<()> {
+        let Some(first) = entries.first().map(|entry| entry.index) else { return Ok(()) };
+        let end = first + entries.len() as u64;
+        let (number, Region { outline, .. }) = self.touch(group);
+        let held = outline.indexes.clone();
+        assert!(held.is_empty() || first <= held.end, "entry {first} of {group} does not follow {held:?}");
+        if first < held.end {
+            // The engine panics if entries are replaced while a purge is copying them.
+            self.purger.wait();
+        }
+        if first < held.start {
+            // The engine refuses to overwrite its way below its first entry.
+            self.batch.add_command(number, DROP_ALL_ENTRIES);
+        }
+        let size_before = self.batch.approximate_size();
+        self.batch.add_entries::<RaftEntry>(number, entries)?;
+        let bytes = (self.batch.approximate_size() - size_before) as u64;
+
+        let Region { outline, usage, .. } = self.regions.get_mut(&number).expect("just touched");
+        outline.indexes = if held.is_empty() { first..end } else { held.start.min(first)..end };
+        outline.note_terms(entries);
+        if first < held.end {
+            usage.retain(0..first);
+        }
+        usage.add(first..end, self.active_file, bytes);
+        Ok(())
+    }
+
+    fn truncate(&mut self, group: GroupId, first_kept: u64) {
+        let (number, Region { outline, usage, .. }) = self.touch(group);
+        outline.truncate(first_kept);
+        usage.retain(outline.indexes.clone());
+        self.batch.add_command(number, Command::Compact { index: first_kept });
+        self.purge_due = true;
+    }
+
+    fn clear(&mut self, group: GroupId) {
+        let Some(number) = self.roster.regions.remove(&group) else { return };
+        self.digest ^= self.regions.remove(&number).expect("the roster names it").digest;
+        self.touched.remove(&number);
+        self.batch.add_command(number, Command::Clean);
+        (self.roster_changed, self.purge_due) = (true, true);
+    }
+
+    /// The group's region, new if need be, whose outline will go into this write.
+    fn touch(&mut self, group: GroupId) -> (u64, &mut Region) {
+        let number = *self.roster.regions.entry(group).or_insert_with(|| {
+            self.roster_changed = true;
+            self.roster.last_region += 1;
+            self.roster.last_region
+        });
+        self.touched.insert(number);
+        (number, self.regions.entry(number).or_default())
+    }
+
+    /// Writes and syncs what is staged, and returns its size.
+    fn commit(&mut self, log: &Log) -> Result<u64> {
+        for number in mem::take(&mut self.touched) {
+            let region = self.regions.get_mut(&number).expect("a touched region exists");
+            region.outline.bytes = region.usage.bytes();
+            let outline = encode(&region.outline);
+            let digest = digest_of(number, &outline);
+            self.digest ^= mem::replace(&mut region.digest, digest) ^ digest;
+            self.batch.put(number, OUTLINE.into(), outline)?;
+        }
+        if self.roster_changed {
+            self.batch.put(HEAD, ROSTER.into(), encode(&self.roster))?;
+        }
+        self.batch.put(HEAD, DIGEST.into(), encode(&self.digest))?;
+        self.stamp.number += 1;
+        self.batch.put(HEAD, STAMP.into(), encode(&self.stamp))?;
+
+        let bytes = log.engine.write(&mut self.batch, true)?;
+        log.synced.record(self.stamp.number)?;
+
+        if mem::take(&mut self.roster_changed) {
+            log.roster.write().clone_from(&self.roster);
+        }
+        let (_, active_file) = log.engine.file_span(LogQueue::Append);
+        if mem::replace(&mut self.active_file, active_file) != active_file {
+            self.purge_due = true;
+            // Otherwise a new file could go missing after a power cut, and leave no trace.
+            log.synced.sync()?;
+        }
+        Ok(bytes as u64)
+    }
+
+    fn start_purge(&self, shared: &Arc<Shared>) -> Worker {
+        let mut live = BTreeMap::new();
+        for (file, bytes) in self.regions.values().flat_map(|region| region.usage.by_file()) {
+            *live.entry(file).or_default() += bytes;
+        }
+        let files = shared.log.engine.file_span(LogQueue::Append);
+        let Some(purge) = Purge::plan(&live, files, shared.options.log_file_bytes) else {
+            return Worker::default();
+        };
+        shared.stats.lock().log_rewritten_bytes += purge.copied_bytes;
+        let for_purge = shared.clone();
+        shared.alarm.spawn("log-purge", move || {
+            let engine = &for_purge.log.engine;
+            catch_panic(|| {
+                purge.run(engine);
+                Ok(())
+            })
+            .at(engine.path().as_ref())
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Damages every stored file in every way, and checks that what is read back is never wrong.
+//!
+//! `DAMAGE_ROUNDS=500 cargo test --release -p tollgate-storage --test damage` fuzzes for longer.
+
+use std::{
+    env, fs,
+    panic::{self, AssertUnwindSafe},
+    path::Path,
+};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tempfile::tempdir;
+use tollgate_multiraft::disk::{Disk, Job, LogWrite};
+use tollgate_storage::FailureKind;
+use tollgate_topology::IdRange;
+
+use crate::harness::{sample::Sample, *};
+
+mod harness;
+
+#[derive(Debug, Clone, Copy)]
+enum Damage {
+    Flip { at: usize, bit: u8 },
+    Zero { at: usize, length: usize },
+    Cut { at: usize },
+    Delete,
+}
+
+impl Damage {
+    fn draw(round: usize, file_bytes: usize, random: &mut SmallRng) -> Self {
+        // Headers and end marks are small, and deserve more than their share.
+        let reach = if random.random() { file_bytes } else { file_bytes.min(100) };
+        let from_edge = random.random_range(0..reach);
+        let at = if random.random() { from_edge } else { file_bytes - 1 - from_edge };
+        match round % 4 {
+            _ if round == 0 => Self::Delete,
+            0 => Self::Zero { at, length: random.random_range(1..512).min(file_bytes - at) },
+            1 => Self::Cut { at },
+            _ => Self::Flip { at, bit: random.random_range(0..8) },
+        }
+    }
+
+    fn apply(self, path: &Path) {
+        let mut bytes = fs::read(path).unwrap();
+        match self {
+            Self::Flip { at, bit } => bytes[at] ^= 1 << bit,
+            Self::Zero { at, length } => bytes[at..at + length].fill(0),
+            Self::Cut { at } => bytes.truncate(at),
+            Self::Delete => return fs::remove_file(path).unwrap(),
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn damage_is_reported_or_loses_nothing() {
+    let rounds = env::var("DAMAGE_ROUNDS").map_or(16, |rounds| rounds.parse().unwrap());
+    let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let sample = Sample::write(dir.path());
+
+    for path in files(dir.path()) {
+        let (name, bytes) = (path.strip_prefix(&dir).unwrap(), path.metadata().unwrap().len() as usize);
+        for round in 0..if bytes == 0 { 0 } else { rounds } {
+            let (copy, damage) = (tempdir().unwrap(), Damage::draw(round, bytes, &mut random));
+            copy_dir(dir.path(), copy.path());
+            damage.apply(&copy.path().join(name));
+            println!("{damage:?} in {}", name.display());
+            sample.check(copy.path());
+        }
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_is_not_loaded() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300), state(2, 300)]).unwrap();
+    Damage::Flip { at: 500, bit: 0 }.apply(&files(&dir.path().join("checkpoints"))[0]);
+
+    assert!(node.disk.load_checkpoint(shard(0), &mut |piece| assert_eq!(piece, [1; 300])).is_err());
+    drop(node);
+    assert_eq!(Node::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+}
+
+/// A backup of a running node can be like this, if its files are copied one after another.
+#[test]
+fn history_that_is_older_than_a_checkpoint_is_damage() {
+    let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    let node = Node::open(dir.path()).unwrap();
+    node.host(shard(0));
+    copy_dir(&dir.path().join("history"), backup.path());
+    node.insert(&rows(0, 10));
+    node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
+    drop(node);
+
+    copy_dir(backup.path(), &dir.path().join("history"));
+    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
+
+#[test]
+fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path()).unwrap();
+    for group in [shard(0), shard(1)] {
+        node.host(group);
+        node.checkpoint(group, header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
+    }
+    node.disk.submit(Job::DeleteCheckpoint(shard(1)));
+    drop(node);
+    drop(Node::open(dir.path()).unwrap());
+
+    Damage::Delete.apply(&files(&dir.path().join("checkpoints"))[0]);
+    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
+
+/// An entry and the one that replaced it are both purged into the rewrite queue, which then loses its end.
+#[test]
+fn a_replaced_entry_does_not_come_back() {
+    let (dir, idle, busy) = (tempdir().unwrap(), shard(0), shard(1));
+    let rewrite = dir.path().join("log/0000000000000001.rewrite");
+    let (mut index, mut lengths) = (0, Vec::new());
+    for term in [1, 2] {
+        let node = Node::open(dir.path()).unwrap();
+        node.host(busy);
+        node.log(vec![LogWrite::State(idle, vec![1]), LogWrite::Append(idle, vec![entry(1, term, 50)])])
+            .unwrap();
+        let written_to =
+            files(&dir.path().join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref()));
+        eventually("the entry is purged", || {
+            index += 1;
+            // Saving the state keeps the group's outline out of the rewrite queue.
+            let writes =
+                vec![LogWrite::Append(busy, vec![entry(index, 1, 2000)]), LogWrite::Truncate(busy, index)];
+            node.log([writes, vec![LogWrite::State(idle, vec![1])]].concat()).unwrap();
+            !written_to.as_ref().unwrap().exists()
+        });
+        drop(node);
+        lengths.push(rewrite.metadata().unwrap().len() as usize);
+    }
+    Damage::Cut { at: lengths[0] }.apply(&rewrite);
+
+    on_new_thread(|| {
+        let node = Node::open(dir.path()).unwrap();
+        let read = panic::catch_unwind(AssertUnwindSafe(|| node.disk.entries(idle, 1, 2, 0)));
+        assert_eq!(read.ok(), None);
+        assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt);
+    });
+}

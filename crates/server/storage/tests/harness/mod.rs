@@ -1,0 +1,213 @@
+//! A one-lane node that waits for its jobs, and a model of the log.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+pub mod sample;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, select, unbounded};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tollgate_multiraft::disk::{
+    Cursor, Disk, Done, Entry, Header, History, Job, LogWrite, Piece, Position, Record,
+};
+use tollgate_payment::PaymentId;
+use tollgate_storage::{Failure, LaneDisk, Options, Storage};
+use tollgate_topology::{GroupId, IdRange, Membership};
+
+/// Small enough for a test to fill many files.
+pub const TINY: Options = Options { log_file_bytes: 8 << 10, history_buffer_rows: 150 };
+
+pub struct Node {
+    pub storage: Storage,
+    pub disk: LaneDisk,
+    pub done: Receiver<Done>,
+    pub failures: Receiver<Failure>,
+}
+
+impl Node {
+    pub fn open(dir: &Path) -> Result<Self, Failure> {
+        Self::open_with(dir, TINY)
+    }
+
+    pub fn open_with(dir: &Path, options: Options) -> Result<Self, Failure> {
+        let ((on_failure, failures), (on_done, done)) = (unbounded(), unbounded());
+        let storage = Storage::open(dir, options, move |failure| on_failure.send(failure).unwrap())?;
+        let disk = storage.lane(0, 1, move |done| drop(on_done.send(done)));
+        Ok(Self { storage, disk, done, failures })
+    }
+
+    pub fn run(&self, job: Job) -> Result<Done, Failure> {
+        self.disk.submit(job);
+        select! {
+            recv(self.done) -> done => Ok(done.unwrap()),
+            recv(self.failures) -> failure => Err(failure.unwrap()),
+        }
+    }
+
+    pub fn log(&self, writes: Vec<LogWrite>) -> Result<(), Failure> {
+        assert_eq!(self.run(Job::Log { sequence: 7, writes })?, Done::Logged { sequence: 7 });
+        Ok(())
+    }
+
+    /// Gives the group a state, without which its checkpoint would not outlive a restart.
+    pub fn host(&self, group: GroupId) {
+        self.log(vec![LogWrite::State(group, vec![1])]).unwrap();
+    }
+
+    pub fn checkpoint(&self, group: GroupId, header: Header, pieces: &[Piece]) -> Result<(), Failure> {
+        self.disk.submit(Job::BeginCheckpoint(group, header));
+        for (token, piece) in (0..).zip(pieces.iter().cloned()) {
+            assert_eq!(
+                self.run(Job::WritePiece { group, piece, token })?,
+                Done::PieceWritten { group, token }
+            );
+        }
+        let token = 99;
+        assert_eq!(
+            self.run(Job::FinishCheckpoint { group, token })?,
+            Done::CheckpointFinished { group, token }
+        );
+        Ok(())
+    }
+
+    /// Reads a checkpoint as if to send it. Gives no pieces if it is gone.
+    pub fn snapshot(&self, group: GroupId, index: u64) -> Result<Vec<Piece>, Failure> {
+        let (mut pieces, mut next) = (Vec::new(), Some(Cursor::State(0)));
+        while let Some(cursor) = next {
+            let done = self.run(Job::ReadPiece { group, index, cursor, token: 0 })?;
+            let Done::PieceRead { read, .. } = done else { panic!("unexpected {done:?}") };
+            let Some((piece, after)) = read else { break };
+            pieces.push(piece);
+            next = after;
+        }
+        Ok(pieces)
+    }
+
+    pub fn insert(&self, rows: &[(PaymentId, Record)]) {
+        rows.iter().for_each(|&(id, record)| self.disk.insert(id, record));
+    }
+
+    pub fn count_held(&self, rows: &[(PaymentId, Record)]) -> usize {
+        let found = rows.iter().filter_map(|(id, record)| Some((self.disk.get(id)?, record)));
+        found.inspect(|(found, record)| assert_eq!(found, *record)).count()
+    }
+
+    /// Whether the log holds just what the model does.
+    pub fn has_log(&self, model: &Model) -> bool {
+        let stored = self.disk.stored().unwrap();
+        let outlines =
+            model.0.iter().map(|(group, (state, log))| (group, state, log.last().map(|e| e.index)));
+        stored.iter().map(|stored| (&stored.group, &stored.state, stored.last_index)).eq(outlines)
+            && model.0.iter().filter(|(_, (_, log))| !log.is_empty()).all(|(&group, (_, log))| {
+                self.disk.entries(group, log[0].index, log[0].index + log.len() as u64, usize::MAX) == *log
+            })
+    }
+}
+
+/// Each group's state and entries.
+#[derive(Clone, Default)]
+pub struct Model(pub BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>);
+
+impl Model {
+    /// Makes a few random writes, and returns them. Some groups are far busier than others.
+    pub fn step(&mut self, random: &mut SmallRng) -> Vec<LogWrite> {
+        let mut writes = Vec::new();
+        for _ in 0..random.random_range(1..5) {
+            let group = shard(random.random::<u32>().trailing_zeros().min(9) as u8);
+            let is_new = !self.0.contains_key(&group);
+            let (state, log) = self.0.entry(group).or_default();
+            let held = log.first().map(|first| first.index..first.index + log.len() as u64);
+            match (if is_new { 0 } else { random.random_range(0..40) }, held) {
+                (0..6, _) => {
+                    *state = random.random::<[u8; 8]>().into();
+                    writes.push(LogWrite::State(group, state.clone()));
+                }
+                (6, _) => {
+                    self.0.remove(&group);
+                    writes.push(LogWrite::Clear(group));
+                }
+                (7..12, Some(held)) => {
+                    let last = random.random_range(held.start - 1..held.end + 2);
+                    log.retain(|entry| entry.index > last);
+                    writes.push(LogWrite::Truncate(group, last));
+                }
+                (kind, held) => {
+                    let first = match held {
+                        Some(held) if kind < 16 => random.random_range((held.start - 1).max(1)..held.end),
+                        Some(held) => held.end,
+                        None => random.random_range(1..100),
+                    };
+                    let indexes = first..first + random.random_range(1..4);
+                    let entries: Vec<_> = indexes.map(|index| entry(index, random.random(), 100)).collect();
+                    log.retain(|entry| entry.index < first);
+                    log.extend(entries.clone());
+                    writes.push(LogWrite::Append(group, entries));
+                }
+            }
+        }
+        writes
+    }
+}
+
+pub fn shard(lane_key: u8) -> GroupId {
+    GroupId::shard(u32::from(lane_key) << 24, lane_key)
+}
+
+pub fn entry(index: u64, fill: u8, bytes: usize) -> Entry {
+    Entry { index, term: fill.into(), data: vec![fill; bytes].into(), ..Entry::default() }
+}
+
+pub fn header(index: u64, range: IdRange) -> Header {
+    Header {
+        position: Position { term: 1, index },
+        range,
+        membership: Membership::default(),
+        open_split: None,
+    }
+}
+
+pub fn state(fill: u8, bytes: usize) -> Piece {
+    Piece::State(vec![fill; bytes].into())
+}
+
+pub fn rows(seed: u64, count: u64) -> Vec<(PaymentId, Record)> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let record = |serial| Record { serial: (1 << 48) - 1 - serial, outputs: serial as u16 };
+    (0..count).map(|serial| (PaymentId(random.random()), record(serial))).collect()
+}
+
+/// Every file under `dir`, in order.
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths.into_iter().flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+pub fn copy_dir(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_dir(&from, &to) } else { fs::copy(from, to).map(drop).unwrap() }
+    }
+}
+
+/// `raft-engine` keeps each thread's last read without noting which directory it came from, so a test that
+/// opens altered copies of one directory needs a thread for each.
+pub fn on_new_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join().unwrap())
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}

@@ -1,0 +1,216 @@
+//! Tells damage at the end of the log from a torn write, at every byte of a small log.
+
+use std::{
+    fs,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
+};
+
+use tempfile::{TempDir, tempdir};
+use tollgate_multiraft::disk::LogWrite;
+use tollgate_storage::{FailureKind, Options};
+
+use crate::harness::*;
+
+mod harness;
+
+const FILE: &str = "log/0000000000000001.raftlog";
+const BLOCK_BYTES: usize = 4096;
+
+/// What a start makes of a log.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Found {
+    Damage,
+    /// It holds this many of the entries.
+    Entries {
+        count: usize,
+        is_torn: bool,
+    },
+}
+
+/// A log with one entry in each write, as a killed process leaves it.
+struct Log {
+    dir: TempDir,
+    bytes: Vec<u8>,
+    /// Before the first entry and after each: the log's contents, its length, and the file `synced`.
+    stages: Vec<(Model, usize, Vec<u8>)>,
+}
+
+impl Log {
+    fn write(entry_sizes: &[usize]) -> Self {
+        let (live, dir) = (tempdir().unwrap(), tempdir().unwrap());
+        // Closing a log frees the room that was set aside, which shows where its first write ends.
+        let empty = tempdir().unwrap();
+        drop(open(empty.path()).unwrap());
+        let empty_bytes = empty.path().join(FILE).metadata().unwrap().len() as usize;
+
+        let node = open(live.path()).unwrap();
+        node.host(shard(0));
+        let (mut entries, mut stages) = (Vec::new(), Vec::new());
+        for index in 0..=entry_sizes.len() {
+            if index > 0 {
+                entries.push(entry(index as u64, 1, entry_sizes[index - 1]));
+                node.log(vec![LogWrite::Append(shard(0), entries[index - 1..].to_vec())]).unwrap();
+            }
+            let length = empty_bytes + node.storage.stats().log_written_bytes as usize;
+            let model = Model([(shard(0), (vec![1], entries.clone()))].into());
+            stages.push((model, length, fs::read(live.path().join("synced")).unwrap()));
+        }
+        copy_dir(live.path(), dir.path());
+        Self { bytes: fs::read(dir.path().join(FILE)).unwrap(), dir, stages }
+    }
+
+    /// Where the write of this entry lies.
+    fn place(&self, index: usize) -> Range<usize> {
+        self.stages[index - 1].1..self.stages[index].1
+    }
+
+    fn flipped(&self, at: usize) -> Vec<u8> {
+        let mut bytes = self.bytes.clone();
+        bytes[at] ^= 1 << (at % 8);
+        bytes
+    }
+
+    /// A copy in which the log holds `bytes`, and `synced` has recorded only so many entries.
+    fn copy(&self, bytes: &[u8], recorded: usize) -> TempDir {
+        let copy = tempdir().unwrap();
+        copy_dir(self.dir.path(), copy.path());
+        fs::write(copy.path().join(FILE), bytes).unwrap();
+        fs::write(copy.path().join("synced"), &self.stages[recorded].2).unwrap();
+        copy
+    }
+
+    fn start_on(&self, bytes: &[u8], recorded: usize) -> Found {
+        self.start(self.copy(bytes, recorded).path())
+    }
+
+    fn start(&self, dir: &Path) -> Found {
+        let read = || {
+            let node = open(dir)?;
+            let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
+            let count =
+                catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
+            Ok(Found::Entries {
+                count: count.expect("it was never so"),
+                is_torn: node.storage.has_torn_write(),
+            })
+        };
+        on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
+            assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
+            Found::Damage
+        })
+    }
+}
+
+fn open(dir: &Path) -> Result<Node, tollgate_storage::Failure> {
+    Node::open_with(dir, Options { log_file_bytes: 32 << 10, ..TINY })
+}
+
+#[test]
+fn after_a_crash_no_flip_loses_a_write_unreported() {
+    let log = Log::write(&[10, 10]);
+    for at in 0..log.place(2).end + 20 {
+        let found = log.start_on(&log.flipped(at), 2);
+        assert!(matches!(found, Found::Damage | Found::Entries { count: 2, .. }), "{found:?} at {at}");
+    }
+}
+
+#[test]
+fn after_a_crash_every_cut_is_damage() {
+    let log = Log::write(&[10, 10]);
+    for at in 0..log.place(2).end {
+        assert_eq!(log.start_on(&log.bytes[..at], 2), Found::Damage, "at {at}");
+    }
+}
+
+/// Found by fuzzing: the other slot was believed, and it is one write behind.
+#[test]
+fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
+    let log = Log::write(&[10, 10]);
+    for at in 0..log.stages[2].2.len() {
+        let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2.clone());
+        synced[at] ^= 1;
+        fs::write(copy.path().join("synced"), synced).unwrap();
+        assert_eq!(log.start(copy.path()), Found::Damage, "at {at}");
+    }
+}
+
+/// Found by fuzzing: without its format file the directory passed for new, and got a new record of syncs.
+#[test]
+fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
+    let log = Log::write(&[10, 10]);
+    let copy = log.copy(&log.bytes[..log.place(1).end], 2);
+    ["format", "synced"].iter().for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
+    assert_eq!(log.start(copy.path()), Found::Damage);
+
+    let half_made = tempdir().unwrap();
+    drop(open(half_made.path()).unwrap());
+    fs::rename(half_made.path().join("format"), half_made.path().join("format-pending")).unwrap();
+    open(half_made.path()).unwrap();
+}
+
+#[test]
+fn a_half_written_record_of_syncs_is_not_damage() {
+    let log = Log::write(&[10, 10]);
+    let (old, new) = (&log.stages[1].2, &log.stages[2].2);
+    for at in 0..new.len() {
+        let copy = log.copy(&log.bytes, 2);
+        fs::write(copy.path().join("synced"), [&new[..at], &old[at..]].concat()).unwrap();
+        assert_eq!(log.start(copy.path()), Found::Entries { count: 2, is_torn: false }, "at {at}");
+    }
+}
+
+/// The power failed before `synced` had reached the disk, and then a bit flipped too.
+#[test]
+fn after_a_power_cut_a_flip_is_damage_if_a_write_follows_and_is_never_silent() {
+    let log = Log::write(&[10, 10]);
+    for at in log.place(1).start..log.place(2).end {
+        let found = log.start_on(&log.flipped(at), 0);
+        let is_in_doubt = log.place(2).contains(&at) && found == Found::Entries { count: 1, is_torn: true };
+        assert!(found == Found::Damage || is_in_doubt, "{found:?} at {at}");
+    }
+}
+
+#[test]
+fn a_power_cut_that_drops_any_blocks_of_the_last_write_is_not_damage() {
+    let log = Log::write(&[10, 10, 4 * BLOCK_BYTES]);
+    let Range { start, end } = log.place(3);
+    let blocks = Vec::from_iter((0..end).step_by(BLOCK_BYTES).map(|at| at.max(start)..at + BLOCK_BYTES));
+    for dropped in 1..1 << blocks.len() {
+        // A block that was not written mostly reads as zeros, but some file systems show what it held before.
+        for (fill, recorded) in [(0, 0), (0, 2), (0x5a, 1)] {
+            let mut bytes = log.bytes.clone();
+            let lost = blocks.iter().enumerate().filter(|(number, _)| dropped >> number & 1 == 1);
+            lost.for_each(|(_, block)| bytes[block.clone()].fill(fill));
+            let is_torn = bytes[start..].iter().any(|&byte| byte != 0);
+            assert_eq!(log.start_on(&bytes, recorded), Found::Entries { count: 2, is_torn }, "{dropped:b}");
+        }
+    }
+    for block in &blocks[1..] {
+        assert_eq!(log.start_on(&log.bytes[..block.start], 2), Found::Entries { count: 2, is_torn: true });
+    }
+}
+
+#[test]
+fn a_torn_write_is_remembered_until_it_is_dismissed() {
+    let log = Log::write(&[10, 10]);
+    assert_eq!(log.start_on(&log.bytes, 0), Found::Entries { count: 2, is_torn: false });
+
+    let copy = log.copy(&log.bytes[..log.place(2).end - 10], 1);
+    for _start in 0..3 {
+        assert_eq!(log.start(copy.path()), Found::Entries { count: 1, is_torn: true });
+    }
+    on_new_thread(|| open(copy.path()).unwrap().storage.dismiss_torn_write());
+    assert_eq!(log.start(copy.path()), Found::Entries { count: 1, is_torn: false });
+}
+
+#[test]
+fn a_missing_log_file_is_damage_whether_oldest_middle_or_newest() {
+    let log = Log::write(&[32 << 10; 3]);
+    for number in 1..=3 {
+        let copy = log.copy(&log.bytes, 3);
+        fs::remove_file(copy.path().join(format!("log/{number:016}.raftlog"))).unwrap();
+        assert_eq!(log.start(copy.path()), Found::Damage, "file {number}");
+    }
+}

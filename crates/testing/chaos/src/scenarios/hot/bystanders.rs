@@ -1,0 +1,121 @@
+//! What the trouble costs those who have no part in it.
+//!
+//! They are the workload's clients, whose payments lie anywhere, and *neighbours*, whose payments all lie in
+//! one slot. Only the seconds in which there was trouble count against them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio::task::JoinSet;
+use tokio::time::sleep_until;
+use tollgate_bench::{Second, Tally};
+use tollgate_payment::Input;
+
+use super::{coins::HotSlot, crowd::Crowd, quantile_ms};
+use crate::stage::Stage;
+
+const QUIET_S: u64 = 3;
+/// Each pays once a second.
+const NEIGHBOURS: u32 = 200;
+/// A p99 is as good as quiet if it is within this, or within twice the quiet one.
+const ALWAYS_FINE_MS: f64 = 100.0;
+
+/// The names of two figures for a kind of trouble: the p99 of the workload, and of the neighbours.
+pub type Figures = [Option<&'static str>; 2];
+
+pub const USUAL: Figures = [Some("bystanders_p99_ms"), Some("hot_shard_bystanders_p99_ms")];
+const QUIET: Figures = [Some("quiet_p99_ms"), Some("hot_shard_quiet_p99_ms")];
+
+pub struct Bystanders {
+    /// Seconds are numbered from here, as in the load's tally.
+    began: Instant,
+    seconds: BTreeMap<Figures, Vec<usize>>,
+    /// Each returns when its payments were due, and how long they took.
+    neighbours: JoinSet<Vec<(Instant, Duration)>>,
+    is_over: Arc<AtomicBool>,
+}
+
+impl Bystanders {
+    /// Settles neighbours in the slot, and watches everybody for a few quiet seconds.
+    pub async fn watch(stage: &Stage, slot: &mut HotSlot) -> Result<Self> {
+        Self::watch_at(stage, slot, &stage.running()).await
+    }
+
+    /// The neighbours use only these endpoints.
+    pub async fn watch_at(stage: &Stage, slot: &mut HotSlot, nodes: &[usize]) -> Result<Self> {
+        let crowd = Crowd::gather_at(stage, nodes).await?;
+        let coins = slot.coins(&crowd, NEIGHBOURS as usize, 1).await?;
+        let (now, is_over) = (Instant::now(), Arc::<AtomicBool>::default());
+        let settle = |(coin, n)| {
+            neighbour(crowd.clone(), coin, now + Duration::from_secs(1) * n / NEIGHBOURS, is_over.clone())
+        };
+        let mut bystanders = Self {
+            began: stage.traffic.run().context("the load is not running")?.window_starts(),
+            seconds: BTreeMap::new(),
+            neighbours: coins.into_iter().zip(0..).map(settle).collect(),
+            is_over,
+        };
+        let quiet = Duration::from_secs(QUIET_S.min(stage.seconds + 1)) - Duration::from_millis(100);
+        bystanders.during(QUIET, async { tokio::time::sleep(quiet).await }).await;
+        Ok(bystanders)
+    }
+
+    /// Begins the trouble with the next whole second, and counts every second that it reaches into.
+    pub async fn during<T>(&mut self, figures: Figures, trouble: impl Future<Output = T>) -> T {
+        let first = self.second_of(Instant::now()) + 1;
+        sleep_until((self.began + Duration::from_secs(first as u64)).into()).await;
+        let outcome = trouble.await;
+        let last = self.second_of(Instant::now());
+        self.seconds.entry(figures).or_default().extend(first..=last);
+        outcome
+    }
+
+    pub fn second_of(&self, time: Instant) -> usize {
+        (time - self.began).as_secs() as usize
+    }
+
+    /// Ends the load, and reports on every kind of trouble. Returns the tally, and the highest normal p99.
+    pub async fn report(mut self, stage: &mut Stage) -> Result<(Tally, f64)> {
+        let tally = stage.stop_load().await?;
+        self.is_over.store(true, Relaxed);
+        let neighbours = std::mem::take(&mut self.neighbours).join_all().await.concat();
+        let p99s_ms = |seconds: &[usize]| {
+            let all: Vec<_> = seconds.iter().map(|&second| tally.seconds[second].clone()).collect();
+            let near = neighbours.iter().filter(|(due, _)| seconds.contains(&self.second_of(*due)));
+            [Second::sum(&all).quantile_ms(0.99), quantile_ms(near.map(|(_, latency)| *latency), 0.99)]
+        };
+
+        let quiet = p99s_ms(&self.seconds[&QUIET]);
+        let limits = quiet.map(|quiet| ALWAYS_FINE_MS.max((2.0 * quiet).floor()));
+        for (figures, seconds) in &self.seconds {
+            for ((figure, p99_ms), limit) in figures.iter().zip(p99s_ms(seconds)).zip(limits) {
+                match figure {
+                    Some(figure) if *figures == QUIET => stage.report.figure(figure, p99_ms),
+                    Some(figure) => stage.report.at_most(figure, p99_ms, limit),
+                    None => {}
+                }
+            }
+        }
+        Ok((tally, limits[0]))
+    }
+}
+
+async fn neighbour(
+    crowd: Crowd,
+    mut coin: Input,
+    mut due: Instant,
+    is_over: Arc<AtomicBool>,
+) -> Vec<(Instant, Duration)> {
+    let mut payments = Vec::new();
+    while !is_over.load(Relaxed) {
+        sleep_until(due.into()).await;
+        let payment = crowd.witness.take([coin]);
+        coin = payment.payment().spend(0);
+        payments.push((due, crowd.insist(&[payment]).await[0].ended - due));
+        due += Duration::from_secs(1);
+    }
+    payments
+}

@@ -1,0 +1,209 @@
+//! More work than the cluster can do: three times its capacity, and then each way of taking more than a share.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::future::join;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tollgate_bench::{Load, Observer, Plan, Second, Tally};
+use tollgate_payment::{Answer, Input, PaymentId, Question, Verdict};
+
+use super::bystanders::{Bystanders, Figures};
+use super::coins::{HotSlot, scattered};
+use super::crowd::{Crowd, Heard};
+use super::vitals::Vitals;
+use super::{HELD, Pace, Scenario, scenario, shard_of};
+use crate::check::Promise;
+use crate::stage::Stage;
+use crate::witness::submit;
+
+/// The nodes are small, so that the rest of one machine can ask three times as much as they can do.
+pub const SCENARIO: Scenario = Scenario {
+    nodes: 3,
+    adjust: |spec| spec.cores_per_node = Some(2),
+    ..scenario("overload", "Offer three times the capacity, then floods and slow parties", |stage| {
+        Box::pin(play(stage))
+    })
+};
+
+const SURGE: Figures = [Some("bystanders_p99_ms"), None];
+const GREEDY: Figures = [Some("greedy_client_bystanders_p99_ms"), None];
+const FULL_WINDOW: Figures = [Some("full_window_bystanders_p99_ms"), None];
+const SLOW_READER: Figures = [Some("slow_reader_bystanders_p99_ms"), None];
+const STATUSES: Figures = [Some("status_flood_bystanders_p99_ms"), None];
+const FORGERIES: Figures = [Some("forgery_flood_bystanders_p99_ms"), None];
+/// Many of the workload's payments need a slow shard, and so are no bystanders. The neighbours' do not.
+const SLOW_SHARD: Figures = [None, Some("slow_shard_bystanders_p99_ms")];
+
+const NORMAL_WITHIN_S: usize = 2;
+/// A flood repeats this many questions.
+const REPERTOIRE: usize = 4096;
+/// A client that keeps its window full has this many batches open at each endpoint, of so many questions each.
+const WINDOW: (usize, usize) = (32, 256);
+/// A slow node is stopped for this long at a time, which is too short for an election.
+const STOPPED: Duration = Duration::from_millis(350);
+const RUNNING: Duration = Duration::from_millis(150);
+
+async fn play(stage: &mut Stage) -> Result<()> {
+    // Otherwise a leader that was moved would pass for one that was lost.
+    stage.operator.configure(|settings| settings.balancing = false).await?;
+    stage.traffic.stop().await?;
+    let (excess, half) = (stage.traffic.lend()?, stage.report.rate);
+    stage.traffic.start(half, None).await?;
+    let (capacity, seconds) = (2 * half, Pace::of(stage).seconds);
+    let briefly = |per_s| Pace { per_s, seconds }.briefly();
+
+    let mut slot = HotSlot::choose(&stage.witness).await?;
+    let (_, leader) = shard_of(stage, &slot.purse).await?;
+    let slow_node = stage.any_of(&stage.all_but(&[leader]));
+    let mut bystanders = Bystanders::watch_at(stage, &mut slot, &stage.all_but(&[slow_node])).await?;
+    let vitals = Vitals::watch(stage).await;
+
+    stage.fault("three times the capacity");
+    let pace = Pace { per_s: 3 * capacity - half, seconds };
+    let (excess, surge) = bystanders.during(SURGE, push(stage, excess, stage.running().len(), pace)).await?;
+    let surge_began = bystanders.second_of(surge.began);
+    stage.wait(NORMAL_WITHIN_S as f64 + 2.0).await;
+
+    stage.fault("a greedy client at one endpoint");
+    bystanders.during(GREEDY, push(stage, excess, 1, briefly(capacity))).await?;
+
+    let mut crowd = Crowd::gather(stage).await?;
+    let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| Question::Status(PaymentId(rand::random()))));
+    stage.fault("a flood of status queries");
+    bystanders.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
+
+    let payer = Crowd::gather(stage).await?;
+    let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
+    stage.fault("a client that keeps its window full, beside one that pays in bursts");
+    let both = join(keep_asking(&crowd, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
+    let ((), slowest) = bystanders.during(FULL_WINDOW, both).await;
+    stage.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
+
+    stage.fault("a client that does not read");
+    bystanders.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
+
+    let forgeries = forge(&crowd, &mut slot).await?;
+    crowd.forges = true;
+    stage.fault("a flood of forgeries");
+    bystanders.during(FORGERIES, flood(&crowd, &forgeries, briefly(2 * capacity))).await;
+    vitals.report_memory(stage);
+    vitals.report_leaders(stage);
+
+    stage.fault(format_args!("the shards that {} leads are slow", stage.names(&[slow_node])));
+    bystanders.during(SLOW_SHARD, stutter(stage, slow_node, briefly(0).seconds)).await;
+
+    let (tally, normal_ms) = bystanders.report(stage).await?;
+    let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
+    let share = |payments: u64| payments as f64 / (capacity * seconds) as f64;
+    let (background, report) = (Second::sum(during), &mut stage.report);
+    report.at_least("offered_to_capacity", share(background.planned + surge.submissions), 3.0 * HELD);
+    report.at_least("accepted_to_capacity", share(background.accepted + surge.tally.window().accepted), 0.9);
+    report.at_most("retry_p99_ms", surge.refusals.quantile_ms(0.99), 100.0);
+    report.at_most("afterwards_p99_ms", after[NORMAL_WITHIN_S].quantile_ms(0.99), normal_ms);
+    Ok(())
+}
+
+/// What a client saw that asked for too much.
+struct Pushed {
+    began: Instant,
+    tally: Tally,
+    submissions: u64,
+    /// How long it waited for each `retry`.
+    refusals: Second,
+}
+
+/// More of the workload, at the first few `endpoints`. The rate counts retries, so it does not snowball.
+async fn push(stage: &Stage, load: Load, endpoints: usize, pace: Pace) -> Result<(Load, Pushed)> {
+    let (witness, seen) = (stage.witness.clone(), Arc::new(Mutex::new((0, Second::default()))));
+    let (began, counts) = (Instant::now(), seen.clone());
+    let observer: Observer = Arc::new(move |exchanges| {
+        witness.observe(exchanges);
+        let (submissions, refusals) = &mut *counts.lock();
+        for exchange in exchanges {
+            let Some(Answer::Submit(verdict)) = exchange.answer else { continue };
+            *submissions += u64::from((exchange.asked - began).as_secs() < pace.seconds);
+            if let Verdict::Retry(retry) = verdict {
+                refusals.planned += 1;
+                refusals.latencies.record(exchange.ended - exchange.asked);
+                if retry.after_ms == 0 {
+                    witness.fail(Promise::Scenario, "a retry came without a delay");
+                }
+            }
+        }
+    });
+    let plan =
+        Plan { retries_take_turns: true, observer: Some(observer), ..Plan::new(pace.per_s, pace.seconds) };
+    let (load, tally) = load.run(&stage.traffic.endpoints[..endpoints], plan).await?;
+    stage.witness.heed(&tally);
+    let (submissions, refusals) = seen.lock().clone();
+    Ok((load, Pushed { began, tally, submissions, refusals }))
+}
+
+async fn flood(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
+    let ask = |turn| {
+        let batch = repertoire.iter().cycle().skip(turn % repertoire.len()).take(pace.batch_size());
+        let (crowd, batch) = (crowd.clone(), batch.cloned().collect());
+        async move { _ = crowd.ask(turn, batch).await }
+    };
+    pace.spread(pace.batches(), ask).await;
+}
+
+/// Asks again as soon as it is answered, so it is greedy without ever being refused.
+async fn keep_asking(crowd: &Crowd, repertoire: &[Question<Bytes>], seconds: u64) {
+    let (began, mut askers) = (Instant::now(), JoinSet::new());
+    for endpoint in 0..crowd.endpoints() {
+        for batch in repertoire.chunks(WINDOW.1).cycle().take(WINDOW.0) {
+            let (crowd, batch) = (crowd.clone(), batch.to_vec());
+            askers.spawn(async move {
+                while began.elapsed().as_secs() < seconds {
+                    crowd.ask(endpoint, batch.clone()).await;
+                }
+            });
+        }
+    }
+    askers.join_all().await;
+}
+
+/// Spends all the coins at once, every second. Returns how long the slowest payment took, with all its retries.
+async fn pay_in_bursts(crowd: &Crowd, mut coins: Vec<Input>, seconds: u64) -> Duration {
+    let (began, mut slowest) = (Instant::now(), Duration::ZERO);
+    while began.elapsed().as_secs() < seconds {
+        let payments = Vec::from_iter(coins.iter().map(|&coin| crowd.witness.take([coin])));
+        coins = payments.iter().map(|payment| payment.payment().spend(0)).collect();
+        let (heard, ()) = join(crowd.insist(&payments), tokio::time::sleep(Duration::from_secs(1))).await;
+        slowest = heard.iter().map(Heard::latency).fold(slowest, Duration::max);
+    }
+    slowest
+}
+
+async fn flood_unread(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
+    let deafness = crowd.stop_reading().await;
+    let relent = async move {
+        tokio::time::sleep(Duration::from_secs(pace.seconds)).await;
+        drop(deafness);
+    };
+    tokio::join!(flood(crowd, repertoire, pace), relent);
+}
+
+/// Payments of real coins, each with a good signature of something else.
+async fn forge(crowd: &Crowd, slot: &mut HotSlot) -> Result<Vec<Question<Bytes>>> {
+    let forge = |coin| {
+        let [payment, other] = [(); 2].map(|()| crowd.witness.take([coin]));
+        Ok(submit(&payment.payment().with_signatures(other.signatures())?))
+    };
+    slot.coins(crowd, REPERTOIRE, 1).await?.into_iter().map(forge).collect()
+}
+
+async fn stutter(stage: &mut Stage, node: usize, seconds: u64) {
+    let (node, began) = (stage.cluster.node_mut(node), Instant::now());
+    while began.elapsed().as_secs() < seconds {
+        node.pause();
+        tokio::time::sleep(STOPPED).await;
+        node.resume();
+        tokio::time::sleep(RUNNING).await;
+    }
+}

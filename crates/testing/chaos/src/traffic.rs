@@ -1,0 +1,148 @@
+//! All that clients send during a run: the workload, and the witness's own questions beside it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use tokio::task::JoinSet;
+use tollgate_bench::bench::next_rate;
+use tollgate_bench::{Load, Observer, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, mint_stock};
+use tollgate_client::{Client, Endpoint};
+use tollgate_payment::{Question, SecretKey, SignedPayment};
+
+use crate::record::{Entry, Recorder, Reply};
+use crate::witness::Witness;
+
+const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
+/// The load runs until it is stopped.
+const FOR_EVER_S: u64 = 1_000_000;
+const DESERTERS: usize = 32;
+const TRIAL_S: u64 = 2;
+const LONG_TRIAL_S: u64 = 10;
+const HELD_P99_MS: f64 = 100.0;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Settings {
+    /// `retail`, `pairs` or a workload file
+    #[arg(long, default_value = "retail")]
+    pub workload: String,
+    /// Payments a second
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// Coins to mint for the load
+    #[arg(long, default_value_t = 1_000_000)]
+    pub coins: u64,
+}
+
+impl Settings {
+    pub fn threads(&self) -> usize {
+        self.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize
+    }
+}
+
+pub struct Traffic {
+    pub witness: Arc<Witness>,
+    pub endpoints: Vec<Endpoint>,
+    /// The load is either resting or running.
+    resting: Option<Load>,
+    running: Option<Run>,
+    side_traffic: JoinSet<()>,
+}
+
+impl Traffic {
+    /// Mints the coins that `seed` stands for, and begins the record.
+    pub async fn prepare(
+        endpoints: Vec<Endpoint>,
+        issuer: SecretKey,
+        settings: &Settings,
+        threads: usize,
+        seed: u64,
+        record: &Path,
+    ) -> Result<Self> {
+        let (workload, record) = (Workload::find(&settings.workload)?, Recorder::create(record)?);
+        let ledger = Client::new(endpoints.clone())?.ledger().await?;
+        let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
+        mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+        (0..stock.mints()).for_each(|mint| record.write(&Entry::Minted(stock.mint(mint).id().into())));
+        Ok(Self {
+            resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
+            witness: Arc::new(Witness::new(record, &endpoints, stock, issuer)?),
+            endpoints,
+            running: None,
+            side_traffic: JoinSet::new(),
+        })
+    }
+
+    /// The highest rate that holds for a moment, in a search that begins at `first`; or as much of it as the
+    /// cluster keeps up through checkpoints. Call it before [`Traffic::start`].
+    pub async fn find_capacity(&mut self, first: u64) -> Result<u64> {
+        let (mut tried, mut next) = (Vec::new(), Some(first));
+        while let Some(rate) = next {
+            let tally = self.try_rate(rate, TRIAL_S).await?;
+            tried.push((rate, tally.window().quantile_ms(0.99) <= HELD_P99_MS));
+            next = next_rate(tried.iter().copied());
+        }
+        let held = tried.into_iter().filter_map(|(rate, held)| held.then_some(rate));
+        let rate = held.max().context("the cluster holds no rate at all")?;
+        Ok(rate.min(self.try_rate(rate, LONG_TRIAL_S).await?.accepted_per_s() as u64))
+    }
+
+    /// The load checks these answers by itself, and the record takes them for mints.
+    async fn try_rate(&mut self, rate: u64, seconds: u64) -> Result<Tally> {
+        let witness = self.witness.clone();
+        let observer: Observer = Arc::new(move |exchanges| {
+            witness.record.write_all(exchanges.iter().filter_map(|seen| {
+                let (Question::Submit(bytes), Reply::Accepted) = (seen.question, seen.answer.into()) else {
+                    return None;
+                };
+                Some(Entry::Minted(
+                    SignedPayment::decode(bytes.clone()).expect("it was accepted").id().into(),
+                ))
+            }));
+        });
+        let load = self.resting.take().context("the load is already running")?;
+        let plan = Plan { observer: Some(observer), ..Plan::new(rate, seconds) };
+        let (load, tally) = load.run(&self.endpoints, plan).await?;
+        self.resting = Some(load);
+        self.witness.heed(&tally);
+        Ok(tally)
+    }
+
+    /// Gives a third of the coins and threads to another client.
+    pub fn lend(&mut self) -> Result<Load> {
+        Ok(self.resting.as_mut().context("the load is running")?.split_off(3))
+    }
+
+    /// Sends `rate` payments a second until [`Traffic::stop`].
+    pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
+        let witness = self.witness.clone();
+        let observer: Observer = Arc::new(move |exchanges| witness.observe(exchanges));
+        let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
+        let load = self.resting.take().context("the load is already running")?;
+        let run = load.start(&self.endpoints, plan).await?;
+        tokio::time::sleep_until(run.window_starts().into()).await;
+        self.running = Some(run);
+
+        // The side traffic keeps in proportion to a light load, so that a small machine can bear it.
+        let period = Duration::from_secs_f64((400.0 / rate as f64).clamp(0.02, 0.2));
+        self.side_traffic.spawn(self.witness.clone().probe_acks(period));
+        for _ in 0..DESERTERS {
+            self.side_traffic.spawn(self.witness.clone().desert(2 * period));
+        }
+        Ok(())
+    }
+
+    pub fn run(&self) -> Option<&Run> {
+        self.running.as_ref()
+    }
+
+    /// Waits up to a minute for the last answers.
+    pub async fn stop(&mut self) -> Result<Tally> {
+        let (load, tally) = self.running.take().context("the load is not running")?.stop().await?;
+        self.resting = Some(load);
+        self.side_traffic.shutdown().await;
+        self.witness.heed(&tally);
+        Ok(tally)
+    }
+}

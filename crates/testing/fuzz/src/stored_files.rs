@@ -1,0 +1,65 @@
+//! The input is a list of edits to a real data directory. Whatever they are, storage must give back exactly what
+//! was written, or report damage and remember it.
+
+use std::{
+    fs, panic,
+    path::{Path, PathBuf},
+    sync::LazyLock,
+};
+
+use harness::sample::Sample;
+use tempfile::tempdir;
+
+#[path = "../../../server/storage/tests/harness/mod.rs"]
+mod harness;
+
+/// A file, an action, an offset of two bytes, and an operand.
+const EDIT_BYTES: usize = 5;
+const ACTIONS: u8 = 6;
+const MAX_EDITS: usize = 8;
+
+/// Each file's name and contents.
+type Files = Vec<(PathBuf, Vec<u8>)>;
+
+static ORIGINAL: LazyLock<(Sample, Files)> = LazyLock::new(|| {
+    // libFuzzer's hook aborts at any panic, but storage catches those of `raft-engine` and reports them as damage.
+    // A panic that escapes `check` still counts.
+    drop(panic::take_hook());
+    let dir = tempdir().unwrap();
+    let sample = Sample::write(dir.path());
+    let read = |path: PathBuf| (path.strip_prefix(&dir).unwrap().to_owned(), fs::read(&path).unwrap());
+    (sample, harness::files(dir.path()).into_iter().map(read).collect())
+});
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    (0..ORIGINAL.1.len() as u8).map(|file| vec![file, file % ACTIONS, 0, 20, 1]).collect()
+}
+
+pub fn check(data: &[u8]) {
+    let (sample, files) = &*ORIGINAL;
+    let copy = tempdir().unwrap();
+    for (name, bytes) in files {
+        let path = copy.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    for &[file, action, high, low, operand] in data.as_chunks::<EDIT_BYTES>().0.iter().take(MAX_EDITS) {
+        let path = copy.path().join(&files[usize::from(file) % files.len()].0);
+        edit(&path, action % ACTIONS, u16::from_be_bytes([high, low]).into(), operand);
+    }
+    sample.check(copy.path());
+}
+
+fn edit(path: &Path, action: u8, offset: usize, operand: u8) {
+    let Some(mut bytes) = fs::read(path).ok().filter(|bytes| !bytes.is_empty()) else { return };
+    let (at, length) = (offset % bytes.len(), bytes.len());
+    match action {
+        0 => bytes[at] ^= operand,
+        1 => bytes[length - 1 - at] ^= operand,
+        2 => bytes[at..length.min(at + 4 * usize::from(operand))].fill(0),
+        3 => bytes.truncate(at),
+        4 => bytes.resize(length + at, operand),
+        _ => return fs::remove_file(path).unwrap(),
+    }
+    fs::write(path, bytes).unwrap();
+}

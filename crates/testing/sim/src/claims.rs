@@ -1,0 +1,116 @@
+//! Promise 3: once the storm is over, claims have 10 s to end.
+//!
+//! A claim needs two shards, its coin's and its payment's home. Its time starts again while either has no
+//! majority, and no other shard can excuse it. Nor can the directory.
+
+use std::time::Duration;
+
+use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_multiraft::Status;
+use tollgate_topology::{GroupId, IdRange, NodeId};
+
+use crate::agenda::Time;
+use crate::chronicle::Group;
+use crate::script::{LOOK_EVERY, Unmet};
+use crate::server::Server;
+use crate::world::World;
+
+const CLAIMS_END_WITHIN: Duration = Duration::from_secs(10);
+/// No promise names a time for this. It only tells slow from stuck.
+const MAJORITIES_RETURN_WITHIN: Duration = Duration::from_secs(30);
+
+impl World {
+    /// Besides, every shard must have a leader and every call an answer, 10 s after the last majority is back.
+    pub fn wait_for_claims_to_end(&mut self) -> Option<()> {
+        let calm = self.agenda.now();
+        // Each time that a range was seen without a majority, in order. The storm counts as one.
+        let mut outages = vec![(IdRange::ALL, calm)];
+        while let Err(unmet) = self.no_claims() {
+            let now = self.agenda.now();
+            let stalled = self.shards().filter(|&(id, group)| !self.has_a_majority(id, group));
+            outages.extend(stalled.map(|(_, group)| (group.range, now)));
+            self.judge_claims(&outages);
+
+            let (range, since) = outages[outages.len() - 1];
+            if since >= calm + MAJORITIES_RETURN_WITHIN {
+                return self.give_up(&format!("{range:?} never got its majority back"));
+            } else if now >= since + CLAIMS_END_WITHIN {
+                return self.give_up(&format!("after {CLAIMS_END_WITHIN:?} with every majority, {unmet}"));
+            }
+            self.run_until(now + LOOK_EVERY);
+        }
+        if outages.iter().any(|&(_, seen)| seen > calm) {
+            self.note("script: a shard had no majority after the storm");
+        }
+        Some(())
+    }
+
+    fn judge_claims(&self, outages: &[(IdRange, Time)]) {
+        for (id, group) in self.shards() {
+            let is_current = |status: Status| status.group == id && status.applied == group.applied;
+            let mut lanes = self.servers.iter().flat_map(Server::lanes);
+            let book = lanes.find(|lane| lane.statuses().any(is_current)).and_then(|lane| lane.book(id));
+            let overdue = book.iter().flat_map(|book| book.claims()).filter(|(coin, holder)| {
+                let is_needed = |range: &IdRange| range.contains(&coin.payment) || range.contains(holder);
+                let (_, since) =
+                    outages.iter().rfind(|(range, _)| is_needed(range)).expect("the storm is one");
+                self.agenda.now() >= *since + CLAIMS_END_WITHIN
+                    && !self.shards().any(|(id, it)| is_needed(&it.range) && self.has_lost_its_majority(id))
+            });
+            if let Some((coin, holder)) = overdue.min() {
+                self.fail(&format!(
+                    "after {CLAIMS_END_WITHIN:?} with both majorities, {holder} holds {coin}"
+                ));
+            }
+        }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.chronicle
+            .groups
+            .iter()
+            .map(|(id, group)| (*id, group))
+            .filter(|(id, _)| *id != GroupId::DIRECTORY)
+    }
+
+    /// A voter is away if it is gone, or waits for one that is and cannot be vouched for yet. Any other wait,
+    /// for an election or for a vouch to take effect, is the system's own and comes out of its time.
+    fn has_a_majority(&self, id: GroupId, group: &Group) -> bool {
+        let is_gone = |node| self.server_of(node).is_none();
+        let waits_for_the_dead = |node| {
+            matches!(self.phase_on(node, id), Some(Phase::Rejoining { waiting_for })
+                if waiting_for.iter().copied().any(is_gone))
+        };
+        let is_away = |node| is_gone(node) || (!self.chronicle.is_current(node) && waits_for_the_dead(node));
+        group.membership.has_quorum(|node| !is_away(node))
+            || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
+    }
+
+    /// Of the node's replica of the shard, or else of the one there that has yet to split it off.
+    fn phase_on(&self, node: NodeId, id: GroupId) -> Option<Phase> {
+        let here = || self.replicas().filter(|(on, _)| *on == node).map(|(_, it)| it.status);
+        let is_ancestor = |status: &Status| {
+            let covers = status.route.as_ref().is_some_and(|route| route.range.contains_prefix(id.first()));
+            covers && status.group != GroupId::DIRECTORY
+        };
+        here()
+            .find(|status| status.group == id)
+            .or_else(|| here().find(is_ancestor))
+            .map(|status| status.phase)
+    }
+
+    pub fn no_claims(&self) -> Unmet {
+        let leaders: Vec<_> = self.replicas().filter(|(_, it)| it.status.phase == Phase::Leading).collect();
+        for (id, group) in self.shards() {
+            let is_current = |it: &&ReplicaStats| it.status.group == id && it.status.applied == group.applied;
+            match leaders.iter().map(|(_, it)| it).find(is_current) {
+                None => return Err(format!("{id} has no leader")),
+                Some(leader) if leader.claims > 0 => {
+                    return Err(format!("{id} has {} claims", leader.claims));
+                }
+                Some(_) => {}
+            }
+        }
+        self.clients.calls.values().next().map_or(Ok(()), |call| Err(format!("{call:?} has no answer")))
+    }
+}

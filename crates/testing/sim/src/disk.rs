@@ -1,0 +1,345 @@
+//! A disk that keeps the contract in `tollgate_multiraft::disk`, and not a bit more.
+//!
+//! Jobs wait in their queues until the simulator works them. A crash works some of those that wait and
+//! loses the rest, and keeps a random part of the history that no checkpoint has synced.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
+
+use bytes::Bytes;
+use tollgate_multiraft::disk::{
+    Corrupt, Cursor, Disk, Done, Entry, Header, History, Job, LogWrite, Piece, Position, Record, Stored,
+};
+use tollgate_payment::PaymentId;
+use tollgate_topology::GroupId;
+
+use crate::dice::Dice;
+
+const ROWS_PER_PIECE: usize = 24;
+
+/// What a power cut leaves. A copy is a backup, to roll the disk back to.
+#[derive(Clone, Default)]
+pub struct Image {
+    logs: BTreeMap<GroupId, Log>,
+    checkpoints: BTreeMap<GroupId, Checkpoint>,
+    history: BTreeMap<PaymentId, Record>,
+    has_torn_write: bool,
+}
+
+impl Image {
+    pub fn headers(&self) -> impl Iterator<Item = (GroupId, &Header)> {
+        self.checkpoints.iter().map(|(group, checkpoint)| (*group, &checkpoint.header))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Log {
+    state: Option<Vec<u8>>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+#[derive(Clone)]
+struct Checkpoint {
+    header: Header,
+    pieces: Vec<Bytes>,
+}
+
+/// What one log write replaced: the group's state, and its entries from an index on.
+struct Undo {
+    group: GroupId,
+    first: u64,
+    old: Log,
+}
+
+/// Each lane has one queue of either kind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Queue {
+    Log,
+    Bulk,
+}
+
+/// What the simulator and its checks learn by watching a disk.
+pub enum Sighting {
+    /// A job of this name was submitted, and waits to be worked.
+    Submitted {
+        lane: usize,
+        queue: Queue,
+        job: &'static str,
+    },
+    Synced(GroupId, Position),
+    /// A replica applied the entry that accepts this payment.
+    Recorded(PaymentId, Record),
+}
+
+#[derive(Default)]
+pub struct Drive {
+    image: Image,
+    unsynced_history: BTreeMap<PaymentId, Record>,
+    unfinished: BTreeMap<GroupId, (Checkpoint, Option<PaymentId>)>,
+    queues: BTreeMap<(usize, Queue), VecDeque<Job>>,
+    /// For the last log job that wrote anything.
+    undo: Vec<Undo>,
+    /// It has lost a write to damage, and the operator has no reason to think it old.
+    pub seems_current: bool,
+    pub sightings: Vec<Sighting>,
+}
+
+impl Drive {
+    pub fn backup(&self) -> Image {
+        self.image.clone()
+    }
+
+    pub fn is_writing_checkpoint(&self, group: GroupId) -> bool {
+        self.unfinished.contains_key(&group)
+    }
+
+    /// The payments of which it holds a row of history, synced or not.
+    pub fn recorded(&self) -> impl Iterator<Item = &PaymentId> {
+        self.image.history.keys().chain(self.unsynced_history.keys())
+    }
+
+    pub fn restore(&mut self, image: Image) {
+        *self = Self { image, ..Self::default() };
+    }
+
+    pub fn crash(&mut self, dice: &mut Dice) {
+        for (_, jobs) in std::mem::take(&mut self.queues) {
+            let survivors = if dice.chance(0.5) { 0 } else { dice.number(0..=jobs.len()) };
+            for job in jobs.into_iter().take(survivors) {
+                self.perform(job);
+            }
+        }
+        let share = dice.pick(&[0.0, 0.5, 1.0]);
+        let rows = std::mem::take(&mut self.unsynced_history);
+        self.image.history.extend(rows.into_iter().filter(|_| dice.chance(share)));
+        self.unfinished.clear();
+    }
+
+    /// The next start finds an unreadable write at the end of the log.
+    pub fn set_torn_write(&mut self, is_torn: bool) {
+        self.image.has_torn_write = is_torn;
+    }
+
+    pub fn has_torn_write(&self) -> bool {
+        self.image.has_torn_write
+    }
+
+    pub fn is_log_synced(&self) -> bool {
+        self.queues.iter().all(|((_, queue), jobs)| *queue != Queue::Log || jobs.is_empty())
+    }
+
+    /// Takes back the last log job, though it was synced.
+    pub fn lose_last_write(&mut self) {
+        for Undo { group, first, old } in self.undo.drain(..).rev() {
+            let log = self.image.logs.entry(group).or_default();
+            log.entries.split_off(&first);
+            log.entries.extend(old.entries);
+            log.state = old.state;
+        }
+    }
+
+    /// Performs the oldest job of a queue.
+    pub fn work(&mut self, lane: usize, queue: Queue) -> Option<Done> {
+        let job = self.queues.get_mut(&(lane, queue))?.pop_front()?;
+        self.perform(job)
+    }
+
+    fn perform(&mut self, job: Job) -> Option<Done> {
+        match job {
+            Job::Log { sequence, writes } => {
+                if !writes.is_empty() {
+                    self.undo.clear();
+                }
+                writes.into_iter().for_each(|write| self.write(write));
+                return Some(Done::Logged { sequence });
+            }
+            Job::BeginCheckpoint(group, header) => {
+                self.unfinished.insert(group, (Checkpoint { header, pieces: Vec::new() }, None));
+            }
+            Job::WritePiece { group, piece, token } => {
+                self.write_piece(group, piece);
+                return Some(Done::PieceWritten { group, token });
+            }
+            Job::FinishCheckpoint { group, token } => {
+                let (checkpoint, _) = self.unfinished.remove(&group).expect("the checkpoint was begun");
+                self.image.history.extend(std::mem::take(&mut self.unsynced_history));
+                self.image.checkpoints.insert(group, checkpoint);
+                return Some(Done::CheckpointFinished { group, token });
+            }
+            Job::AbandonCheckpoint(group) => drop(self.unfinished.remove(&group)),
+            Job::DeleteCheckpoint(group) => drop(self.image.checkpoints.remove(&group)),
+            Job::ForgetHistory(range) => {
+                self.image.history.retain(|id, _| !range.contains(id));
+                self.unsynced_history.retain(|id, _| !range.contains(id));
+            }
+            Job::ReadPiece { group, index, cursor, token } => {
+                return Some(Done::PieceRead { group, token, read: self.read_piece(group, index, cursor) });
+            }
+        }
+        None
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        let logs = &mut self.image.logs;
+        let (group, first) = match &write {
+            LogWrite::Append(group, entries) => (*group, entries.first().map_or(u64::MAX, |it| it.index)),
+            LogWrite::State(group, _) => (*group, u64::MAX),
+            LogWrite::Truncate(group, _) | LogWrite::Clear(group) => (*group, 0),
+        };
+        let old = logs.get(&group).map(|log| Log {
+            state: log.state.clone(),
+            entries: log.entries.range(first..).map(|(index, entry)| (*index, entry.clone())).collect(),
+        });
+        self.undo.push(Undo { group, first, old: old.unwrap_or_default() });
+        match write {
+            LogWrite::Append(group, entries) => {
+                let Some(first) = entries.first().map(|entry| entry.index) else { return };
+                let log = &mut logs.entry(group).or_default().entries;
+                let last = log.keys().next_back();
+                assert!(last.is_none_or(|last| first <= last + 1), "{group}: a gap after {last:?}");
+                log.split_off(&first);
+                for entry in entries {
+                    self.sightings
+                        .push(Sighting::Synced(group, Position { term: entry.term, index: entry.index }));
+                    log.insert(entry.index, entry);
+                }
+            }
+            LogWrite::State(group, state) => logs.entry(group).or_default().state = Some(state),
+            LogWrite::Truncate(group, index) => {
+                if let Some(log) = logs.get_mut(&group) {
+                    log.entries = log.entries.split_off(&(index + 1));
+                }
+            }
+            LogWrite::Clear(group) => drop(logs.remove(&group)),
+        }
+    }
+
+    fn write_piece(&mut self, group: GroupId, piece: Piece) {
+        let (checkpoint, last_row) = self.unfinished.get_mut(&group).expect("the checkpoint was begun");
+        match piece {
+            Piece::State(bytes) => checkpoint.pieces.push(bytes),
+            Piece::History(rows) => {
+                for (id, record) in rows {
+                    assert!(last_row.replace(id) < Some(id), "{group}: rows of history are out of order");
+                    self.unsynced_history.insert(id, record);
+                }
+            }
+        }
+    }
+
+    fn read_piece(&self, group: GroupId, index: u64, cursor: Cursor) -> Option<(Piece, Option<Cursor>)> {
+        let Checkpoint { header, pieces } =
+            self.image.checkpoints.get(&group).filter(|saved| saved.header.position.index == index)?;
+        Some(match cursor {
+            Cursor::State(number) => {
+                let mut first_row = PaymentId([0; 32]);
+                first_row.0[..4].copy_from_slice(&header.range.first.to_be_bytes());
+                let next = if number + 1 < pieces.len() as u64 {
+                    Some(Cursor::State(number + 1))
+                } else {
+                    (group != GroupId::DIRECTORY).then_some(Cursor::History(first_row))
+                };
+                (Piece::State(pieces[number as usize].clone()), next)
+            }
+            Cursor::History(first) => {
+                let tables = [&self.image.history, &self.unsynced_history].into_iter();
+                let rows = tables.flat_map(|table| table.range(first..).take(ROWS_PER_PIECE + 1));
+                let rows: BTreeMap<_, _> = rows.filter(|(id, _)| header.range.contains(id)).collect();
+                let mut rows = rows.into_iter().map(|(id, record)| (*id, *record));
+                let piece = Piece::History(rows.by_ref().take(ROWS_PER_PIECE).collect());
+                (piece, rows.next().map(|(id, _)| Cursor::History(id)))
+            }
+        })
+    }
+}
+
+/// One lane's handle on a drive.
+#[derive(Clone)]
+pub struct LaneDisk {
+    pub drive: Rc<RefCell<Drive>>,
+    pub lane: usize,
+    pub lanes: usize,
+}
+
+impl Disk for LaneDisk {
+    fn stored(&self) -> Result<Vec<Stored>, Corrupt> {
+        let image = &self.drive.borrow().image;
+        let ours =
+            image.logs.iter().filter(|(group, _)| usize::from(group.lane_key()) % self.lanes == self.lane);
+        let stored = ours.filter_map(|(&group, log)| {
+            Some(Stored {
+                group,
+                state: log.state.clone()?,
+                last_index: log.entries.keys().next_back().copied(),
+                checkpoint: image.checkpoints.get(&group).map(|checkpoint| checkpoint.header.clone()),
+            })
+        });
+        Ok(stored.collect())
+    }
+
+    fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt> {
+        let pieces = self.drive.borrow().image.checkpoints[&group].pieces.clone();
+        pieces.iter().for_each(|piece| each(piece));
+        Ok(())
+    }
+
+    fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry> {
+        let log = &self.drive.borrow().image.logs[&group].entries;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in first..end {
+            let entry = log.get(&index).unwrap_or_else(|| panic!("{group}: entry {index} is not on disk"));
+            bytes += entry.data.len();
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        entries
+    }
+
+    fn submit(&self, job: Job) {
+        let queue = if matches!(job, Job::Log { .. }) { Queue::Log } else { Queue::Bulk };
+        let drive = &mut *self.drive.borrow_mut();
+        drive.sightings.push(Sighting::Submitted { lane: self.lane, queue, job: name(&job) });
+        drive.queues.entry((self.lane, queue)).or_default().push_back(job);
+    }
+
+    fn has_torn_write(&self) -> bool {
+        self.drive.borrow().has_torn_write()
+    }
+}
+
+impl History for LaneDisk {
+    fn get(&self, payment: &PaymentId) -> Option<Record> {
+        let drive = self.drive.borrow();
+        drive.unsynced_history.get(payment).or_else(|| drive.image.history.get(payment)).copied()
+    }
+
+    fn insert(&self, payment: PaymentId, record: Record) {
+        let drive = &mut *self.drive.borrow_mut();
+        drive.sightings.push(Sighting::Recorded(payment, record));
+        drive.unsynced_history.insert(payment, record);
+    }
+}
+
+fn name(job: &Job) -> &'static str {
+    match job {
+        Job::Log { writes, .. } => match writes.first() {
+            Some(LogWrite::Clear(_)) => "clear a log",
+            Some(LogWrite::Truncate(..)) => "truncate a log",
+            Some(LogWrite::State(..)) => "save a state",
+            Some(LogWrite::Append(..)) | None => "append to a log",
+        },
+        Job::BeginCheckpoint(..) => "begin a checkpoint",
+        Job::WritePiece { piece: Piece::State(_), .. } => "write state",
+        Job::WritePiece { piece: Piece::History(_), .. } => "write history",
+        Job::FinishCheckpoint { .. } => "finish a checkpoint",
+        Job::AbandonCheckpoint(_) => "abandon a checkpoint",
+        Job::DeleteCheckpoint(_) => "delete a checkpoint",
+        Job::ForgetHistory(_) => "forget history",
+        Job::ReadPiece { .. } => "read a piece",
+    }
+}

@@ -1,0 +1,197 @@
+//! The course of a run: a storm, and then what must come right once it is over.
+
+use std::time::Duration;
+
+use tollgate_lane::{Audit, Phase, ReplicaStats};
+use tollgate_multiraft::Status;
+use tollgate_payment::{Kind, PaymentId};
+use tollgate_topology::{GroupId, Membership, NodeId};
+
+use crate::server::Server;
+use crate::world::World;
+
+/// No promise names a time for these. They only tell slow from stuck.
+const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
+const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// What has not come right yet.
+pub type Unmet = Result<(), String>;
+
+impl World {
+    /// # Panics
+    /// At the first violation.
+    pub fn play(&mut self) {
+        tracing::info!(mix = ?self.mix);
+        self.start_founders();
+        self.begin();
+        self.run_until(self.mix.storm);
+        self.finish();
+    }
+
+    /// Ends the storm, and demands that all comes right.
+    pub fn finish(&mut self) {
+        self.calm_down();
+        if self.missing_change().is_some() {
+            self.note("script: the first split or move came after the storm");
+        }
+        self.cuts.extend(self.mix.headless.then_some(self.silence(GroupId::DIRECTORY)));
+        self.clients.hushed = true;
+        self.was_excused = self.expect_progress().is_none();
+    }
+
+    /// `None` if it cannot be expected.
+    fn expect_progress(&mut self) -> Option<()> {
+        self.wait_for_claims_to_end()?;
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
+
+        let plan = self.workload.spend_everything(&self.books);
+        self.engage(plan);
+        self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
+
+        self.cuts.clear();
+        let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_whole());
+        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.contest_coins();
+        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.audit();
+        Some(())
+    }
+
+    pub fn note(&mut self, what: &'static str) {
+        *self.steps_taken.entry(what).or_default() += 1;
+    }
+
+    /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
+    /// nothing promises progress. A new member helps only once some survivor knows of it.
+    pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
+        let exists = |node| self.server_of(node).is_some();
+        let is_lost = |members: &Membership| {
+            !members.nodes().all(exists)
+                && !members.has_quorum(|node| exists(node) && self.chronicle.is_current(node))
+        };
+        let group = &self.chronicle.groups[&id];
+        let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
+        let is_known = routes.any(|route| route.group == id && route.membership == group.membership);
+        is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
+    }
+
+    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) -> Option<()> {
+        let deadline = self.agenda.now() + limit;
+        while let Err(unmet) = condition(self) {
+            if self.agenda.now() >= deadline {
+                return self.give_up(&format!("after {limit:?} without faults, {unmet}"));
+            }
+            self.run_until(self.agenda.now() + LOOK_EVERY);
+        }
+        Some(())
+    }
+
+    /// # Panics
+    /// Unless no progress is promised.
+    pub fn give_up(&self, violation: &str) -> Option<()> {
+        let mut groups = self.chronicle.groups.iter();
+        let Some((id, group)) = groups.find(|(id, _)| self.has_lost_its_majority(**id)) else {
+            self.fail(violation);
+        };
+        tracing::info!(group = %id, now = ?group.membership, before = ?group.earlier_membership, "lost majority");
+        self.trace_replicas();
+        None
+    }
+
+    pub fn fail(&self, violation: &str) -> ! {
+        self.trace_replicas();
+        panic!("{violation}");
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (NodeId, ReplicaStats)> {
+        self.servers.iter().flat_map(|server| {
+            server.lanes().flat_map(|lane| lane.stats().replicas).filter_map(|it| Some((server.node?, it)))
+        })
+    }
+
+    fn trace_replicas(&self) {
+        let view =
+            self.servers.iter().flat_map(Server::lanes).map(|lane| lane.view()).max_by_key(|it| it.version);
+        for node in view.iter().flat_map(|view| &view.nodes) {
+            let exists = self.server_of(node.id).is_some();
+            tracing::info!(node = %node.id, zone = node.profile.zone, standing = ?node.standing, exists);
+        }
+        for (id, group) in &self.chronicle.groups {
+            tracing::info!(group = %id, members = ?group.membership, forgetful = ?group.forgetful);
+        }
+        for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
+            let Status { group, route, phase, applied, .. } = status;
+            let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
+            tracing::info!(%group, %node, ?phase, applied, claims, ?route);
+        }
+    }
+
+    fn every_client_answered(&mut self) -> Unmet {
+        self.wake_clients();
+        match self.clients.busy {
+            0 => Ok(()),
+            busy => Err(format!("{busy} clients wait, such as {:?}", self.clients.calls.values().next())),
+        }
+    }
+
+    /// No move is under way, no member is dead or behind, and no removed replica is left.
+    fn every_group_whole(&mut self) -> Unmet {
+        if let Some(change) = self.missing_change() {
+            return Err(format!("there has been no {change:?}"));
+        }
+        let replicas: Vec<_> = self.replicas().collect();
+        for (id, group) in &self.chronicle.groups {
+            let here = || replicas.iter().filter(|(_, it)| it.status.group == *id);
+            let is_current = |node| {
+                here().any(|(on, ReplicaStats { status, .. })| {
+                    let takes_part = matches!(status.phase, Phase::Following | Phase::Leading);
+                    *on == node && takes_part && status.applied == group.applied
+                })
+            };
+            let members = &group.membership;
+            if members.is_moving() || members.voters().count() != self.mix.replication.into() {
+                return Err(format!("{id} has {members:?}"));
+            } else if let Some(node) = members.nodes().find(|&node| !is_current(node)) {
+                return Err(format!("{node} has not caught up with {id}"));
+            } else if let Some((node, _)) = here().find(|(node, _)| members.on(*node).is_none()) {
+                return Err(format!("{node} keeps a replica of {id}"));
+            }
+        }
+        self.no_stray_history()
+    }
+
+    /// No disk holds history of a shard that its node is not a member of.
+    pub fn no_stray_history(&self) -> Unmet {
+        for server in &self.servers {
+            let Some(node) = server.node else { continue };
+            let is_held = |payment: &PaymentId| {
+                self.shards().any(|(_, it)| it.range.contains(payment) && it.membership.on(node).is_some())
+            };
+            if let Some(payment) = server.drive.borrow().recorded().find(|payment| !is_held(payment)) {
+                return Err(format!("{node} keeps the history of {payment}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Replicas agree, and between them the shards hold just what the books say.
+    fn audit(&self) {
+        let mut shards: Vec<Audit> = Vec::new();
+        for &id in self.chronicle.groups.keys() {
+            let lanes = self.servers.iter().flat_map(|server| server.lanes());
+            let audits: Vec<Audit> = lanes.filter_map(|lane| Some(lane.inspection(id)?.audit)).collect();
+            assert!(audits.iter().all(|audit| *audit == audits[0]), "replicas of {id} disagree: {audits:?}");
+            shards.extend(audits.first());
+        }
+        let total = |figure: fn(&Audit) -> u128| shards.iter().map(figure).sum::<u128>();
+        assert_eq!(total(|it| u128::from(it.range.last - it.range.first) + 1), 1 << 32, "ranges do not meet");
+
+        let unspent =
+            self.books.coins().filter(|(_, spent)| !spent).map(|(coin, _)| u128::from(coin.amount.get()));
+        let mints = self.books.accepted().filter(|payment| payment.kind() == Kind::Mint);
+        assert_eq!(total(|it| it.minted), mints.map(|mint| u128::from(mint.output_sum())).sum(), "minted");
+        assert_eq!(total(|it| it.unspent), unspent.sum(), "unspent, by the shards and by the books");
+        assert_eq!(total(|it| it.unspent), total(|it| it.minted) - total(|it| it.redeemed), "the sums");
+    }
+}

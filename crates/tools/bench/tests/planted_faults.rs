@@ -1,0 +1,164 @@
+//! The load engine's checks can fail: it runs against a ledger in memory that has one fault at a time.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
+use tollgate_bench::{Load, NEVER_MS, Part, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
+use tollgate_client::Endpoint;
+use tollgate_payment::{
+    Answer, Backend, CoinId, Kind, Ledger, LedgerId, PaymentId, Question, RejectReason, Rejection, Retry,
+    RetryReason, SecretKey, SignedPayment, Status, Verdict, Verifier,
+};
+use tollgate_topology::ClientId;
+
+const RETRY: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 300 };
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    None,
+    SkipsSignatures,
+    SpendsTwice,
+    RejectsResubmissions,
+    DeniesAcks,
+    DefersEachPaymentOnce,
+    NeverDecidesSome,
+}
+
+struct Books {
+    fault: Fault,
+    verifier: Verifier,
+    accepted: HashSet<PaymentId>,
+    deferred: HashSet<PaymentId>,
+    is_spent: HashMap<CoinId, bool>,
+}
+
+/// Without books, it takes questions and never answers.
+struct Node(Ledger, Option<Arc<Mutex<Books>>>);
+
+impl Books {
+    fn answer(&mut self, question: Question<Bytes>) -> Answer {
+        match question {
+            Question::Submit(bytes) => Answer::Submit(self.decide(&SignedPayment::decode(bytes).unwrap())),
+            Question::Status(id) if self.accepted.contains(&id) && self.fault != Fault::DeniesAcks => {
+                Answer::Status(Status::Accepted)
+            }
+            _ => Answer::Status(Status::NotFound),
+        }
+    }
+
+    fn decide(&mut self, signed: &SignedPayment) -> Verdict {
+        let (payment, id) = (signed.payment(), signed.id());
+        if let Err(rejection) = self.verifier.verify([signed])[0]
+            && self.fault != Fault::SkipsSignatures
+        {
+            return Verdict::Rejected(rejection);
+        }
+        match self.fault {
+            _ if payment.kind() == Kind::Mint => {}
+            Fault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
+            Fault::NeverDecidesSome if id.0[31] < 64 => return Verdict::Retry(RETRY),
+            _ => {}
+        }
+        if self.accepted.contains(&id) && self.fault != Fault::RejectsResubmissions {
+            return Verdict::Accepted;
+        }
+        let is_spent: Option<Vec<_>> = payment.inputs().map(|input| self.is_spent.get(&input.coin)).collect();
+        let Some(is_spent) = is_spent else {
+            return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, ..RETRY });
+        };
+        if is_spent.contains(&&true) && self.fault != Fault::SpendsTwice {
+            return Verdict::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
+        }
+        self.is_spent.extend(payment.inputs().map(|input| (input.coin, true)));
+        self.is_spent.extend((0..payment.output_count()).map(|index| (id.coin(index), false)));
+        self.accepted.insert(id);
+        Verdict::Accepted
+    }
+}
+
+impl Service for Node {
+    fn ledger(&self) -> Ledger {
+        self.0
+    }
+
+    fn authenticate(&self, _: Option<&str>) -> Result<Caller, Denied> {
+        Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
+    }
+
+    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+        if let Some(mut books) = self.1.as_ref().map(|books| books.lock()) {
+            replier
+                .send(questions.into_iter().map(|(tag, question)| (tag, books.answer(question))).collect());
+        }
+    }
+}
+
+async fn serve(node: Node) -> Endpoint {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    tokio::spawn(Server::new(Arc::new(node)).serve(listener, std::future::pending()));
+    endpoint
+}
+
+/// A thousand retail payments, with many more extras than usual.
+async fn run(fault: Fault, with_a_hung_node: bool) -> Tally {
+    let issuer = SecretKey::from_seed(&[1; 32]);
+    let ledger = Ledger { id: LedgerId([2; 16]), issuer: issuer.public() };
+    let verifier = Verifier::new(ledger, Backend::fastest(), [3; 32]);
+    let (accepted, deferred, is_spent) = Default::default();
+    let books = Arc::new(Mutex::new(Books { fault, verifier, accepted, deferred, is_spent }));
+    let mut endpoints = vec![serve(Node(ledger, Some(books))).await];
+
+    let mut workload = Workload::retail();
+    (workload.extra.rivals, workload.extra.forgeries, workload.extra.resubmissions) = (0.05, 0.05, 0.05);
+    let stock = Arc::new(Stock::new(ledger, &workload, 10_000, 4).unwrap());
+    mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await.unwrap();
+    if with_a_hung_node {
+        endpoints.push(serve(Node(ledger, None)).await);
+    }
+    let mut plan = Plan::new(1000, 1);
+    if fault == Fault::NeverDecidesSome {
+        plan.patience = Duration::from_secs(1);
+    }
+    Load::new(workload, stock, Part::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
+}
+
+#[tokio::test]
+async fn a_sound_ledger_passes_even_beside_a_node_that_hangs() {
+    let tally = run(Fault::None, true).await;
+    assert_eq!((tally.accepted, tally.left_open, tally.violations), (1000, 0, 0), "{:?}", tally.examples);
+    assert!(tally.failovers > 0);
+}
+
+#[tokio::test]
+async fn each_kind_of_wrong_answer_is_a_violation() {
+    for (fault, complaint) in [
+        (Fault::SkipsSignatures, "Forgery"),
+        (Fault::SpendsTwice, "and its rival"),
+        (Fault::RejectsResubmissions, "Resubmission"),
+        (Fault::DeniesAcks, "StatusAfterAck"),
+    ] {
+        let examples = run(fault, false).await.examples;
+        assert!(examples.iter().any(|example| example.contains(complaint)), "{complaint}: {examples:?}");
+    }
+}
+
+#[tokio::test]
+async fn latency_runs_on_through_a_retry() {
+    let tally = run(Fault::DefersEachPaymentOnce, false).await;
+    assert_eq!((tally.accepted, tally.violations), (1000, 0));
+    assert!(tally.window().quantile_ms(0.01) >= RETRY.after_ms.into());
+    assert!(tally.window().accepted <= 700, "the last 300 were accepted after the window");
+}
+
+#[tokio::test]
+async fn a_payment_that_is_never_decided_is_infinitely_slow() {
+    let tally = run(Fault::NeverDecidesSome, false).await;
+    assert_eq!(tally.window().quantile_ms(0.99), NEVER_MS);
+    assert_eq!(tally.window().unanswered() + tally.accepted, 1000);
+}

@@ -1,0 +1,46 @@
+"""The files in deploy/ and the runbook fit the binary."""
+
+import re
+import shutil
+import ssl
+import subprocess
+
+import httpx
+import pytest
+from conftest import ROOT, Cluster
+
+from tollgate import SecretKey
+
+RULES = (ROOT / "deploy/alerts.yml").read_text()
+
+
+def test_every_metric_and_label_that_an_alert_names_exists(cluster: Cluster) -> None:
+    cluster.mint(SecretKey.generate(), 1)
+    token = (cluster.admin / "admin.token").read_text().strip()
+    page = httpx.get(
+        f"{cluster.endpoints[0]}/metrics",
+        headers={"Authorization": f"Bearer {token}"},
+        verify=ssl.create_default_context(cafile=cluster.admin / "ca.pem"),
+        trust_env=False,
+        timeout=60,
+    ).text
+    named = set(re.findall(r"tollgate_\w+", RULES))
+    assert named and named <= set(re.findall(r"^tollgate_\w+", page, re.MULTILINE))
+    for selector in re.findall(r'phase="\w+"', RULES):
+        assert selector in page
+    # A reason shows only once it has been given.
+    for reason in re.findall(r'reason=("\w+")', RULES):
+        assert reason in (ROOT / "crates/protocol/payment/src/answer.rs").read_text()
+
+
+def test_the_runbook_has_an_entry_for_each_alert_and_alarm() -> None:
+    kinds = (ROOT / "crates/core/directory/src/status.rs").read_text().split("pub enum AlarmKind")[1].split("}")[0]
+    alarms = [re.sub(r"\B([A-Z])", r"_\1", kind).lower() for kind in re.findall(r"\n    (\w+),", kinds)]
+    entries = re.findall(r"^### (\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
+    assert sorted(entries) == sorted(alarms + re.findall(r"alert: (\w+)", RULES))
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
+def test_prometheus_accepts_the_rules_and_the_configuration() -> None:
+    for check in (["rules", "alerts.yml"], ["config", "--syntax-only", "prometheus.yml"]):
+        subprocess.run(["promtool", "check", *check], cwd=ROOT / "deploy", check=True)
