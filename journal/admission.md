@@ -41,7 +41,7 @@ that is only somewhat over its share does catch up now and then, and each time i
 of a second late.
 
 Now (21c2239) newcomers are refused at the door while the oldest question has waited over 100 ms, or 20 ms if the
-stream was refused lately. `tollgate chaos --scenario overload --rate 12000`, one run each:
+stream was refused lately. `tollgate-chaos --scenario overload --rate 12000`, one run each:
 
 | | p99 of the wait for a `retry` | bystanders' p99 in the surge | the same when quiet | leaders lost |
 | --- | --- | --- | --- | --- |

@@ -75,7 +75,7 @@ be agreed across shards. So the limit only buys time to revoke the token. Dust t
 Its first draft demanded that a full shard refuse a single payment that moves 2,047 coins in, and failed against a ledger that leaves room for 4,096
 on purpose. It now tries to move in 16,376, and holds the ledger to that stated bound.
 
-One run each of `tollgate chaos --scenario hostile-client --capacity 4000 --hot-rate 20000 --seconds 15`, at a load average of about 20. The first
+One run each of `tollgate-chaos --scenario hostile-client --capacity 4000 --hot-rate 20000 --seconds 15`, at a load average of about 20. The first
 ran its nodes with `--binary`, and had the ledger's fixes and the rate limits, but none of the port's. The second ran beside a compiler at first,
 so its quiet p99 of 224 ms means nothing.
 

@@ -1,7 +1,7 @@
 # Hot coins, chains and overload
 
 The desk, admission and the client's sweep chain were all written before they had met these loads. This is what
-happened when they did. Each row is one run of `tollgate chaos --scenario NAME`, with the cluster and its clients on one
+happened when they did. Each row is one run of `tollgate-chaos --scenario NAME`, with the cluster and its clients on one
 otherwise idle 32-core virtual machine. `results/chaos/hot.jsonl` has every run's commit, flags and figures.
 
 ## First contact (d87b477, 6 s each)

@@ -4,7 +4,7 @@ At three times capacity, bystanders had a p99 of 946 ms on a Xeon with 32 cores,
 window for a congested shard, which refuses flood and bystander alike. **That was wrong.** We counted refusals where they are made, second by
 second, and that window made none.
 
-All figures are from `tollgate chaos --scenario overload` on that machine, cut short after the surge, with `--capacity` at 115,000 or 120,000 and
+All figures are from `tollgate-chaos --scenario overload` on that machine, cut short after the surge, with `--capacity` at 115,000 or 120,000 and
 12 s unless we say otherwise. Settings were alternated. The machine is noisy: at a steady load a lane was busy for 45 to 72% of the time.
 So we also made one node's lane spin for a fixed share longer, with a throw-away patch. **The runs are few, and only large differences count.**
 

@@ -9,7 +9,7 @@ The scenario sizes each node for two cores. Three such nodes hold **105,000** pa
 
 ```sh
 tollgate bench --nodes 3 --set cores=2 --coins 20000000 --rate 80000 --capacity --seconds 6 --warm-up 2
-tollgate chaos --scenario scale-out --coins 20000000 --rate 52500
+tollgate-chaos --scenario scale-out --coins 20000000 --rate 52500
 ```
 
 At half of that (bd62a44), no payment of 5.2 million failed, p99 was **65 ms**, and afterwards the busiest node had
@@ -19,7 +19,7 @@ An earlier run was cut off by our own limit of 150 s, just after it had settled.
 
 ## A thousand nodes at rest
 
-`tollgate chaos --scenario thousand --nodes N --rate 2000 --coins 200000 --seconds 0` forms the cluster, measures it at
+`tollgate-chaos --scenario thousand --nodes N --rate 2000 --coins 200000 --seconds 0` forms the cluster, measures it at
 rest, and then kills, pauses and restarts the directory's leader and up to one node in fifty, under recorded load.
 
 We expected forming to be the trouble: files, ports, threads, a thousand copies of the genesis. None of it was.
@@ -77,7 +77,7 @@ pass. The run needs several machines.
 
 ## On 63 machines (6e27d18)
 
-The same rate and coins, with 16 nodes on each two-core machine and the default routing. This is `tollgate chaos --endpoints`, with 63 of the
+The same rate and coins, with 16 nodes on each two-core machine and the default routing. This is `tollgate-chaos --endpoints`, with 63 of the
 nodes as endpoints, and not the scenario above, which stays as it is. All 1,000 were up, with a leader for every shard, at the first look.
 
 In 100 s, the machine of the directory's leader lost power, another with a member of the directory was paused for 8 s, and a node on each of

@@ -33,12 +33,8 @@ enum Command {
     Credential(credential::Command),
     Configure(operate::ConfigureArgs),
     Vouch(operate::VouchArgs),
-    Import(tollgate_bench::import::Args),
+    Import(tollgate_bulk::import::Args),
     Bench(Box<tollgate_bench::bench::Args>),
-    /// Make nodes fail under load, and check what clients saw against every promise
-    Chaos(tollgate_chaos::Args),
-    /// Judge the records that `tollgate chaos` left on one or more machines
-    Check(tollgate_chaos::check::Args),
     /// Print a script that completes these commands in your shell
     #[command(after_help = "Example, for ~/.bashrc:\n  source <(tollgate completions bash)")]
     Completions {
@@ -69,10 +65,8 @@ fn run(command: Command) -> Result<()> {
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Vouch(args) => block_on(operate::vouch(args)),
-        Command::Import(args) => block_on(tollgate_bench::import::run(args)),
+        Command::Import(args) => block_on(tollgate_bulk::import::run(args)),
         Command::Bench(args) => block_on(tollgate_bench::bench::run(*args)),
-        Command::Chaos(args) => block_on(tollgate_chaos::run(&args)),
-        Command::Check(args) => tollgate_chaos::check::run(&args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "tollgate", &mut std::io::stdout());
             Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
-use tollgate_admin::Audit;
+use tollgate_admin_api::Audit;
 use tollgate_directory::{ClusterStatus, ShardStatus};
 use tollgate_lane::Audit as Books;
 use tollgate_topology::{IdRange, NodeId};

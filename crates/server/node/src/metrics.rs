@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::{collector::Collector, registry::Registry};
-use tollgate_admin::{NodeStats, OldClaim};
+use tollgate_admin_api::{NodeStats, OldClaim};
 use tollgate_lane::{Phase, ReplicaStats};
 
 use crate::meters::Subject;

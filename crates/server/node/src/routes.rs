@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
-use tollgate_admin::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
+use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
 use tollgate_api::{ApiError, Scope, require};
 use tollgate_directory::{Alarm, ClusterStatus, Command, Credential, Refusal, Reply, Settings};
 use tollgate_lane::Phase;

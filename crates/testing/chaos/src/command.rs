@@ -1,6 +1,6 @@
-//! `tollgate chaos`
+//! `tollgate-chaos`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -32,7 +32,7 @@ pub struct Args {
     /// For the scenario `thousand`. A node takes about 60 MB of memory
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(3..))]
     pub(crate) nodes: u16,
-    /// Keep the record in this file, for `tollgate check`
+    /// Keep the record in this file, for `tollgate-chaos check`
     #[arg(long, value_name = "FILE")]
     pub(crate) record: Option<PathBuf>,
     /// Keep the cluster's folder, with the nodes' logs and data, even if there is no violation
@@ -71,6 +71,13 @@ fn scenario_names() -> PossibleValuesParser {
 fn key_and_value(text: &str) -> Result<(String, String)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.into(), value.into()))
+}
+
+/// The `tollgate` program in the same folder as `program`.
+pub fn server_binary(program: &Path) -> Result<PathBuf> {
+    let server = program.with_file_name("tollgate");
+    ensure!(server.exists(), "{} is missing: build it with `cargo build --release`", server.display());
+    Ok(server)
 }
 
 /// Fails if a promise was broken.

@@ -4,10 +4,9 @@
 //! [`Admin::is_ready`], [`Admin::own_alarms`] and [`Admin::vouch_here`] are about the node itself.
 
 mod client;
-mod reports;
 
 pub use client::{Admin, Error};
-pub use reports::{Audit, CredentialInfo, Issued, NodeStats, OldClaim, Vouch};
+pub use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, OldClaim, Vouch};
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
 };

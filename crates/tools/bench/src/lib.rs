@@ -1,4 +1,4 @@
-//! Load for a cluster, and the commands that are built on it: `bench`, `import` and `demo`.
+//! Load for a cluster, and the commands that are built on it: `bench` and `demo`.
 //!
 //! A [`Workload`] says what payments are like. A [`Stock`] is the coins to start with, all derived from a
 //! seed, and [`mint_stock`] creates them. A [`Load`] spends them to a [`Plan`], and gives a [`Tally`].
@@ -18,11 +18,8 @@
 //! ```
 
 pub mod bench;
-mod courier;
 pub mod demo;
 mod display;
-pub mod import;
-mod link;
 mod load;
 mod minting;
 mod part;
@@ -30,11 +27,11 @@ mod stock;
 mod target;
 mod workload;
 
-pub use courier::{Exchange, Observer};
 pub use indicatif::ProgressBar;
 pub use load::{Latencies, Load, Mix, NEVER_MS, Plan, Progress, Run, Second, Tally};
 pub use minting::mint_stock;
 pub use part::Part;
 pub use stock::Stock;
 pub use target::{audit_when_quiet, endpoints_of};
+pub use tollgate_bulk::{Exchange, Observer};
 pub use workload::{Counts, Extra, Workload};

@@ -26,10 +26,10 @@ use crate::record::{self, Entry};
 /// How many violations of each promise are described. All are counted.
 const EXAMPLES: u64 = 5;
 
-/// `tollgate check`
+/// `tollgate-chaos check`
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Records of one cluster, as `tollgate chaos` leaves them: one for each load machine
+    /// Records of one cluster, as `tollgate-chaos` leaves them: one for each load machine
     #[arg(required = true)]
     records: Vec<PathBuf>,
     /// Print one JSON object

@@ -62,6 +62,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<Report> {
         proxied: !scenario.is_timed && !scenario.is_large,
         settings: hurry.chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
+        binary: crate::server_binary(&std::env::current_exe()?)?,
         ..Spec::new(nodes)
     };
     if let Some(binary) = &args.binary {

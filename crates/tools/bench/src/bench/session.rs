@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tollgate_admin::Admin;
+use tollgate_bulk::bar;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{LocalCluster, Spec};
 
@@ -18,7 +19,7 @@ use super::figures::Figures;
 use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
 use super::{capacity, usage};
-use crate::display::{bar, millis, whole};
+use crate::display::{millis, whole};
 use crate::{Load, Plan, Run, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
 /// A log gets a line of progress this often.

@@ -31,8 +31,8 @@ use self::schedule::Schedule;
 use self::script::{OutOfCoins, Script};
 pub use self::tally::{Latencies, Mix, NEVER_MS, Second, Tally};
 use self::traffic::Traffic;
-use crate::courier::Courier;
 use crate::{Observer, Part, Stock, Workload};
+use tollgate_bulk::Courier;
 
 /// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
 const MOST_EARNED_COINS: u64 = 20_000_000;

@@ -11,8 +11,8 @@ use tollgate_payment::{Answer, PaymentId, Question, RejectReason, SignedPayment,
 
 use super::script::Turn;
 use super::tally::Tally;
-use crate::courier::{Courier, Purpose, Reply};
 use crate::{Stock, Workload};
+use tollgate_bulk::{Courier, Purpose, Reply};
 
 const RECENT: Duration = Duration::from_secs(1);
 

@@ -18,8 +18,8 @@ use sha2::{Digest, Sha256};
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
 use tollgate_payment::{Address, Draft, Output, Payment};
 
-use crate::display::bar;
 use crate::minting::mint_all;
+use crate::progress::bar;
 
 /// Changing it would change every coin's ID, and so make an earlier import unsafe to repeat.
 const ROWS_PER_MINT: usize = 16;

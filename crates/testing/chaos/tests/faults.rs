@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tokio::sync::Semaphore;
 use tollgate_local::{LocalCluster, Spec};
 
-const TOLLGATE: &str = env!("CARGO_BIN_EXE_tollgate");
+const CHAOS: &str = env!("CARGO_BIN_EXE_tollgate-chaos");
 const LIGHT: [&str; 4] = ["--rate", "500", "--coins", "20000"];
 
 /// A cluster under the light load keeps about two cores busy, and claims have 10 s however many share them.
@@ -30,7 +30,7 @@ macro_rules! scenarios {
         async fn $name() {
             let _room = ROOM.acquire().await;
             let name = stringify!($name).replace('_', "-");
-            report(Command::new(TOLLGATE).args(["chaos", "--scenario", &name, "--seconds", "0"]).args(LIGHT));
+            report(Command::new(CHAOS).args(["--scenario", &name, "--seconds", "0"]).args(LIGHT));
         }
     )*};
 }
@@ -44,20 +44,22 @@ scenarios! {
 #[tokio::test]
 async fn thousand_at_a_small_size() {
     let _room = ROOM.acquire().await;
-    let scenario = ["chaos", "--scenario", "thousand", "--nodes", "12", "--seconds", "0"];
-    let report = report(Command::new(TOLLGATE).args(scenario).args(LIGHT));
+    let scenario = ["--scenario", "thousand", "--nodes", "12", "--seconds", "0"];
+    let report = report(Command::new(CHAOS).args(scenario).args(LIGHT));
     assert!(report["idle_node_cpu_percent"].as_f64() > Some(0.0), "{report}");
 }
 
 #[tokio::test]
 async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
     let _room = ROOM.acquire().await;
-    let mut cluster = LocalCluster::temporary(Spec { binary: TOLLGATE.into(), ..Spec::new(3) }).unwrap();
+    let binary = tollgate_chaos::server_binary(CHAOS.as_ref()).unwrap();
+    let mut cluster = LocalCluster::temporary(Spec { binary, ..Spec::new(3) }).unwrap();
     cluster.start().await.unwrap();
     let records = ["one", "two"].map(|name| cluster.dir().join(name));
     let machines = records.clone().map(|record| {
-        let mut command = cluster.command();
-        command.args(["chaos", "--seconds", "10"]).args(LIGHT);
+        let mut command = Command::new(CHAOS);
+        command.arg("--endpoints").arg(cluster.endpoints().join(","));
+        command.args(["--seconds", "10"]).args(LIGHT);
         command.arg("--issuer").arg(cluster.issuer_path()).arg("--record").arg(record);
         tokio::task::spawn_blocking(move || report(&mut command))
     });
@@ -71,5 +73,5 @@ async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
     for machine in machines {
         accepted += machine.await.unwrap()["accepted"].as_u64().unwrap();
     }
-    assert_eq!(report(Command::new(TOLLGATE).arg("check").args(records))["accepted"], accepted);
+    assert_eq!(report(Command::new(CHAOS).arg("check").args(records))["accepted"], accepted);
 }

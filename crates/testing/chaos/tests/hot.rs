@@ -6,8 +6,8 @@ const LIGHT: [&str; 8] = ["--seconds", "0", "--capacity", "600", "--hot-rate", "
 
 /// Plays a scenario that must find no violation, and returns its report.
 fn play(scenario: &str) -> serde_json::Value {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
-    let output = command.args(["chaos", "--json", "--scenario", scenario]).args(LIGHT).output().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-chaos"));
+    let output = command.args(["--json", "--scenario", scenario]).args(LIGHT).output().unwrap();
     let (report, timeline) =
         (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{timeline}{report}");

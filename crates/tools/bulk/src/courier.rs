@@ -39,20 +39,20 @@ pub struct Exchange<'a> {
 }
 
 /// Why a question is asked. It comes back with the answer.
-pub(crate) trait Purpose {
+pub trait Purpose {
     fn is_forgery(&self) -> bool {
         false
     }
 }
 
-pub(crate) struct Reply<P> {
+pub struct Reply<P> {
     pub purpose: P,
     pub question: Question<Bytes>,
     pub answer: Answer,
     pub at: Instant,
 }
 
-pub(crate) struct Courier<P> {
+pub struct Courier<P> {
     links: Vec<Link>,
     last_link: usize,
     /// Each batch goes to the endpoint that is quickest and owes least, and not to the next in turn.

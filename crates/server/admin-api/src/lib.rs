@@ -1,4 +1,7 @@
-//! The bodies of requests and responses.
+//! The JSON bodies that a node's routes for operators take and return.
+//!
+//! The node serves these types and `tollgate-admin` reads them. They have a crate of their own so that the
+//! node does not depend on any client.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
