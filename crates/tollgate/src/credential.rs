@@ -17,7 +17,7 @@ use crate::status::print_table;
 ///
 /// Every node learns of a change within about a second.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum CredentialCommand {
     /// Make a token and print it. The cluster keeps only its hash
     Issue {
         /// Who it is for
@@ -59,9 +59,9 @@ pub enum Command {
     },
 }
 
-pub async fn run(command: Command) -> Result<()> {
+pub async fn run(command: CredentialCommand) -> Result<()> {
     match command {
-        Command::Issue { name, scope, valid_for, rate_limit, no_rate_limit, json, to } => {
+        CredentialCommand::Issue { name, scope, valid_for, rate_limit, no_rate_limit, json, to } => {
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires_unix_s = valid_for.map(|life| now.saturating_add(life).as_secs());
             let scopes = BTreeSet::from_iter(scope);
@@ -75,12 +75,12 @@ pub async fn run(command: Command) -> Result<()> {
             eprintln!("This is the token of {}. It cannot be shown again.", issued.name);
             println!("{}", issued.token);
         }
-        Command::Revoke { name, to } => {
+        CredentialCommand::Revoke { name, to } => {
             check_name(&name)?;
             connect(&to).await?.revoke(&name).await?;
             println!("{name} is revoked.");
         }
-        Command::List { json, to } => {
+        CredentialCommand::List { json, to } => {
             let credentials = connect(&to).await?.credentials().await?;
             if json {
                 return print_json(&credentials);

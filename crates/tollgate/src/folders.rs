@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_node::check_name;
-use tollgate_node::config::{Config, merge};
+use tollgate_node::config::{NodeConfig, merge};
 use tollgate_pki::{Authority, Certificate, Credentials};
 use toml::Table;
 
@@ -56,7 +56,7 @@ struct AuthorityArgs {
 }
 
 impl AuthorityArgs {
-    fn issue(&self, name: &str, config: &Config) -> Result<Credentials> {
+    fn issue(&self, name: &str, config: &NodeConfig) -> Result<Credentials> {
         let authority =
             Authority::load(&self.admin_dir).context("--admin-dir holds no certificate authority")?;
         Ok(authority.issue(name, &config.hosts(), SystemTime::now() + self.valid_for)?)
@@ -71,14 +71,14 @@ pub fn new(args: NewArgs) -> Result<()> {
     merge(&mut settings, args.settings.into_table()?);
     // By default it would start a zone of its own, and take a replica of every shard that it could.
     ensure!(settings.contains_key("zone"), "name its --zone; in a cluster without zones, that is `default`");
-    let credentials = args.authority.issue(&args.name, &Config::from_table(settings.clone())?)?;
+    let credentials = args.authority.issue(&args.name, &NodeConfig::from_table(settings.clone())?)?;
     write_node(&folder, &settings, &credentials)?;
     println!("Wrote {}. On its machine, run: tollgate node --config {NODE_SETTINGS}", folder.display());
     Ok(())
 }
 
 pub fn renew(args: RenewArgs) -> Result<()> {
-    let config = Config::load(Some(&args.folder.join(NODE_SETTINGS)), Table::new())?;
+    let config = NodeConfig::load(Some(&args.folder.join(NODE_SETTINGS)), Table::new())?;
     let name = Certificate::load(&config.certificates)?.name;
     let credentials = args.authority.issue(&name, &config)?;
     credentials.save(&config.certificates)?;

@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tollgate_admin::Scope;
-use tollgate_directory::{Credential, Genesis, Settings, Welcome};
-use tollgate_node::config::{Config, merge, parse_setting};
+use tollgate_directory::{Credential, Genesis, JoinInfo, Settings};
+use tollgate_node::config::{NodeConfig, merge, parse_setting};
 use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
 use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
 use tollgate_pki::{Authority, write_private};
@@ -68,7 +68,7 @@ pub struct Args {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Plan {
+struct ClusterPlan {
     replicas: Option<u8>,
     cluster: Settings,
     nodes: Vec<Table>,
@@ -79,13 +79,13 @@ struct Plan {
 struct Founder {
     name: String,
     settings: Table,
-    config: Config,
+    config: NodeConfig,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let admin = args.out.join(ADMIN);
     ensure!(!admin.exists(), "{} already holds a cluster; choose another --out", args.out.display());
-    let mut plan = Plan::read(&args)?;
+    let mut plan = ClusterPlan::read(&args)?;
     let founders =
         plan.nodes.iter().map(|node| Founder::new(&plan.shared, node)).collect::<Result<Vec<_>>>()?;
 
@@ -114,7 +114,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-impl Plan {
+impl ClusterPlan {
     fn read(args: &Args) -> Result<Self> {
         let mut plan = match &args.from {
             Some(path) => {
@@ -148,7 +148,7 @@ impl Founder {
         let name = name.as_ref().and_then(Value::as_str).context("each node needs a `name` or a `host`")?;
         check_name(name)?;
         ensure!(name != ADMIN, "a node cannot be called {ADMIN}");
-        let config = Config::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
+        let config = NodeConfig::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
         Ok(Self { name: name.into(), settings, config })
     }
 }
@@ -160,7 +160,7 @@ fn write_founders(
     authority: &Authority,
 ) -> Result<()> {
     let expires = SystemTime::now() + humantime::parse_duration(CERTIFICATE_LIFE)?;
-    let mut welcome = Welcome { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
+    let mut welcome = JoinInfo { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
     for (Founder { name, mut settings, config }, node) in founders.into_iter().zip(&genesis.nodes) {
         let folder = out.join(&name);
         settings.entry("seeds").or_insert_with(|| seeds(genesis, Some(&name)));

@@ -30,7 +30,7 @@ enum Command {
     Status(status::Args),
     Audit(operate::AuditArgs),
     #[command(subcommand)]
-    Credential(credential::Command),
+    Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
     Vouch(operate::VouchArgs),
     Import(tollgate_bulk::import::Args),

@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tollgate_node::config::{Config, LogFormat};
+use tollgate_node::config::{LogFormat, NodeConfig};
 use tracing_subscriber::EnvFilter;
 
 use crate::operate::{self, DrainArgs, NodeArgs};
@@ -22,7 +22,7 @@ const EXAMPLES: &str = "Examples:
 #[command(args_conflicts_with_subcommands = true, after_long_help = EXAMPLES)]
 pub struct Args {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Option<NodeCommand>,
     /// The node's settings [default: ./node.toml, if there is one]
     #[arg(long, short, env = "TOLLGATE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
@@ -34,7 +34,7 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
-enum Command {
+enum NodeCommand {
     New(Box<folders::NewArgs>),
     Renew(folders::RenewArgs),
     Drain(DrainArgs),
@@ -47,17 +47,17 @@ enum Command {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         None => serve(args),
-        Some(Command::New(args)) => folders::new(*args),
-        Some(Command::Renew(args)) => folders::renew(args),
-        Some(Command::Drain(args)) => block_on(operate::drain(args)),
-        Some(Command::Undrain(args)) => block_on(operate::undrain(args)),
-        Some(Command::Remove(args)) => block_on(operate::remove(args)),
+        Some(NodeCommand::New(args)) => folders::new(*args),
+        Some(NodeCommand::Renew(args)) => folders::renew(args),
+        Some(NodeCommand::Drain(args)) => block_on(operate::drain(args)),
+        Some(NodeCommand::Undrain(args)) => block_on(operate::undrain(args)),
+        Some(NodeCommand::Remove(args)) => block_on(operate::remove(args)),
     }
 }
 
 fn serve(args: Args) -> Result<()> {
     let path = args.config.as_deref().or(Some(Path::new("node.toml")).filter(|path| path.exists()));
-    let config = Config::load(path, args.settings.into_table()?)?;
+    let config = NodeConfig::load(path, args.settings.into_table()?)?;
     start_logging(&config)?;
     let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
     if args.supervised {
@@ -71,7 +71,7 @@ fn serve(args: Args) -> Result<()> {
     tollgate_node::run(config, move || _ = ready_file.map(std::fs::File::create))
 }
 
-fn start_logging(config: &Config) -> Result<()> {
+fn start_logging(config: &NodeConfig) -> Result<()> {
     // The log's library tells of every file that it opens, and calls the unwritten end of the last one corrupt.
     let filter = format!("raft_engine=error,{}", config.log_level);
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;

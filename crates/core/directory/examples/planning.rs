@@ -7,8 +7,8 @@
 #[path = "../tests/directory/model/mod.rs"]
 mod model;
 
-use model::{Model, Work, genesis};
-use tollgate_directory::Command;
+use model::{SimulatedCluster, WorkDone, genesis};
+use tollgate_directory::DirectoryCommand;
 use tollgate_topology::NodeId;
 
 const CASES: [[usize; 3]; 9] = [
@@ -33,15 +33,16 @@ fn main() {
 }
 
 fn resize([before, after, millions]: [usize; 3]) {
-    let mut model = Model::found(genesis(before, 3, 3).expect("enough nodes"), millions as u64 * 1_000_000);
-    model.work = Work::default();
+    let mut model =
+        SimulatedCluster::found(genesis(before, 3, 3).expect("enough nodes"), millions as u64 * 1_000_000);
+    model.work = WorkDone::default();
     let began = model.now;
     model.grow_to(after, 3);
     for node in after + 1..=before {
-        model.command(Command::Drain(NodeId(node as u32))).expect("the drain is safe");
+        model.command(DirectoryCommand::Drain(NodeId(node as u32))).expect("the drain is safe");
     }
     model.settle();
-    let (seconds, Work { copies, handovers, .. }) = ((model.now - began).as_secs(), model.work);
+    let (seconds, WorkDone { copies, handovers, .. }) = ((model.now - began).as_secs(), model.work);
     let (shards, (busiest, lane)) = (model.shards().count(), model.balance());
     let partners = model.status().nodes.iter().map(|node| node.partners).max().unwrap_or(0);
     let later = model.run(120);

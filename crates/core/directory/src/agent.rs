@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use tollgate_topology::{GroupId, NodeId, Now, Order, Route};
+use tollgate_topology::{GroupChange, GroupId, NodeId, Now, Route};
 
 use crate::{
-    Command, Envelope, Message, Origin, Outcome, Refusal, Standing, View, Vitals,
+    AddressedMessage, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, LaneReport,
+    NodeLifecycle, Origin, View,
     message::{RequestId, Stamp, Update},
     view::Fact,
     vouch::Vouching,
@@ -22,12 +23,12 @@ const MAX_COMMANDS: usize = 1024;
 
 /// What the lane must do for its agent.
 #[derive(Debug, Clone, PartialEq)]
-pub enum Event {
-    Send(Envelope),
+pub enum AgentEvent {
+    Send(AddressedMessage),
     /// For the group's replica, if it leads here.
-    Order(Order),
+    Order(GroupChange),
     /// The end of the command with this tag.
-    Outcome(u64, Outcome),
+    Outcome(u64, CommandOutcome),
     /// An operator vouches for this start of the node, for this long.
     Vouch(Duration),
     /// News of a group, maybe the directory: for the validator's map, and for a replica that it has removed.
@@ -48,17 +49,17 @@ pub struct Agent {
     redirected: bool,
     reported_at: Now,
     report_at: Now,
-    commands: BTreeMap<u64, Pending>,
+    commands: BTreeMap<u64, PendingCommand>,
     vouches: BTreeMap<u64, Vouching>,
     /// If so, the lane takes no vouch, and whoever gives one is told that.
     pub has_torn_write: bool,
     next_number: u64,
-    events: Vec<Event>,
+    events: Vec<AgentEvent>,
 }
 
-struct Pending {
+struct PendingCommand {
     tag: u64,
-    command: Command,
+    command: DirectoryCommand,
     send_at: Now,
     deadline: Now,
 }
@@ -91,47 +92,55 @@ impl Agent {
         self.report_at = self.report_at.min(self.reported_at + REPORT_GAP);
     }
 
-    /// Ends in one [`Event::Outcome`]. The command takes effect at most once, however often it is resent.
-    pub fn command(&mut self, now: Now, tag: u64, command: Command) {
+    /// Ends in one [`AgentEvent::Outcome`]. The command takes effect at most once, however often it is resent.
+    pub fn command(&mut self, now: Now, tag: u64, command: DirectoryCommand) {
         if self.commands.len() + self.vouches.len() == MAX_COMMANDS {
-            return self.events.push(Event::Outcome(tag, Err(Refusal::Unavailable)));
+            return self.events.push(AgentEvent::Outcome(tag, Err(CommandError::Unavailable)));
         }
         self.next_number += 1;
-        if let Command::Vouch { node, seconds } = command {
+        if let DirectoryCommand::Vouch { node, seconds } = command {
             let id = RequestId { origin: self.origin, number: self.next_number };
-            let all = self.view.nodes.iter().filter(|it| !it.standing.is_retired()).map(|it| it.id);
+            let all = self.view.nodes.iter().filter(|it| !it.lifecycle.is_retired()).map(|it| it.id);
             let nodes = node.map_or_else(|| all.collect(), |node| vec![node]);
             self.vouches.insert(id.number, Vouching::new(now, id, tag, nodes, seconds));
             return;
         }
-        self.commands
-            .insert(self.next_number, Pending { tag, command, send_at: now, deadline: now + COMMAND_WITHIN });
+        self.commands.insert(
+            self.next_number,
+            PendingCommand { tag, command, send_at: now, deadline: now + COMMAND_WITHIN },
+        );
     }
 
-    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+    pub fn receive(&mut self, now: Now, from: NodeId, message: DirectoryMessage) {
         match message {
-            Message::Report { origin, .. } | Message::Request { id: RequestId { origin, .. }, .. } => {
-                self.events.push(Event::Send((
+            DirectoryMessage::Report { origin, .. }
+            | DirectoryMessage::Request { id: RequestId { origin, .. }, .. } => {
+                self.events.push(AgentEvent::Send((
                     from,
                     origin.lane,
-                    Message::Redirect(self.view.directory.clone()),
+                    DirectoryMessage::Redirect(self.view.directory.clone()),
                 )));
             }
-            Message::Update(update) if update.to == self.origin.incarnation => self.update(now, from, update),
-            Message::Outcome(id, outcome) if id.origin == self.origin => {
-                let pending = self.commands.remove(&id.number);
-                self.events.extend(pending.map(|pending| Event::Outcome(pending.tag, outcome)));
+            DirectoryMessage::Update(update) if update.to == self.origin.incarnation => {
+                self.update(now, from, update)
             }
-            Message::Order(order) => self.events.push(Event::Order(order)),
-            Message::Redirect(route) => self.follow(&route),
-            Message::Vouch { id, to, seconds } => {
+            DirectoryMessage::Outcome(id, outcome) if id.origin == self.origin => {
+                let pending = self.commands.remove(&id.number);
+                self.events.extend(pending.map(|pending| AgentEvent::Outcome(pending.tag, outcome)));
+            }
+            DirectoryMessage::Order(order) => self.events.push(AgentEvent::Order(order)),
+            DirectoryMessage::Redirect(route) => self.follow(&route),
+            DirectoryMessage::Vouch { id, to, seconds } => {
                 let has_torn_write = self.has_torn_write;
                 let is_taken = to == Some(self.origin.incarnation) && !has_torn_write;
-                self.events.extend(is_taken.then_some(Event::Vouch(Duration::from_secs(seconds.into()))));
-                let reply = Message::VouchReply { id, from: self.origin, is_taken, has_torn_write };
-                self.events.push(Event::Send((from, id.origin.lane, reply)));
+                self.events
+                    .extend(is_taken.then_some(AgentEvent::Vouch(Duration::from_secs(seconds.into()))));
+                let reply = DirectoryMessage::VouchReply { id, from: self.origin, is_taken, has_torn_write };
+                self.events.push(AgentEvent::Send((from, id.origin.lane, reply)));
             }
-            Message::VouchReply { id, from, is_taken, has_torn_write } if id.origin == self.origin => {
+            DirectoryMessage::VouchReply { id, from, is_taken, has_torn_write }
+                if id.origin == self.origin =>
+            {
                 if let Some(vouching) = self.vouches.get_mut(&id.number) {
                     if has_torn_write {
                         vouching.leave_out(from.node)
@@ -140,25 +149,27 @@ impl Agent {
                     }
                 }
             }
-            Message::Update(_) | Message::Outcome(..) | Message::VouchReply { .. } => {}
+            DirectoryMessage::Update(_)
+            | DirectoryMessage::Outcome(..)
+            | DirectoryMessage::VouchReply { .. } => {}
         }
     }
 
     /// Sends what is due. It calls `vitals` only if a report is.
-    pub fn tick(&mut self, now: Now, vitals: impl FnOnce() -> Vitals) {
+    pub fn tick(&mut self, now: Now, lane_report: impl FnOnce() -> LaneReport) {
         if now >= self.report_at {
-            self.report(now, vitals());
+            self.report(now, lane_report());
         }
         self.vouches.retain(|_, vouching| vouching.tick(now, &mut self.events));
         for (_, pending) in self.commands.extract_if(.., |_, pending| now >= pending.deadline) {
-            self.events.push(Event::Outcome(pending.tag, Err(Refusal::Unavailable)));
+            self.events.push(AgentEvent::Outcome(pending.tag, Err(CommandError::Unavailable)));
         }
         for (&number, pending) in self.commands.iter_mut().filter(|(_, pending)| now >= pending.send_at) {
             pending.send_at = now + RESEND_EVERY;
             let Some(stamp) = self.stamp else { continue };
             let id = RequestId { origin: self.origin, number };
-            let request = Message::Request { id, stamp, command: pending.command.clone() };
-            self.events.push(Event::Send((self.leader, GroupId::DIRECTORY.lane_key(), request)));
+            let request = DirectoryMessage::Request { id, stamp, command: pending.command.clone() };
+            self.events.push(AgentEvent::Send((self.leader, GroupId::DIRECTORY.lane_key(), request)));
         }
     }
 
@@ -168,33 +179,37 @@ impl Agent {
         self.commands.values().map(|pending| pending.send_at).chain(vouches).fold(self.report_at, Now::min)
     }
 
-    pub fn take_events(&mut self) -> Vec<Event> {
+    pub fn take_events(&mut self) -> Vec<AgentEvent> {
         mem::take(&mut self.events)
     }
 
-    fn report(&mut self, now: Now, vitals: Vitals) {
-        let local = vitals.replicas.iter().find(|replica| replica.route.group == GroupId::DIRECTORY);
+    fn report(&mut self, now: Now, lane_report: LaneReport) {
+        let local = lane_report.replicas.iter().find(|replica| replica.route.group == GroupId::DIRECTORY);
         if let Some(replica) = local {
             self.follow(&replica.route);
         }
         let overdue = self.unanswered > 0 && now >= self.reported_at + ANSWER_WITHIN;
         if !mem::take(&mut self.redirected) && overdue {
-            self.leader = self.next_guess(&vitals);
+            self.leader = self.next_guess(&lane_report);
         }
         self.unanswered += 1;
         (self.reported_at, self.report_at) = (now, now + ANSWER_WITHIN);
-        let report =
-            Message::Report { origin: self.origin, stamp: self.stamp, since: self.view.version, vitals };
-        self.events.push(Event::Send((self.leader, GroupId::DIRECTORY.lane_key(), report)));
+        let report = DirectoryMessage::Report {
+            origin: self.origin,
+            stamp: self.stamp,
+            since: self.view.version,
+            lane_report,
+        };
+        self.events.push(AgentEvent::Send((self.leader, GroupId::DIRECTORY.lane_key(), report)));
     }
 
     /// The directory's members in turn, and after each round one other node, in case they have all moved.
-    fn next_guess(&self, vitals: &Vitals) -> NodeId {
+    fn next_guess(&self, lane_report: &LaneReport) -> NodeId {
         let members: Vec<NodeId> = self.view.directory.membership.nodes().collect();
         let (round, turn) = (self.unanswered / (members.len() + 1), self.unanswered % (members.len() + 1));
         members.get(turn).copied().unwrap_or_else(|| {
-            let active = self.view.nodes.iter().filter(|node| node.standing == Standing::Active);
-            let newcomers = self.view.newcomers(vitals.replicas.iter().map(|replica| &replica.route));
+            let active = self.view.nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Active);
+            let newcomers = self.view.newcomers(lane_report.replicas.iter().map(|replica| &replica.route));
             let others = active.map(|node| node.id).chain(newcomers);
             let others: Vec<NodeId> = others.filter(|id| !members.contains(id)).collect();
             let pick = (self.origin.node.0 as usize + round).checked_rem(others.len());
@@ -207,7 +222,7 @@ impl Agent {
         if route.group != GroupId::DIRECTORY || !self.view.directory.merge(route) {
             return;
         }
-        self.events.extend([Event::Route(self.view.directory.clone()), Event::ViewChanged]);
+        self.events.extend([AgentEvent::Route(self.view.directory.clone()), AgentEvent::ViewChanged]);
         if let Some(leader) = self.view.directory.serving_node() {
             (self.leader, self.redirected) = (leader, true);
             self.hurry();
@@ -227,11 +242,11 @@ impl Agent {
             self.view.version = update.version;
             for fact in update.facts {
                 if let Fact::Route(route) = &fact {
-                    self.events.push(Event::Route(route.clone()));
+                    self.events.push(AgentEvent::Route(route.clone()));
                 }
                 self.view.learn(fact);
             }
-            self.events.push(Event::ViewChanged);
+            self.events.push(AgentEvent::ViewChanged);
         }
     }
 }

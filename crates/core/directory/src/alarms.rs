@@ -4,12 +4,12 @@ use tollgate_topology::{GroupId, NodeId};
 
 use crate::{
     Alarm, AlarmKind, NodeState, NodeStatus, ReplicaState,
-    cluster::{Cluster, Group},
+    cluster::{ClusterModel, GroupInfo},
     watch::DOWN_AFTER,
 };
 
 /// The gravest first, and for each group only its gravest.
-pub(crate) fn alarms(cluster: &Cluster, nodes: &[NodeStatus]) -> Vec<Alarm> {
+pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
     let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).collect();
     alarms.sort_by_key(|alarm| alarm.kind);
@@ -41,7 +41,7 @@ fn of_node(node: &NodeStatus) -> Option<Alarm> {
     Some(Alarm { kind, node: Some(node.id), group: None, message })
 }
 
-fn of_group(cluster: &Cluster, group: &Group) -> Option<Alarm> {
+fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
     let id = group.route.group;
     let alarm = |kind, node, trouble: String| {
         let subject = if id == GroupId::DIRECTORY { "the directory".into() } else { format!("shard {id}") };

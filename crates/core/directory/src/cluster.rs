@@ -8,8 +8,8 @@ use std::{
 use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use crate::{
-    Memory, Node, ReplicaReport, ReplicaState, Settings, Standing, Traffic, View,
-    watch::{Heard, Heat, Watch, width},
+    MemoryUsage, NodeLifecycle, NodeRecord, ReplicaReport, ReplicaState, Settings, Traffic, View,
+    watch::{ClusterMonitor, LastReport, RelativeLoad, width},
 };
 
 /// A value for every node. Their IDs count from 1 without gaps.
@@ -30,24 +30,24 @@ impl<T> IndexMut<NodeId> for PerNode<T> {
     }
 }
 
-pub(crate) struct Cluster<'a> {
+pub(crate) struct ClusterModel<'a> {
     pub settings: Settings,
-    pub hosts: Hosts<'a>,
+    pub hosts: ShardHosts<'a>,
     /// The shards in ID order, then the directory.
-    pub groups: Vec<Group<'a>>,
+    pub groups: Vec<GroupInfo<'a>>,
 }
 
-pub(crate) struct Hosts<'a> {
-    all: PerNode<Host<'a>>,
+pub(crate) struct ShardHosts<'a> {
+    all: PerNode<ShardHost<'a>>,
     pub replication: usize,
     /// The most replicas of one group that a zone may hold: one, unless there are too few zones. A zone counts
     /// until its last node is removed, so losing one does not crowd its replicas into the others.
     pub per_zone: usize,
 }
 
-pub(crate) struct Host<'a> {
+pub(crate) struct ShardHost<'a> {
     pub id: NodeId,
-    pub node: &'a Node,
+    pub node: &'a NodeRecord,
     pub zone: usize,
     /// Replicas belong on it, even while it is briefly down.
     pub wanted: bool,
@@ -58,10 +58,10 @@ pub(crate) struct Host<'a> {
     /// Lately much slower than the others. Wide payments would nearly all wait for it, if it led.
     pub slow: bool,
     /// None unless it is up.
-    pub heard: Option<&'a Heard>,
+    pub heard: Option<&'a LastReport>,
 }
 
-pub(crate) struct Group<'a> {
+pub(crate) struct GroupInfo<'a> {
     pub route: &'a Route,
     pub leader: Option<NodeId>,
     /// No leader has reported for a while, or ever.
@@ -74,27 +74,27 @@ pub(crate) struct Group<'a> {
     pub weight: u64,
 }
 
-impl<'a> Cluster<'a> {
-    pub fn new(now: Now, view: &'a View, replication: u8, watch: &'a Watch) -> Self {
-        let mut hosts = Hosts::new(&view.nodes, replication.into());
+impl<'a> ClusterModel<'a> {
+    pub fn new(now: Now, view: &'a View, replication: u8, watch: &'a ClusterMonitor) -> Self {
+        let mut hosts = ShardHosts::new(&view.nodes, replication.into());
         for host in &mut hosts.all.0 {
             host.heard = watch.heard(now, host.id);
             host.steady = watch.is_steady(now, host.id);
             host.slow = watch.is_slow(now, host.id);
-            host.lost = match host.node.standing {
-                Standing::Active => false,
-                Standing::Draining => watch.is_overdue(now, host.id, view),
-                Standing::GivenUp => !host.is_up(),
-                Standing::Replaced | Standing::Removed => true,
+            host.lost = match host.node.lifecycle {
+                NodeLifecycle::Active => false,
+                NodeLifecycle::Draining => watch.is_overdue(now, host.id, view),
+                NodeLifecycle::GivenUp => !host.is_up(),
+                NodeLifecycle::Replaced | NodeLifecycle::Removed => true,
             };
         }
         let group = |route: &'a Route| {
             let figures = watch.figures(route.group);
-            let heat = figures.map_or(Heat::NORMAL, |figures| figures.heat).value;
+            let heat = figures.map_or(RelativeLoad::NORMAL, |figures| figures.heat).value;
             let weight =
                 if route.group == GroupId::DIRECTORY { 0.0 } else { width(route.range) as f64 * heat };
             let leader = figures.and_then(|figures| figures.leader(now, route));
-            Group {
+            GroupInfo {
                 route,
                 leader,
                 leaderless: !figures.is_some_and(|figures| figures.is_fresh(now)),
@@ -107,7 +107,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// What each node carries now: its groups' weights, twice where it leads.
-    pub fn loads(&self, weigh: impl Fn(&Group) -> u64) -> PerNode<u64> {
+    pub fn loads(&self, weigh: impl Fn(&GroupInfo) -> u64) -> PerNode<u64> {
         let mut loads = self.hosts.each(0);
         for group in &self.groups {
             group.voters().chain(group.leader).for_each(|node| loads[node] += weigh(group));
@@ -121,21 +121,21 @@ impl<'a> Cluster<'a> {
         total * (self.hosts.replication as u64 + 1) / self.hosts.wanted().count().max(1) as u64
     }
 
-    pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = &Group<'a>> {
+    pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = &GroupInfo<'a>> {
         self.groups.iter().filter(move |group| group.route.membership.on(node).is_some())
     }
 
     /// The state of one replica, if its node is up and has reported it.
-    pub fn state(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaState> {
+    pub fn state(&self, group: &GroupInfo, node: NodeId) -> Option<&'a ReplicaState> {
         Some(&self.hosts[node].heard?.replica(group.route.group)?.state)
     }
 
-    pub fn is_serving(&self, group: &Group, node: NodeId) -> bool {
+    pub fn is_serving(&self, group: &GroupInfo, node: NodeId) -> bool {
         matches!(self.state(group, node), Some(ReplicaState::Leading | ReplicaState::Following { .. }))
     }
 
     /// A new leader answers nothing until it has applied its whole log, so it must not have far to go.
-    pub fn may_lead(&self, group: &Group, node: NodeId) -> bool {
+    pub fn may_lead(&self, group: &GroupInfo, node: NodeId) -> bool {
         const CLOSE_BEHIND: u64 = 64;
         let is_close = matches!(
             self.state(group, node),
@@ -145,29 +145,39 @@ impl<'a> Cluster<'a> {
     }
 }
 
-impl<'a> Hosts<'a> {
+impl<'a> ShardHosts<'a> {
     /// As they are before any has been heard from.
-    pub fn new(nodes: &'a [Node], replication: usize) -> Self {
+    pub fn new(nodes: &'a [NodeRecord], replication: usize) -> Self {
         let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
-        let host = |node: &'a Node| {
+        let host = |node: &'a NodeRecord| {
             let unused = zones.len();
             let zone = *zones.entry(&node.profile.zone).or_insert(unused);
-            let wanted = node.standing == Standing::Active && node.profile.role.hosts_shards();
-            Host { id: node.id, node, zone, wanted, lost: false, steady: false, slow: false, heard: None }
+            let wanted = node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards();
+            ShardHost {
+                id: node.id,
+                node,
+                zone,
+                wanted,
+                lost: false,
+                steady: false,
+                slow: false,
+                heard: None,
+            }
         };
         let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };
-        let counts = |host: &Host| host.node.profile.role.hosts_shards() && !host.node.standing.is_retired();
+        let counts =
+            |host: &ShardHost| host.node.profile.role.hosts_shards() && !host.node.lifecycle.is_retired();
         while hosts.per_zone < replication && hosts.seats(counts) < replication {
             hosts.per_zone += 1;
         }
         hosts
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Host<'a>> {
+    pub fn iter(&self) -> impl Iterator<Item = &ShardHost<'a>> {
         self.all.0.iter()
     }
 
-    pub fn wanted(&self) -> impl Iterator<Item = &Host<'a>> {
+    pub fn wanted(&self) -> impl Iterator<Item = &ShardHost<'a>> {
         self.iter().filter(|host| host.wanted)
     }
 
@@ -176,7 +186,7 @@ impl<'a> Hosts<'a> {
     }
 
     /// The most replicas of one group that the chosen hosts could hold between them.
-    pub fn seats(&self, chosen: impl Fn(&Host) -> bool) -> usize {
+    pub fn seats(&self, chosen: impl Fn(&ShardHost) -> bool) -> usize {
         let mut sizes: BTreeMap<usize, usize> = BTreeMap::new();
         self.iter().filter(|host| chosen(host)).for_each(|host| *sizes.entry(host.zone).or_default() += 1);
         sizes.values().map(|&size| size.min(self.per_zone)).sum()
@@ -190,20 +200,20 @@ impl<'a> Hosts<'a> {
     }
 }
 
-impl<'a> Index<NodeId> for Hosts<'a> {
-    type Output = Host<'a>;
+impl<'a> Index<NodeId> for ShardHosts<'a> {
+    type Output = ShardHost<'a>;
 
-    fn index(&self, node: NodeId) -> &Host<'a> {
+    fn index(&self, node: NodeId) -> &ShardHost<'a> {
         &self.all[node]
     }
 }
 
-impl Host<'_> {
+impl ShardHost<'_> {
     pub fn is_up(&self) -> bool {
         self.heard.is_some()
     }
 
-    pub fn memory(&self) -> Memory {
+    pub fn memory(&self) -> MemoryUsage {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
     }
 
@@ -216,7 +226,7 @@ impl Host<'_> {
     }
 }
 
-impl Group<'_> {
+impl GroupInfo<'_> {
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.route.membership.voters().map(|replica| replica.node)
     }

@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::{ClusterStatus, Credential, Genesis, Profile, Settings, View};
+use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Command {
-    /// Admits a node under a new ID, in place of any that had its peer address. Answered by [`Reply::Joined`].
+pub enum DirectoryCommand {
+    /// Admits a node under a new ID, in place of any that had its peer address. Answered by [`CommandReply::Joined`].
     Join {
-        profile: Profile,
+        profile: NodeProfile,
         /// Random, and the same for every try, so that they all get the same ID.
         token: u64,
     },
@@ -20,7 +20,7 @@ pub enum Command {
     Remove(NodeId),
     /// Lets the replicas of one node, or of all, trust their disks for this long. A disk that was in fact rolled
     /// back can then lose payments. It covers only the processes that are running now, and needs no directory.
-    /// Answered by [`Reply::Vouched`].
+    /// Answered by [`CommandReply::Vouched`].
     Vouch {
         node: Option<NodeId>,
         seconds: u32,
@@ -29,16 +29,16 @@ pub enum Command {
     /// Revokes the credential with this name.
     Revoke(String),
     Configure(Settings),
-    /// Answered by [`Reply::Status`].
+    /// Answered by [`CommandReply::Status`].
     Status,
 }
 
-pub type Outcome = Result<Reply, Refusal>;
+pub type CommandOutcome = Result<CommandReply, CommandError>;
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Reply {
+pub enum CommandReply {
     Done,
-    Joined(Box<Welcome>),
+    Joined(Box<JoinInfo>),
     Status(Box<ClusterStatus>),
     /// The nodes that have taken the vouch. There is at least one.
     Vouched(Vec<NodeId>),
@@ -46,14 +46,14 @@ pub enum Reply {
 
 /// All that a new node needs to start.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Welcome {
+pub struct JoinInfo {
     pub node: NodeId,
     pub genesis: Genesis,
     pub view: View,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
-pub enum Refusal {
+pub enum CommandError {
     /// The only one worth a retry.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,

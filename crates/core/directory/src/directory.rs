@@ -9,19 +9,20 @@ use std::{
     time::Duration,
 };
 
-use tollgate_multiraft::Machine;
+use tollgate_multiraft::StateMachine;
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now, Route};
 
 use crate::{
-    Command, Envelope, Genesis, Message, Origin, Reply, View, Vitals, Welcome,
-    cluster::Cluster,
+    AddressedMessage, CommandReply, DirectoryCommand, DirectoryMessage, Genesis, JoinInfo, LaneReport,
+    Origin, View,
+    cluster::ClusterModel,
     decide,
     message::{RequestId, Stamp, Update},
     planner::Planner,
-    state::{Entry, Receipt, State},
+    state::{DirectoryEntry, DirectoryState, Receipt},
     survey::survey,
     view::Fact,
-    watch::Watch,
+    watch::ClusterMonitor,
 };
 
 const TICK_EVERY: Duration = Duration::from_millis(250);
@@ -34,23 +35,23 @@ const MAX_REQUESTS: usize = 1024;
 pub struct Directory {
     genesis: Genesis,
     incarnation: Incarnation,
-    state: State,
-    leader: Option<Leader>,
+    state: DirectoryState,
+    leader: Option<DirectoryLeader>,
     /// What is left of the capture under way.
     capture: VecDeque<u8>,
     /// The pieces of a capture so far, until they are whole.
     restoring: Vec<u8>,
-    outbox: Vec<Envelope>,
+    outbox: Vec<AddressedMessage>,
 }
 
-struct Leader {
-    watch: Watch,
+struct DirectoryLeader {
+    watch: ClusterMonitor,
     planner: Planner,
     /// Routes that the log has yet to hear of.
     news: BTreeMap<GroupId, Route>,
     /// Those yet to be answered. The first may be in the log.
-    requests: VecDeque<(RequestId, Command)>,
-    proposal: Option<Entry>,
+    requests: VecDeque<(RequestId, DirectoryCommand)>,
+    proposal: Option<DirectoryEntry>,
     awaiting_apply: bool,
     tick_at: Now,
 }
@@ -59,7 +60,7 @@ impl Directory {
     /// The state before the first entry; also the blank into which a capture is restored.
     pub fn new(genesis: &Genesis, incarnation: Incarnation) -> Self {
         let (capture, restoring, outbox) = Default::default();
-        let state = State::new(genesis.view());
+        let state = DirectoryState::new(genesis.view());
         Self { genesis: genesis.clone(), incarnation, state, leader: None, capture, restoring, outbox }
     }
 
@@ -71,14 +72,16 @@ impl Directory {
         self.leader.is_some()
     }
 
-    /// Takes a message that [`Message::is_for_leader`]. Ignored unless it leads.
-    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+    /// Takes a message that [`DirectoryMessage::is_for_leader`]. Ignored unless it leads.
+    pub fn receive(&mut self, now: Now, from: NodeId, message: DirectoryMessage) {
         match message {
-            Message::Report { origin, stamp, since, vitals } if self.is_sound(from, &origin) => {
+            DirectoryMessage::Report { origin, stamp, since, lane_report }
+                if self.is_sound(from, &origin) =>
+            {
                 let fresh = stamp.is_some_and(|stamp| self.is_fresh(now, stamp));
-                self.report(now, origin, since, fresh.then_some(vitals));
+                self.report(now, origin, since, fresh.then_some(lane_report));
             }
-            Message::Request { id, stamp, command }
+            DirectoryMessage::Request { id, stamp, command }
                 if self.is_sound(from, &id.origin) && self.is_fresh(now, stamp) =>
             {
                 self.request(now, id, command);
@@ -95,15 +98,16 @@ impl Directory {
         leader.tick_at = now + TICK_EVERY + TICK_PER_GROUP * view.shards.routes().len() as u32;
         leader.watch.tick(now, view);
         if leader.watch.is_warm(now, view) {
-            let cluster = Cluster::new(now, view, self.genesis.replication, &leader.watch);
+            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.watch);
             for (node, order) in leader.planner.plan(now, &cluster) {
                 tracing::debug!(group = %order.group, step = ?order.step, "ordering");
-                self.outbox.push((node, order.group.lane_key(), Message::Order(order)));
+                self.outbox.push((node, order.group.lane_key(), DirectoryMessage::Order(order)));
             }
         }
         if leader.is_free() {
-            let facts = decide::standings(now, view, &leader.watch);
-            leader.proposal = (!facts.is_empty()).then(|| Entry { facts, ..Entry::default() });
+            let facts = decide::lifecycles(now, view, &leader.watch);
+            leader.proposal =
+                (!facts.is_empty()).then(|| DirectoryEntry { facts, ..DirectoryEntry::default() });
         }
         self.propose(now);
     }
@@ -113,7 +117,7 @@ impl Directory {
         self.leader.as_ref().map(|leader| leader.tick_at)
     }
 
-    pub fn take_messages(&mut self) -> Vec<Envelope> {
+    pub fn take_messages(&mut self) -> Vec<AddressedMessage> {
         mem::take(&mut self.outbox)
     }
 
@@ -125,7 +129,7 @@ impl Directory {
         stamp.leader == self.incarnation && millis(now).saturating_sub(stamp.at_ms) < FRESH_FOR_MS
     }
 
-    fn report(&mut self, now: Now, origin: Origin, since: u64, vitals: Option<Vitals>) {
+    fn report(&mut self, now: Now, origin: Origin, since: u64, lane_report: Option<LaneReport>) {
         let Some(leader) = &mut self.leader else { return };
         let (facts, version) = self.state.facts_since(since);
         let update = Update {
@@ -134,23 +138,27 @@ impl Directory {
             facts,
             since,
             version,
-            report_again: vitals.is_none() || version < self.state.view.version,
+            report_again: lane_report.is_none() || version < self.state.view.version,
         };
-        self.outbox.push((origin.node, origin.lane, Message::Update(update)));
-        if let Some(vitals) = vitals {
-            vitals.replicas.iter().for_each(|replica| leader.note_route(&replica.route, &self.state.view));
-            leader.watch.hear(now, origin, vitals);
+        self.outbox.push((origin.node, origin.lane, DirectoryMessage::Update(update)));
+        if let Some(lane_report) = lane_report {
+            lane_report
+                .replicas
+                .iter()
+                .for_each(|replica| leader.note_route(&replica.route, &self.state.view));
+            leader.watch.hear(now, origin, lane_report);
         }
     }
 
-    fn request(&mut self, now: Now, id: RequestId, command: Command) {
+    fn request(&mut self, now: Now, id: RequestId, command: DirectoryCommand) {
         let Some(leader) = &mut self.leader else { return };
-        if command == Command::Status {
+        if command == DirectoryCommand::Status {
             // Until then it would call healthy nodes down. The agent asks again.
             if leader.watch.is_warm(now, &self.state.view) {
-                let cluster = Cluster::new(now, &self.state.view, self.genesis.replication, &leader.watch);
+                let cluster =
+                    ClusterModel::new(now, &self.state.view, self.genesis.replication, &leader.watch);
                 let status = survey(now, &cluster, &leader.watch, &leader.planner);
-                let outcome = Message::Outcome(id, Ok(Reply::Status(Box::new(status))));
+                let outcome = DirectoryMessage::Outcome(id, Ok(CommandReply::Status(Box::new(status))));
                 self.outbox.push((id.origin.node, id.origin.lane, outcome));
             }
         } else if let Some(receipt) = self.state.receipt(&id) {
@@ -166,12 +174,12 @@ impl Directory {
     fn propose(&mut self, now: Now) {
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.is_free()) else { return };
         let view = &self.state.view;
-        let mut entry = Entry::default();
+        let mut entry = DirectoryEntry::default();
         if let Some((id, command)) = leader.requests.front().filter(|_| leader.watch.is_warm(now, view)) {
-            let cluster = Cluster::new(now, view, self.genesis.replication, &leader.watch);
+            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.watch);
             let decision = decide::command(command, &self.state, &cluster);
             let receipt = Receipt { id: *id, refusal: decision.as_ref().err().cloned() };
-            entry = Entry { receipt: Some(receipt), ..decision.unwrap_or_default() };
+            entry = DirectoryEntry { receipt: Some(receipt), ..decision.unwrap_or_default() };
         }
         entry.facts.extend(mem::take(&mut leader.news).into_values().map(Fact::Route));
         if entry.receipt.is_some() || !entry.facts.is_empty() {
@@ -184,29 +192,29 @@ impl Directory {
         let Some(leader) = &mut self.leader else { return };
         let (_, command) =
             leader.requests.pop_front().expect("a request stays queued while it is in the log");
-        if let (Command::Join { token, .. }, None) = (&command, &receipt.refusal) {
+        if let (DirectoryCommand::Join { token, .. }, None) = (&command, &receipt.refusal) {
             leader.watch.welcome(now, self.state.joined[token]);
         }
         self.answer(receipt, &command);
     }
 
-    fn answer(&mut self, Receipt { id, refusal }: Receipt, command: &Command) {
+    fn answer(&mut self, Receipt { id, refusal }: Receipt, command: &DirectoryCommand) {
         let outcome = match (refusal, command) {
             (Some(refusal), _) => Err(refusal),
-            (None, Command::Join { token, .. }) => {
+            (None, DirectoryCommand::Join { token, .. }) => {
                 let (genesis, view) = (self.genesis.clone(), self.state.view.clone());
-                Ok(Reply::Joined(Box::new(Welcome { node: self.state.joined[token], genesis, view })))
+                Ok(CommandReply::Joined(Box::new(JoinInfo { node: self.state.joined[token], genesis, view })))
             }
-            (None, _) => Ok(Reply::Done),
+            (None, _) => Ok(CommandReply::Done),
         };
-        self.outbox.push((id.origin.node, id.origin.lane, Message::Outcome(id, outcome)));
+        self.outbox.push((id.origin.node, id.origin.lane, DirectoryMessage::Outcome(id, outcome)));
     }
 }
 
-impl Leader {
+impl DirectoryLeader {
     fn new(now: Now) -> Self {
         Self {
-            watch: Watch::new(now),
+            watch: ClusterMonitor::new(now),
             planner: Planner::default(),
             news: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -229,9 +237,10 @@ impl Leader {
     }
 }
 
-impl Machine for Directory {
+impl StateMachine for Directory {
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
-        let entry: Entry = borsh::from_slice(entry).expect("the directory's log holds only its own entries");
+        let entry: DirectoryEntry =
+            borsh::from_slice(entry).expect("the directory's log holds only its own entries");
         let receipt = entry.receipt.clone();
         self.state.apply(entry);
         if let Some(leader) = self.leader.as_mut().filter(|_| ours) {
@@ -248,7 +257,7 @@ impl Machine for Directory {
     }
 
     fn lead(&mut self, now: Now, leading: bool) {
-        self.leader = leading.then(|| Leader::new(now));
+        self.leader = leading.then(|| DirectoryLeader::new(now));
     }
 
     fn has_proposal(&self) -> bool {

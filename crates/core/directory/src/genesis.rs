@@ -8,7 +8,7 @@ use thiserror::Error;
 use tollgate_payment::Ledger;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route};
 
-use crate::{Credential, Node, Profile, Settings, Standing, View, planner};
+use crate::{Credential, NodeLifecycle, NodeProfile, NodeRecord, Settings, View, planner};
 
 const SLOTS: usize = 1 << 16;
 /// Keys run in a cycle this long, which most lane counts divide, so any run of them spreads evenly over lanes.
@@ -20,7 +20,7 @@ pub struct Genesis {
     pub ledger: Ledger,
     /// Voters in each group.
     pub replication: u8,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeRecord>,
     /// Each one's `leader` campaigns first.
     pub shards: Vec<Route>,
     pub directory: Route,
@@ -48,14 +48,14 @@ impl Genesis {
     /// Numbers the nodes from 1 in the order given, and divides the IDs evenly among them.
     pub fn lay_out(
         ledger: Ledger,
-        profiles: Vec<Profile>,
+        profiles: Vec<NodeProfile>,
         replication: u8,
         credentials: Vec<Credential>,
         settings: Settings,
     ) -> Result<Self, LayoutError> {
         check(&profiles, replication, &settings)?;
-        let found = |(profile, id)| Node { id: NodeId(id), profile, standing: Standing::Active };
-        let nodes: Vec<Node> = profiles.into_iter().zip(1..).map(found).collect();
+        let found = |(profile, id)| NodeRecord { id: NodeId(id), profile, lifecycle: NodeLifecycle::Active };
+        let nodes: Vec<NodeRecord> = profiles.into_iter().zip(1..).map(found).collect();
         let seats = planner::found(&nodes, replication.into(), &settings);
         if seats.len() > SLOTS {
             return Err(LayoutError::TooManyShards(seats.len()));
@@ -93,7 +93,7 @@ impl Genesis {
     }
 }
 
-fn check(profiles: &[Profile], replication: u8, settings: &Settings) -> Result<(), LayoutError> {
+fn check(profiles: &[NodeProfile], replication: u8, settings: &Settings) -> Result<(), LayoutError> {
     if ![1, 3, 5].contains(&replication) {
         return Err(LayoutError::Replication(replication));
     }
@@ -105,7 +105,7 @@ fn check(profiles: &[Profile], replication: u8, settings: &Settings) -> Result<(
         return Err(LayoutError::NoValidator);
     }
     let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-    for Profile { name, peer_address, .. } in profiles {
+    for NodeProfile { name, peer_address, .. } in profiles {
         if !names.insert(name) {
             return Err(LayoutError::Repeated(name.clone()));
         }

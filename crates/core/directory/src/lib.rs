@@ -27,13 +27,13 @@ mod view;
 mod vouch;
 mod watch;
 
-pub use agent::{Agent, Event};
-pub use command::{Command, Outcome, Refusal, Reply, Welcome};
+pub use agent::{Agent, AgentEvent};
+pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError};
-pub use message::{Envelope, Message};
-pub use node::{Node, Profile, Role, Standing};
-pub use report::{Memory, Origin, ReplicaReport, ReplicaState, Vitals};
+pub use message::{AddressedMessage, DirectoryMessage};
+pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
+pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState};
 pub use settings::{Credential, Settings};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,

@@ -1,30 +1,30 @@
 //! What agents and the directory's leader say to each other. Any of it may be lost, copied or late.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_topology::{Incarnation, NodeId, Order, Route};
+use tollgate_topology::{GroupChange, Incarnation, NodeId, Route};
 
-use crate::{Command, Origin, Outcome, Vitals, view::Fact};
+use crate::{CommandOutcome, DirectoryCommand, LaneReport, Origin, view::Fact};
 
 /// A message, the node that it is for (which may be this one), and the lane key that it travels under.
-pub type Envelope = (NodeId, u8, Message);
+pub type AddressedMessage = (NodeId, u8, DirectoryMessage);
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Message {
+pub enum DirectoryMessage {
     /// Asks for the facts after version `since`.
     Report {
         origin: Origin,
         stamp: Option<Stamp>,
         since: u64,
-        vitals: Vitals,
+        lane_report: LaneReport,
     },
     Request {
         id: RequestId,
         stamp: Stamp,
-        command: Command,
+        command: DirectoryCommand,
     },
     Update(Update),
-    Outcome(RequestId, Outcome),
-    Order(Order),
+    Outcome(RequestId, CommandOutcome),
+    Order(GroupChange),
     /// From a node that does not lead the directory: what it knows of the group.
     Redirect(Route),
     /// From one agent to another. It has no effect unless `to` names the start that receives it.
@@ -42,7 +42,7 @@ pub enum Message {
     },
 }
 
-impl Message {
+impl DirectoryMessage {
     pub fn is_vouch(&self) -> bool {
         matches!(self, Self::Vouch { .. })
     }

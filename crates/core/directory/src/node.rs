@@ -5,15 +5,15 @@ use serde::{Deserialize, Serialize};
 use tollgate_topology::NodeId;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct Node {
+pub struct NodeRecord {
     pub id: NodeId,
-    pub profile: Profile,
-    pub standing: Standing,
+    pub profile: NodeProfile,
+    pub lifecycle: NodeLifecycle,
 }
 
 /// What an operator says about a node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct Profile {
+pub struct NodeProfile {
     /// The name in its certificate.
     pub name: String,
     /// Nodes in one zone may fail together.
@@ -22,21 +22,21 @@ pub struct Profile {
     pub peer_address: String,
     /// As clients reach it.
     pub api_address: String,
-    pub role: Role,
+    pub role: NodeRole,
 }
 
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
 #[serde(rename_all = "snake_case")]
-pub enum Role {
+pub enum NodeRole {
     #[default]
     Both,
     Validator,
     Shards,
 }
 
-impl Role {
+impl NodeRole {
     pub fn validates(self) -> bool {
         self != Self::Shards
     }
@@ -49,7 +49,7 @@ impl Role {
 /// What the directory has decided about a node. Whether it is up just now is not replicated.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum NodeLifecycle {
     Active,
     /// Its replicas move away, and it gets no new ones.
     Draining,
@@ -61,7 +61,7 @@ pub enum Standing {
     Removed,
 }
 
-impl Standing {
+impl NodeLifecycle {
     /// Whether nobody expects the node back.
     pub fn is_retired(self) -> bool {
         matches!(self, Self::Replaced | Self::Removed)

@@ -17,9 +17,9 @@ pub struct Origin {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Vitals {
+pub struct LaneReport {
     /// The whole node's.
-    pub memory: Memory,
+    pub memory: MemoryUsage,
     /// The whole node's too. Boxed, since it is large beside the other messages.
     pub traffic: Box<Traffic>,
     /// The node is handing over its leaderships, and wants no more.
@@ -31,13 +31,13 @@ pub struct Vitals {
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
-pub struct Memory {
+pub struct MemoryUsage {
     pub used_bytes: u64,
     /// Zero for no limit.
     pub limit_bytes: u64,
 }
 
-impl Memory {
+impl MemoryUsage {
     /// Whether `bytes` are within `percent` of the limit.
     pub(crate) fn allows(&self, bytes: u64, percent: u64) -> bool {
         self.limit_bytes == 0 || bytes <= self.limit_bytes / 100 * percent

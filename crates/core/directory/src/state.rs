@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::NodeId;
 
 use crate::{
-    Refusal, View,
+    CommandError, View,
     message::RequestId,
-    view::{Fact, Subject},
+    view::{Fact, FactKey},
 };
 
 /// Far more than can be decided in the few seconds during which a copy of a request is still fresh.
@@ -18,7 +18,7 @@ const RECEIPTS_KEPT: usize = 4096;
 const MAX_FACTS_PER_UPDATE: usize = 1024;
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Entry {
+pub(crate) struct DirectoryEntry {
     pub facts: Vec<Fact>,
     /// A joining node's token, and the ID that it gets.
     pub joined: Option<(u64, NodeId)>,
@@ -29,26 +29,26 @@ pub(crate) struct Entry {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub id: RequestId,
-    pub refusal: Option<Refusal>,
+    pub refusal: Option<CommandError>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct State {
+pub(crate) struct DirectoryState {
     pub view: View,
     pub joined: BTreeMap<u64, NodeId>,
     /// Each subject that has ever changed, by the version of its last change; and the other way round.
-    changes: BTreeMap<u64, Subject>,
-    changed_at: BTreeMap<Subject, u64>,
+    changes: BTreeMap<u64, FactKey>,
+    changed_at: BTreeMap<FactKey, u64>,
     receipts: VecDeque<Receipt>,
 }
 
-impl State {
+impl DirectoryState {
     pub fn new(view: View) -> Self {
         let (joined, changes, changed_at, receipts) = Default::default();
         Self { view, joined, changes, changed_at, receipts }
     }
 
-    pub fn apply(&mut self, entry: Entry) {
+    pub fn apply(&mut self, entry: DirectoryEntry) {
         for fact in entry.facts {
             self.view.version += 1;
             if let Some(earlier) = self.changed_at.insert(fact.subject(), self.view.version) {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, IdRange, NodeId};
 
-use crate::{Memory, Role, Settings, TrafficStatus};
+use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ClusterStatus {
@@ -36,7 +36,7 @@ pub struct NodeStatus {
     pub zone: String,
     pub peer_address: String,
     pub api_address: String,
-    pub role: Role,
+    pub role: NodeRole,
     pub state: NodeState,
     /// Whether it has reported in the last few seconds.
     pub up: bool,
@@ -48,7 +48,7 @@ pub struct NodeStatus {
     pub coins: u64,
     /// Its shards' requests a second, counted twice where it leads.
     pub load: u64,
-    pub memory: Memory,
+    pub memory: MemoryUsage,
     pub traffic: TrafficStatus,
 }
 

@@ -5,21 +5,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
-    ClusterStatus, MoveStatus, NodeState, NodeStatus, ReplicaState, ShardStatus, Standing, Traffic,
+    ClusterStatus, MoveStatus, NodeLifecycle, NodeState, NodeStatus, ReplicaState, ShardStatus, Traffic,
     ZoneStatus,
     alarms::alarms,
-    cluster::{Cluster, Group, Host},
+    cluster::{ClusterModel, GroupInfo, ShardHost},
     planner::Planner,
-    watch::Watch,
+    watch::ClusterMonitor,
 };
 
-pub(crate) fn survey(now: Now, cluster: &Cluster, watch: &Watch, planner: &Planner) -> ClusterStatus {
+pub(crate) fn survey(
+    now: Now,
+    cluster: &ClusterModel,
+    watch: &ClusterMonitor,
+    planner: &Planner,
+) -> ClusterStatus {
     let nodes = nodes(now, cluster, watch);
     let mut shards: Vec<ShardStatus> = cluster.groups.iter().map(|group| shard(cluster, group)).collect();
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
         settings: cluster.settings,
-        traffic: cluster.hosts.iter().map(Host::traffic).sum::<Traffic>().status(),
+        traffic: cluster.hosts.iter().map(ShardHost::traffic).sum::<Traffic>().status(),
         zones: zones(&nodes),
         directory: shards.pop().expect("the directory is the last group"),
         shards,
@@ -33,15 +38,15 @@ pub(crate) fn survey(now: Now, cluster: &Cluster, watch: &Watch, planner: &Plann
 }
 
 #[derive(Clone, Default)]
-struct Holdings {
+struct NodeTotals {
     replicas: u32,
     leaders: u32,
     coins: u64,
     partners: BTreeSet<NodeId>,
 }
 
-fn nodes(now: Now, cluster: &Cluster, watch: &Watch) -> Vec<NodeStatus> {
-    let mut holdings = cluster.hosts.each(Holdings::default());
+fn nodes(now: Now, cluster: &ClusterModel, watch: &ClusterMonitor) -> Vec<NodeStatus> {
+    let mut holdings = cluster.hosts.each(NodeTotals::default());
     for group in &cluster.groups {
         for node in group.route.membership.nodes() {
             let held = &mut holdings[node];
@@ -52,16 +57,16 @@ fn nodes(now: Now, cluster: &Cluster, watch: &Watch) -> Vec<NodeStatus> {
         }
     }
     let loads = cluster.loads(|group| group.load().into());
-    let status = |host: &Host| {
+    let status = |host: &ShardHost| {
         let (held, profile) = (&holdings[host.id], host.node.profile.clone());
-        let state = match host.node.standing {
-            Standing::Active => NodeState::Active,
-            Standing::Draining if held.replicas == 0 => NodeState::Drained,
-            Standing::Draining => NodeState::Draining,
-            Standing::GivenUp => NodeState::GivenUp,
-            Standing::Replaced | Standing::Removed if held.replicas == 0 => return None,
-            Standing::Replaced => NodeState::Replaced,
-            Standing::Removed => NodeState::Removed,
+        let state = match host.node.lifecycle {
+            NodeLifecycle::Active => NodeState::Active,
+            NodeLifecycle::Draining if held.replicas == 0 => NodeState::Drained,
+            NodeLifecycle::Draining => NodeState::Draining,
+            NodeLifecycle::GivenUp => NodeState::GivenUp,
+            NodeLifecycle::Replaced | NodeLifecycle::Removed if held.replicas == 0 => return None,
+            NodeLifecycle::Replaced => NodeState::Replaced,
+            NodeLifecycle::Removed => NodeState::Removed,
         };
         Some(NodeStatus {
             id: host.id,
@@ -97,7 +102,7 @@ fn zones(nodes: &[NodeStatus]) -> Vec<ZoneStatus> {
     zones.into_values().collect()
 }
 
-fn shard(cluster: &Cluster, group: &Group) -> ShardStatus {
+fn shard(cluster: &ClusterModel, group: &GroupInfo) -> ShardStatus {
     let lag = |node| match cluster.state(group, node) {
         Some(&ReplicaState::Following { lag }) => lag,
         _ => 0,
@@ -114,7 +119,7 @@ fn shard(cluster: &Cluster, group: &Group) -> ShardStatus {
     }
 }
 
-fn balance(cluster: &Cluster) -> f64 {
+fn balance(cluster: &ClusterModel) -> f64 {
     /// With fewer requests a second than this for each shard, chance decides which node is busiest.
     const IDLE_BELOW: usize = 10;
     let total: usize = cluster.groups.iter().map(|group| group.load() as usize).sum();
@@ -127,7 +132,7 @@ fn balance(cluster: &Cluster) -> f64 {
     }
 }
 
-fn move_under_way(cluster: &Cluster, group: &Group) -> Option<MoveStatus> {
+fn move_under_way(cluster: &ClusterModel, group: &GroupInfo) -> Option<MoveStatus> {
     let membership = &group.route.membership;
     let newest =
         membership.members.iter().max_by_key(|member| member.id.serial).filter(|_| membership.is_moving())?;

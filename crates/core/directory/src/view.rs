@@ -1,6 +1,6 @@
 //! What every lane knows of the cluster.
 //!
-//! A view is a set of [`Fact`]s, each about one [`Subject`]. The directory numbers them as they change, so a
+//! A view is a set of [`Fact`]s, each about one [`FactKey`]. The directory numbers them as they change, so a
 //! lane that says how far it has got is sent only the subjects that have changed since, each once.
 
 use std::collections::BTreeSet;
@@ -9,10 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
-use crate::{Credential, Node, Settings, Standing};
+use crate::{Credential, NodeLifecycle, NodeRecord, Settings};
 
 /// More than the other members of any group, and few enough to dial at every start.
-const BYSTANDERS: usize = 6;
+const NON_MEMBERS: usize = 6;
 
 /// A node saves its view, so that it can start while the directory is down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -20,7 +20,7 @@ pub struct View {
     /// The number of the last fact that it holds.
     pub version: u64,
     /// Every node there has ever been, in ID order.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeRecord>,
     pub shards: RangeMap,
     pub directory: Route,
     pub credentials: Vec<Credential>,
@@ -29,7 +29,7 @@ pub struct View {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
-    Node(Node),
+    Node(NodeRecord),
     Route(Route),
     /// None once it is revoked.
     Credential(String, Option<Credential>),
@@ -37,7 +37,7 @@ pub enum Fact {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Subject {
+pub(crate) enum FactKey {
     Node(NodeId),
     Route(GroupId),
     Credential(String),
@@ -45,31 +45,31 @@ pub(crate) enum Subject {
 }
 
 impl Fact {
-    pub(crate) fn subject(&self) -> Subject {
+    pub(crate) fn subject(&self) -> FactKey {
         match self {
-            Self::Node(node) => Subject::Node(node.id),
-            Self::Route(route) => Subject::Route(route.group),
-            Self::Credential(name, _) => Subject::Credential(name.clone()),
-            Self::Settings(_) => Subject::Settings,
+            Self::Node(node) => FactKey::Node(node.id),
+            Self::Route(route) => FactKey::Route(route.group),
+            Self::Credential(name, _) => FactKey::Credential(name.clone()),
+            Self::Settings(_) => FactKey::Settings,
         }
     }
 }
 
 impl View {
-    pub fn node(&self, id: NodeId) -> Option<&Node> {
+    pub fn node(&self, id: NodeId) -> Option<&NodeRecord> {
         self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|position| &self.nodes[position])
     }
 
     /// The newest node with this name, or else the one with this ID (`n7` or `7`).
-    pub fn find_node(&self, name: &str) -> Option<&Node> {
+    pub fn find_node(&self, name: &str) -> Option<&NodeRecord> {
         let named = self.nodes.iter().rfind(|node| node.profile.name == name);
         named.or_else(|| self.node(NodeId(name.trim_start_matches('n').parse().ok()?)))
     }
 
     /// The certificate names that no node may use any more.
     pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
-        let removed = self.nodes.iter().filter(|node| node.standing == Standing::Removed);
-        let last_of_its_name = |node: &&Node| self.find_node(&node.profile.name) == Some(node);
+        let removed = self.nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Removed);
+        let last_of_its_name = |node: &&NodeRecord| self.find_node(&node.profile.name) == Some(node);
         removed.filter(last_of_its_name).map(|node| node.profile.name.as_str())
     }
 
@@ -95,12 +95,13 @@ impl View {
     }
 
     /// A few other nodes that are likely to be up, spread over the cluster, and different ones for each `asker`.
-    pub fn bystanders(&self, asker: NodeId) -> Vec<NodeId> {
+    pub fn non_members(&self, asker: NodeId) -> Vec<NodeId> {
         let (before, after) = self.nodes.split_at(self.nodes.partition_point(|node| node.id <= asker));
-        let is_up = |node: &&Node| matches!(node.standing, Standing::Active | Standing::Draining);
+        let is_up =
+            |node: &&NodeRecord| matches!(node.lifecycle, NodeLifecycle::Active | NodeLifecycle::Draining);
         let others = after.iter().chain(before).filter(is_up).map(|node| node.id).filter(|&id| id != asker);
         let others: Vec<NodeId> = others.collect();
-        let count = others.len().min(BYSTANDERS);
+        let count = others.len().min(NON_MEMBERS);
         (0..count).map(|nth| others[nth * others.len() / count]).collect()
     }
 
@@ -129,12 +130,12 @@ impl View {
         }
     }
 
-    pub(crate) fn fact(&self, subject: &Subject) -> Option<Fact> {
+    pub(crate) fn fact(&self, subject: &FactKey) -> Option<Fact> {
         match subject {
-            Subject::Node(id) => self.node(*id).cloned().map(Fact::Node),
-            Subject::Route(group) => self.route(*group).cloned().map(Fact::Route),
-            Subject::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
-            Subject::Settings => Some(Fact::Settings(self.settings)),
+            FactKey::Node(id) => self.node(*id).cloned().map(Fact::Node),
+            FactKey::Route(group) => self.route(*group).cloned().map(Fact::Route),
+            FactKey::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
+            FactKey::Settings => Some(Fact::Settings(self.settings)),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tollgate_topology::{NodeId, Now};
 
-use crate::{Event, Message, Origin, Refusal, Reply, message::RequestId};
+use crate::{AgentEvent, CommandError, CommandReply, DirectoryMessage, Origin, message::RequestId};
 
 const RESEND_EVERY: Duration = Duration::from_millis(250);
 /// A node that has not taken the vouch by then is left out.
@@ -22,7 +22,7 @@ pub(crate) struct Vouching {
     /// `None` until the node has answered.
     nodes: BTreeMap<NodeId, Option<Running>>,
     /// What to say if no node takes it.
-    refusal: Refusal,
+    refusal: CommandError,
     pub send_at: Now,
     deadline: Now,
 }
@@ -41,7 +41,7 @@ impl Vouching {
             tag,
             seconds,
             nodes,
-            refusal: Refusal::NotRunning,
+            refusal: CommandError::NotRunning,
             send_at: now,
             deadline: now + ANSWER_WITHIN,
         }
@@ -61,27 +61,27 @@ impl Vouching {
     /// For a node that has a torn write.
     pub fn leave_out(&mut self, node: NodeId) {
         self.nodes.remove(&node);
-        self.refusal = Refusal::TornWrite;
+        self.refusal = CommandError::TornWrite;
     }
 
     /// Sends what is due, or the outcome. Returns whether it goes on.
-    pub fn tick(&mut self, now: Now, events: &mut Vec<Event>) -> bool {
+    pub fn tick(&mut self, now: Now, events: &mut Vec<AgentEvent>) -> bool {
         let has_taken = |running: &Option<Running>| running.as_ref().is_some_and(|it| it.lanes.is_empty());
         if now >= self.deadline || self.nodes.values().all(has_taken) {
             let nodes =
                 Vec::from_iter(self.nodes.iter().filter(|(_, it)| has_taken(it)).map(|(&node, _)| node));
             let outcome =
-                if nodes.is_empty() { Err(self.refusal.clone()) } else { Ok(Reply::Vouched(nodes)) };
-            events.push(Event::Outcome(self.tag, outcome));
+                if nodes.is_empty() { Err(self.refusal.clone()) } else { Ok(CommandReply::Vouched(nodes)) };
+            events.push(AgentEvent::Outcome(self.tag, outcome));
             return false;
         }
         if now >= self.send_at {
             self.send_at = now + RESEND_EVERY;
             for (&node, running) in &self.nodes {
                 let to = running.as_ref().map(|it| it.origin.incarnation);
-                let vouch = Message::Vouch { id: self.id, to, seconds: self.seconds };
+                let vouch = DirectoryMessage::Vouch { id: self.id, to, seconds: self.seconds };
                 let lanes = running.as_ref().map_or([0].into(), |it| it.lanes.clone());
-                events.extend(lanes.into_iter().map(|lane| Event::Send((node, lane, vouch.clone()))));
+                events.extend(lanes.into_iter().map(|lane| AgentEvent::Send((node, lane, vouch.clone()))));
             }
         }
         true

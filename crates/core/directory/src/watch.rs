@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
 
-use crate::{Memory, Node, Origin, ReplicaReport, ReplicaState, Standing, Traffic, View, Vitals};
+use crate::{
+    LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic, View,
+};
 
 /// A node that has been silent for this long is down.
 pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
@@ -26,45 +28,45 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(10);
 /// Requests a second added to both sides of a heat ratio, because so few are mostly chance.
 const LOAD_OF_CHANCE: f64 = 200.0;
 
-pub(crate) struct Watch {
+pub(crate) struct ClusterMonitor {
     began: Now,
-    nodes: BTreeMap<NodeId, Heard>,
+    nodes: BTreeMap<NodeId, LastReport>,
     /// When those nodes joined that did so under this leader.
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
     excused: BTreeMap<NodeId, Now>,
     slow_until: BTreeMap<NodeId, Now>,
-    groups: BTreeMap<GroupId, Figures>,
+    groups: BTreeMap<GroupId, GroupFigures>,
     sample_at: Now,
 }
 
-pub(crate) struct Heard {
+pub(crate) struct LastReport {
     incarnation: Incarnation,
     at: Now,
     up_since: Now,
     stopping: bool,
-    pub memory: Memory,
+    pub memory: MemoryUsage,
     pub traffic: Traffic,
     /// The replicas of each lane.
     pub lanes: Vec<Vec<ReplicaReport>>,
 }
 
 /// The last word of a group's leader.
-pub(crate) struct Figures {
+pub(crate) struct GroupFigures {
     pub report: ReplicaReport,
     leader: NodeId,
     at: Now,
-    pub heat: Heat,
+    pub heat: RelativeLoad,
 }
 
 /// A shard's lasting load, over what a range of its width would get by chance.
 #[derive(Clone, Copy)]
-pub(crate) struct Heat {
+pub(crate) struct RelativeLoad {
     pub value: f64,
     samples: [f64; HEAT_SAMPLES],
 }
 
-impl Heat {
+impl RelativeLoad {
     pub const NORMAL: Self = Self { value: 1.0, samples: [1.0; HEAT_SAMPLES] };
 
     fn sample(&mut self, ratio: f64) {
@@ -79,7 +81,7 @@ impl Heat {
     }
 }
 
-impl Figures {
+impl GroupFigures {
     pub fn is_fresh(&self, now: Now) -> bool {
         now < self.at + DOWN_AFTER
     }
@@ -90,14 +92,14 @@ impl Figures {
     }
 }
 
-impl Watch {
+impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
         let (nodes, joined, excused, slow_until, groups) = Default::default();
         Self { began: now, nodes, joined, excused, slow_until, groups, sample_at: now + SAMPLE_EVERY }
     }
 
-    pub fn hear(&mut self, now: Now, origin: Origin, vitals: Vitals) {
-        for report in vitals.replicas.iter().filter(|report| report.state == ReplicaState::Leading) {
+    pub fn hear(&mut self, now: Now, origin: Origin, lane_report: LaneReport) {
+        for report in lane_report.replicas.iter().filter(|report| report.state == ReplicaState::Leading) {
             self.hear_leader(now, origin.node, report);
         }
         let Origin { node, incarnation, lane, lanes } = origin;
@@ -106,10 +108,17 @@ impl Watch {
             .filter(|heard| heard.incarnation == incarnation && now < heard.at + DOWN_AFTER)
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), Vec::new());
-        replicas[usize::from(lane)] = vitals.replicas;
-        let Vitals { memory, traffic, stopping, .. } = vitals;
-        let heard =
-            Heard { incarnation, at: now, up_since, stopping, memory, traffic: *traffic, lanes: replicas };
+        replicas[usize::from(lane)] = lane_report.replicas;
+        let LaneReport { memory, traffic, stopping, .. } = lane_report;
+        let heard = LastReport {
+            incarnation,
+            at: now,
+            up_since,
+            stopping,
+            memory,
+            traffic: *traffic,
+            lanes: replicas,
+        };
         self.nodes.insert(node, heard);
     }
 
@@ -122,8 +131,8 @@ impl Watch {
         }) {
             return;
         }
-        let heat = nearest.map_or(Heat::NORMAL, |figures| figures.heat);
-        self.groups.insert(group, Figures { report: report.clone(), leader, at: now, heat });
+        let heat = nearest.map_or(RelativeLoad::NORMAL, |figures| figures.heat);
+        self.groups.insert(group, GroupFigures { report: report.clone(), leader, at: now, heat });
     }
 
     /// Starts a new node's grace period.
@@ -145,7 +154,7 @@ impl Watch {
     fn excuse_outages(&mut self, now: Now, view: &View) {
         let mut zones: BTreeMap<&str, (usize, Vec<NodeId>)> = BTreeMap::new();
         for node in &view.nodes {
-            if node.standing == Standing::Active && node.profile.role.hosts_shards() {
+            if node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards() {
                 let (size, down) = zones.entry(&node.profile.zone).or_default();
                 *size += 1;
                 down.extend(self.is_down(now, node.id).then_some(node.id));
@@ -177,7 +186,7 @@ impl Watch {
 
     fn sample_heat(&mut self) {
         let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
-        for Figures { report, heat, .. } in self.groups.values_mut() {
+        for GroupFigures { report, heat, .. } in self.groups.values_mut() {
             let expected = total * width(report.route.range) as f64 / width(IdRange::ALL) as f64;
             heat.sample((f64::from(report.load) + LOAD_OF_CHANCE) / (expected + LOAD_OF_CHANCE));
         }
@@ -185,12 +194,13 @@ impl Watch {
 
     /// Whether it has listened long enough to tell who is down.
     pub fn is_warm(&self, now: Now, view: &View) -> bool {
-        let has_reported = |node: &Node| self.nodes.contains_key(&node.id) || node.standing.is_retired();
+        let has_reported =
+            |node: &NodeRecord| self.nodes.contains_key(&node.id) || node.lifecycle.is_retired();
         now >= self.began + DOWN_AFTER || view.nodes.iter().all(has_reported)
     }
 
     /// What the node last said, if it is up.
-    pub fn heard(&self, now: Now, node: NodeId) -> Option<&Heard> {
+    pub fn heard(&self, now: Now, node: NodeId) -> Option<&LastReport> {
         self.nodes.get(&node).filter(|heard| now < heard.at + DOWN_AFTER)
     }
 
@@ -218,12 +228,12 @@ impl Watch {
         self.silence(now, node) >= grace && self.excused.get(&node).is_none_or(|&at| now >= at + grace)
     }
 
-    pub fn figures(&self, group: GroupId) -> Option<&Figures> {
+    pub fn figures(&self, group: GroupId) -> Option<&GroupFigures> {
         self.groups.get(&group)
     }
 }
 
-impl Heard {
+impl LastReport {
     pub fn replica(&self, group: GroupId) -> Option<&ReplicaReport> {
         let lane = &self.lanes[usize::from(group.lane_key()) % self.lanes.len()];
         lane.iter().find(|report| report.route.group == group)

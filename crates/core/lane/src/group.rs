@@ -2,10 +2,10 @@
 
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
-use tollgate_multiraft::{Machine, disk::History};
+use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_topology::Now;
 
-pub(crate) enum Group<H> {
+pub(crate) enum GroupMachine<H> {
     Shard(Box<Shard<H>>),
     Directory(Box<Directory>),
 }
@@ -13,13 +13,13 @@ pub(crate) enum Group<H> {
 macro_rules! either {
     ($group:expr, $machine:ident => $call:expr) => {
         match $group {
-            Group::Shard($machine) => $call,
-            Group::Directory($machine) => $call,
+            GroupMachine::Shard($machine) => $call,
+            GroupMachine::Directory($machine) => $call,
         }
     };
 }
 
-impl<H: History> Machine for Group<H> {
+impl<H: History> StateMachine for GroupMachine<H> {
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
         either!(self, machine => machine.apply(now, entry, ours))
     }

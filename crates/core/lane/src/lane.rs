@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tollgate_directory::{
-    Agent, Command, Directory, Event, Genesis, Memory, Origin, Outcome, Traffic, View, Vitals,
+    Agent, AgentEvent, CommandOutcome, Directory, DirectoryCommand, Genesis, LaneReport, MemoryUsage, Origin,
+    Traffic, View,
 };
-use tollgate_ledger::{Book, Reply, Request, Requester, Shard};
-use tollgate_multiraft::disk::{Corrupt, Disk, Done, History};
-use tollgate_multiraft::{Founding, Host, Status, Superseded};
-use tollgate_payment::{Answer, CoinId, Payment, PaymentId, Question};
-use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, Order, Route};
+use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState};
+use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, History};
+use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
+use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route};
 use tollgate_validator::{Dispatch, Validator};
 
-use crate::group::Group;
+use crate::group::GroupMachine;
 use crate::report::{Reporter, replica_stats};
-use crate::{Inspection, LedgerTuning, Message, ReplicaTuning, Stats, ValidatorTuning};
+use crate::{Inspection, LaneMessage, LaneStats, LedgerTuning, ReplicaTuning, ValidatorTuning};
 
 /// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
 const FULL_AT_PERCENT: u64 = 90;
@@ -24,17 +25,17 @@ const FULL_AT_PERCENT: u64 = 90;
 const FULL_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
-pub struct Config {
+pub struct LaneConfig {
     pub origin: Origin,
     /// New at every start, and for every lane.
     pub seed: u64,
     /// The time since the Unix epoch. It may be wrong.
     pub wall_clock: Duration,
-    pub tuning: Tuning,
+    pub tuning: LaneTuning,
 }
 
 #[derive(Debug, Clone, Default)]
-pub struct Tuning {
+pub struct LaneTuning {
     pub replica: ReplicaTuning,
     pub ledger: LedgerTuning,
     pub validator: ValidatorTuning,
@@ -42,15 +43,15 @@ pub struct Tuning {
 
 /// [`Lane::poll`] adds to it. The caller takes what it finds.
 #[derive(Debug, Default)]
-pub struct Output {
+pub struct LaneOutput {
     /// Some may be for another lane of this same node.
-    pub messages: Vec<(NodeId, Message)>,
-    pub answers: Vec<(u64, Answer)>,
+    pub messages: Vec<(NodeId, LaneMessage)>,
+    pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
     /// Shards whose leaders have just said that they are strained.
-    pub strained: Vec<GroupId>,
-    pub outcomes: Vec<(u64, Outcome)>,
+    pub backpressure: Vec<GroupId>,
+    pub outcomes: Vec<(u64, CommandOutcome)>,
     /// `None` if the node has no such replica, or a blank one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
     pub view_changed: bool,
@@ -61,7 +62,7 @@ pub struct Output {
 pub struct Lane<D: Disk + History> {
     me: Requester,
     lanes: u8,
-    host: Host<Group<D>, D>,
+    host: MultiRaft<GroupMachine<D>, D>,
     validator: Validator,
     agent: Agent,
     reporter: Reporter,
@@ -69,49 +70,51 @@ pub struct Lane<D: Disk + History> {
     routes: Vec<Route>,
     /// How many of them served as leaders. That begins a little after the route names one.
     leading: usize,
-    memory: Memory,
+    memory: MemoryUsage,
     traffic: Traffic,
     /// Shards with a follower that is full, and until when to believe it.
     full_elsewhere: BTreeMap<GroupId, Now>,
-    is_strained: bool,
+    has_backpressure: bool,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
     /// It has just told itself something and has yet to act on it, or a shard has work left over.
     again: bool,
-    outbox: Vec<(NodeId, Message)>,
-    strained_shards: Vec<GroupId>,
+    outbox: Vec<(NodeId, LaneMessage)>,
+    backpressured_shards: Vec<GroupId>,
     inspections: Vec<(u64, Option<Inspection>)>,
 }
 
 impl<D: Disk + History + 'static> Lane<D> {
     /// `known` is the view that the node last saved, or else the one of the genesis.
     pub fn start(
-        config: Config,
+        config: LaneConfig,
         known: &View,
         genesis: &Genesis,
         disk: D,
         now: Now,
     ) -> Result<Self, Corrupt> {
-        let Config { origin, seed, wall_clock, tuning } = config;
+        let LaneConfig { origin, seed, wall_clock, tuning } = config;
         let mut random = StdRng::seed_from_u64(seed);
-        let blank = {
+        let new_machine = {
             let (genesis, history, tuning) = (genesis.clone(), disk.clone(), tuning.ledger);
             move |group: GroupId, range: IdRange| match group {
                 GroupId::DIRECTORY => {
-                    Group::Directory(Box::new(Directory::new(&genesis, origin.incarnation)))
+                    GroupMachine::Directory(Box::new(Directory::new(&genesis, origin.incarnation)))
                 }
-                _ => Group::Shard(Box::new(Shard::new(range, history.clone(), tuning.clone()))),
+                _ => GroupMachine::Shard(Box::new(Shard::new(range, history.clone(), tuning.clone()))),
             }
         };
         let routes =
             genesis.routes_on(origin.node).filter(|it| it.group.lane_key() % origin.lanes == origin.lane);
-        let founding =
-            routes.map(|it| Founding { route: it.clone(), machine: blank(it.group, it.range) }).collect();
+        let founding = routes
+            .map(|it| FoundingGroup { route: it.clone(), machine: new_machine(it.group, it.range) })
+            .collect();
         let (start, tick) = ((origin.node, origin.incarnation), tuning.replica.tick);
-        let mut host = Host::start(now, start, tuning.replica, random.next_u64(), disk, founding, blank)?;
-        known.routes().for_each(|route| host.heed(route.group, &route.membership));
-        host.set_bystanders(known.bystanders(origin.node));
+        let mut host =
+            MultiRaft::start(now, start, tuning.replica, random.next_u64(), disk, founding, new_machine)?;
+        known.routes().for_each(|route| host.learn_membership(route.group, &route.membership));
+        host.set_non_members(known.non_members(origin.node));
         host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());
 
         let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64(), via: None };
@@ -124,41 +127,41 @@ impl<D: Disk + History + 'static> Lane<D> {
             reporter: Reporter::default(),
             routes: Vec::new(),
             leading: 0,
-            memory: Memory::default(),
+            memory: MemoryUsage::default(),
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
-            is_strained: false,
+            has_backpressure: false,
             stopping: false,
             tick,
             next_tick: now,
             again: false,
             outbox: Vec::new(),
-            strained_shards: Vec::new(),
+            backpressured_shards: Vec::new(),
             inspections: Vec::new(),
         })
     }
 
     /// Ends in exactly one answer with this tag. A payment's signatures must have been checked.
-    pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, question: Question<Payment>) {
-        self.validator.ask(now, tag, client, question);
+    pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
+        self.validator.ask(now, tag, client, client_request);
     }
 
     /// Ends in exactly one outcome with this tag.
-    pub fn command(&mut self, now: Now, tag: u64, command: Command) {
+    pub fn command(&mut self, now: Now, tag: u64, command: DirectoryCommand) {
         self.agent.command(now, tag, command);
     }
 
     /// Asks a node for its replica's books. The question or its answer may be lost, or copied.
     pub fn inspect(&mut self, tag: u64, node: NodeId, group: GroupId) {
-        self.outbox.push((node, Message::Inspect { group, asker: self.me, tag }));
+        self.outbox.push((node, LaneMessage::Inspect { group, asker: self.me, tag }));
     }
 
     /// Void unless this lane leads the group. The directory's orders take the same way.
-    pub fn order(&mut self, now: Now, order: Order) {
+    pub fn order(&mut self, now: Now, order: GroupChange) {
         self.host.order(now, order);
     }
 
-    pub fn disk_done(&mut self, now: Now, done: Done) {
+    pub fn disk_done(&mut self, now: Now, done: DiskDone) {
         self.host.disk_done(now, done);
     }
 
@@ -180,7 +183,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     /// The whole node's.
-    pub fn set_memory(&mut self, memory: Memory) {
+    pub fn set_memory(&mut self, memory: MemoryUsage) {
         self.memory = memory;
     }
 
@@ -190,38 +193,44 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     /// Whether questions wait too long for this lane. It is only passed on to validators, with replies.
-    pub fn set_strained(&mut self, is_strained: bool) {
-        self.is_strained = is_strained;
+    pub fn set_backpressure(&mut self, has_backpressure: bool) {
+        self.has_backpressure = has_backpressure;
     }
 
-    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+    pub fn receive(&mut self, now: Now, from: NodeId, message: LaneMessage) {
         match message {
-            Message::Requests { group, from: requester, requests } => {
+            LaneMessage::Requests { group, from: requester, requests } => {
                 self.take_requests(now, group, requester, requests);
             }
-            Message::Replies { to, .. } if to.node != self.me.node => self.outbox.push((to.node, message)),
-            Message::Replies { group, to, replies, is_strained } if to.validator == self.me.validator => {
-                self.strained_shards.extend(is_strained.then_some(group));
+            LaneMessage::Replies { to, .. } if to.node != self.me.node => {
+                self.outbox.push((to.node, message))
+            }
+            LaneMessage::Replies { group, to, replies, has_backpressure }
+                if to.validator == self.me.validator =>
+            {
+                self.backpressured_shards.extend(has_backpressure.then_some(group));
                 self.validator.take_replies(now, group, replies);
             }
-            Message::Probe { group, term, lane } => {
-                self.host.heed_term(group, term);
+            LaneMessage::Probe { group, term, lane } => {
+                self.host.learn_term(group, term);
                 let local = self.host.shard_covering(group.first()).and_then(|group| self.host.route(group));
                 let route = local.unwrap_or_else(|| self.distant_route(group.first()));
                 let serving = self.host.leads(route.group);
-                self.outbox.push((from, Message::Route { lane, route, serving }));
+                self.outbox.push((from, LaneMessage::Route { lane, route, serving }));
             }
             // This node's own follower is no way round a leader that this node cannot reach.
-            Message::Route { route, serving: false, .. } if from == self.me.node => {
+            LaneMessage::Route { route, serving: false, .. } if from == self.me.node => {
                 self.validator.learn(&route)
             }
-            Message::Route { route, serving, .. } => {
+            LaneMessage::Route { route, serving, .. } => {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
-            Message::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
-            Message::Replica(message) => self.host.receive(now, from, message),
-            Message::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
-                Some(Group::Directory(directory)) if message.is_for_leader() && directory.is_leading() => {
+            LaneMessage::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
+            LaneMessage::Replica(message) => self.host.receive(now, from, message),
+            LaneMessage::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
+                Some(GroupMachine::Directory(directory))
+                    if message.is_for_leader() && directory.is_leading() =>
+                {
                     directory.receive(now, from, message);
                 }
                 _ => {
@@ -230,15 +239,15 @@ impl<D: Disk + History + 'static> Lane<D> {
                     self.agent.receive(now, from, message);
                 }
             },
-            Message::Inspect { group, asker, tag } => {
+            LaneMessage::Inspect { group, asker, tag } => {
                 self.outbox
-                    .push((from, Message::Inspected { asker, tag, inspection: self.inspection(group) }));
+                    .push((from, LaneMessage::Inspected { asker, tag, inspection: self.inspection(group) }));
             }
-            Message::Inspected { asker, tag, inspection } if asker == self.me => {
+            LaneMessage::Inspected { asker, tag, inspection } if asker == self.me => {
                 self.inspections.push((tag, inspection));
             }
             // These were meant for an earlier start.
-            Message::Replies { .. } | Message::Inspected { .. } => {}
+            LaneMessage::Replies { .. } | LaneMessage::Inspected { .. } => {}
         }
     }
 
@@ -252,24 +261,24 @@ impl<D: Disk + History + 'static> Lane<D> {
         route
     }
 
-    fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<Request>) {
+    fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<ShardRequest>) {
         let taken = match self.host.machine_mut(group) {
-            Some(Group::Shard(shard)) => shard.take(now, from, requests),
+            Some(GroupMachine::Shard(shard)) => shard.take(now, from, requests),
             _ => Err(requests),
         };
         let Err(requests) = taken else { return };
         let me = self.me.node;
         let leader = self.host.route(group).and_then(|route| route.serving_node());
         if let Some(leader) = leader.filter(|&leader| from.via == Some(me) && leader != me) {
-            return self.outbox.push((leader, Message::Requests { group, from, requests }));
+            return self.outbox.push((leader, LaneMessage::Requests { group, from, requests }));
         }
         let replies =
-            requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, Reply::Elsewhere));
-        self.outbox.push(replies_to(from, group, replies.collect(), self.is_strained));
+            requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, ShardReply::Elsewhere));
+        self.outbox.push(replies_to(from, group, replies.collect(), self.has_backpressure));
     }
 
     /// Takes one turn, whose work is bounded, and adds the effects to `output`.
-    pub fn poll(&mut self, now: Now, output: &mut Output) {
+    pub fn poll(&mut self, now: Now, output: &mut LaneOutput) {
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
             self.tick(now);
@@ -285,7 +294,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.again |= self.deliver(now, output);
         let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
         self.again |= has_backlog;
-        output.strained.append(&mut self.strained_shards);
+        output.backpressure.append(&mut self.backpressured_shards);
         output.inspections.append(&mut self.inspections);
         output.superseded = self.host.superseded();
     }
@@ -293,7 +302,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// When to poll again if nothing arrives.
     pub fn deadline(&self) -> Now {
         let directory = match self.host.machine(GroupId::DIRECTORY) {
-            Some(Group::Directory(directory)) => directory.deadline(),
+            Some(GroupMachine::Directory(directory)) => directory.deadline(),
             _ => None,
         };
         let unsent = (self.again || !self.outbox.is_empty()).then_some(Now::ZERO);
@@ -303,8 +312,8 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     fn shards_mut(&mut self) -> impl Iterator<Item = &mut Shard<D>> {
         self.host.machines_mut().filter_map(|(_, machine)| match machine {
-            Group::Shard(shard) => Some(&mut **shard),
-            Group::Directory(_) => None,
+            GroupMachine::Shard(shard) => Some(&mut **shard),
+            GroupMachine::Directory(_) => None,
         })
     }
 
@@ -324,15 +333,16 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     /// A follower must apply whatever its leader accepts, so a shard is full as soon as any of its nodes is.
     fn tick_shards(&mut self, now: Now) {
-        let Memory { used_bytes, limit_bytes } = self.memory;
+        let MemoryUsage { used_bytes, limit_bytes } = self.memory;
         let full_here = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
         if full_here {
             let shards = self.routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
-            self.outbox.extend(shards.filter_map(|route| Some((route.leader?, Message::Full(route.group)))));
+            self.outbox
+                .extend(shards.filter_map(|route| Some((route.leader?, LaneMessage::Full(route.group)))));
         }
         self.full_elsewhere.retain(|_, until| now < *until);
         for (group, machine) in self.host.machines_mut() {
-            if let Group::Shard(shard) = machine {
+            if let GroupMachine::Shard(shard) = machine {
                 let full = full_here || self.full_elsewhere.contains_key(&group);
                 shard.tick(now, full).into_iter().for_each(|stale| self.validator.resolve(now, stale));
             }
@@ -350,13 +360,13 @@ impl<D: Disk + History + 'static> Lane<D> {
         let newcomers = view.newcomers(&self.routes);
         let turn = ticks(now) / stride % (view.nodes.len() + newcomers.len());
         let node = view.nodes.get(turn).map_or_else(|| newcomers[turn - view.nodes.len()], |node| node.id);
-        let probe = |group| (node, Message::Probe { group, term: 0, lane: self.me.lane });
+        let probe = |group| (node, LaneMessage::Probe { group, term: 0, lane: self.me.lane });
         self.outbox.extend(self.validator.missing(now).map(probe));
     }
 
-    fn poll_agent(&mut self, now: Now, output: &mut Output) {
+    fn poll_agent(&mut self, now: Now, output: &mut LaneOutput) {
         let Self { host, reporter, memory, traffic, stopping, .. } = self;
-        self.agent.tick(now, || Vitals {
+        self.agent.tick(now, || LaneReport {
             memory: *memory,
             traffic: Box::new(*traffic),
             stopping: *stopping,
@@ -364,57 +374,58 @@ impl<D: Disk + History + 'static> Lane<D> {
         });
         for event in self.agent.take_events() {
             match event {
-                Event::Send((to, lane_key, message)) => {
-                    self.outbox.push((to, Message::Directory { lane_key, message }))
+                AgentEvent::Send((to, lane_key, message)) => {
+                    self.outbox.push((to, LaneMessage::Directory { lane_key, message }))
                 }
-                Event::Order(order) => self.host.order(now, order),
-                Event::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
-                Event::Vouch(duration) => self.host.vouch(now, duration),
-                Event::Route(route) => {
-                    self.host.heed(route.group, &route.membership);
+                AgentEvent::Order(order) => self.host.order(now, order),
+                AgentEvent::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
+                AgentEvent::Vouch(duration) => self.host.vouch(now, duration),
+                AgentEvent::Route(route) => {
+                    self.host.learn_membership(route.group, &route.membership);
                     if route.group != GroupId::DIRECTORY {
                         self.validator.learn(&route);
                     }
                 }
-                Event::ViewChanged => {
-                    self.host.set_bystanders(self.agent.view().bystanders(self.me.node));
+                AgentEvent::ViewChanged => {
+                    self.host.set_non_members(self.agent.view().non_members(self.me.node));
                     output.view_changed = true;
                 }
             }
         }
     }
 
-    fn poll_validator(&mut self, now: Now, output: &mut Output) {
+    fn poll_validator(&mut self, now: Now, output: &mut LaneOutput) {
         self.outbox.extend(self.validator.dispatch(now).map(|(to, dispatch)| match dispatch {
             Dispatch::Requests { group, requests, detour } => {
                 let from = Requester { via: detour.then_some(to), ..self.me };
-                (to, Message::Requests { group, from, requests })
+                (to, LaneMessage::Requests { group, from, requests })
             }
-            Dispatch::Probe { group, term } => (to, Message::Probe { group, term, lane: self.me.lane }),
+            Dispatch::Probe { group, term } => (to, LaneMessage::Probe { group, term, lane: self.me.lane }),
         }));
-        output.answers.append(&mut self.validator.output.answers);
+        output.responses.append(&mut self.validator.output.responses);
         output.contested.append(&mut self.validator.output.contested);
     }
 
     fn poll_host(&mut self, now: Now) {
-        if let Some(Group::Directory(directory)) = self.host.machine_mut(GroupId::DIRECTORY) {
+        if let Some(GroupMachine::Directory(directory)) = self.host.machine_mut(GroupId::DIRECTORY) {
             directory.tick(now);
         }
-        self.outbox.extend(self.host.poll(now).map(|(to, message)| (to, Message::Replica(message))));
+        self.outbox.extend(self.host.poll(now).map(|(to, message)| (to, LaneMessage::Replica(message))));
         for (group, machine) in self.host.machines_mut() {
             match machine {
-                Group::Shard(shard) => {
+                GroupMachine::Shard(shard) => {
                     self.outbox.extend(
                         shard
                             .take_replies()
-                            .map(|(to, replies)| replies_to(to, group, replies, self.is_strained)),
+                            .map(|(to, replies)| replies_to(to, group, replies, self.has_backpressure)),
                     );
                 }
-                Group::Directory(directory) => {
+                GroupMachine::Directory(directory) => {
                     let messages = directory.take_messages().into_iter();
                     self.outbox.extend(
-                        messages
-                            .map(|(to, lane_key, message)| (to, Message::Directory { lane_key, message })),
+                        messages.map(|(to, lane_key, message)| {
+                            (to, LaneMessage::Directory { lane_key, message })
+                        }),
                     );
                 }
             }
@@ -422,7 +433,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     /// Takes in what this lane sent to itself, and passes the rest on. Returns whether it took any.
-    fn deliver(&mut self, now: Now, output: &mut Output) -> bool {
+    fn deliver(&mut self, now: Now, output: &mut LaneOutput) -> bool {
         let mut took_any = false;
         for (to, message) in std::mem::take(&mut self.outbox) {
             if to == self.me.node && message.lane_key() % self.lanes == self.me.lane {
@@ -438,32 +449,32 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// The books of this lane's replica of the shard.
     pub fn inspection(&self, group: GroupId) -> Option<Inspection> {
         let applied = self.host.statuses().find(|status| status.group == group)?.applied;
-        Some(Inspection { applied, audit: self.book(group)?.audit() })
+        Some(Inspection { applied, audit: self.state(group)?.audit() })
     }
 
-    pub fn book(&self, group: GroupId) -> Option<&Book<D>> {
-        let Group::Shard(shard) = self.host.machine(group)? else { return None };
-        Some(shard.book())
+    pub fn state(&self, group: GroupId) -> Option<&ShardState<D>> {
+        let GroupMachine::Shard(shard) = self.host.machine(group)? else { return None };
+        Some(shard.state())
     }
 
     pub fn view(&self) -> &View {
         self.agent.view()
     }
 
-    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+    pub fn statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
         self.host.statuses()
     }
 
-    pub fn stats(&self) -> Stats {
-        Stats { tasks: self.validator.tasks(), replicas: replica_stats(&self.host) }
+    pub fn stats(&self) -> LaneStats {
+        LaneStats { tasks: self.validator.tasks(), replicas: replica_stats(&self.host) }
     }
 }
 
 fn replies_to(
     to: Requester,
     group: GroupId,
-    replies: Vec<(u64, Reply)>,
-    is_strained: bool,
-) -> (NodeId, Message) {
-    (to.via.unwrap_or(to.node), Message::Replies { group, to, replies, is_strained })
+    replies: Vec<(u64, ShardReply)>,
+    has_backpressure: bool,
+) -> (NodeId, LaneMessage) {
+    (to.via.unwrap_or(to.node), LaneMessage::Replies { group, to, replies, has_backpressure })
 }

@@ -9,9 +9,9 @@ mod lane;
 mod message;
 mod report;
 
-pub use lane::{Config, Lane, Output, Tuning};
-pub use message::{Inspection, Message};
-pub use report::{ReplicaStats, Stats};
-pub use tollgate_ledger::{Audit, Tuning as LedgerTuning};
-pub use tollgate_multiraft::{Phase, Status, Superseded, Tuning as ReplicaTuning};
-pub use tollgate_validator::Tuning as ValidatorTuning;
+pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning};
+pub use message::{Inspection, LaneMessage};
+pub use report::{LaneStats, ReplicaStats};
+pub use tollgate_ledger::{LedgerTuning, ShardAudit};
+pub use tollgate_multiraft::{Phase, ReplicaStatus, ReplicaTuning, Superseded};
+pub use tollgate_validator::ValidatorTuning;

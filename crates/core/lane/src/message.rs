@@ -1,23 +1,23 @@
 //! Everything that one lane can say to another.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Audit, Reply, Request, Requester};
+use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
 use tollgate_topology::{GroupId, Route};
 
 /// It may be lost, copied, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Message {
+pub enum LaneMessage {
     Requests {
         group: GroupId,
         from: Requester,
-        requests: Vec<Request>,
+        requests: Vec<ShardRequest>,
     },
     Replies {
         group: GroupId,
         to: Requester,
-        replies: Vec<(u64, Reply)>,
+        replies: Vec<(u64, ShardReply)>,
         /// The work of shards is leaving the sender's lane no time for its own clients.
-        is_strained: bool,
+        has_backpressure: bool,
     },
     /// Who leads the shard that has this group's first prefix?
     Probe {
@@ -34,10 +34,10 @@ pub enum Message {
     },
     /// To the shard's leader, again and again: the sender follows it, and has no memory for more coins.
     Full(GroupId),
-    Replica(tollgate_multiraft::Message),
+    Replica(tollgate_multiraft::ReplicaMessage),
     Directory {
         lane_key: u8,
-        message: tollgate_directory::Message,
+        message: tollgate_directory::DirectoryMessage,
     },
     Inspect {
         group: GroupId,
@@ -56,10 +56,10 @@ pub enum Message {
 pub struct Inspection {
     /// The index of the last entry that it has applied.
     pub applied: u64,
-    pub audit: Audit,
+    pub audit: ShardAudit,
 }
 
-impl Message {
+impl LaneMessage {
     /// A node with `n` lanes hands it to lane `lane_key % n`.
     pub fn lane_key(&self) -> u8 {
         match self {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use tollgate_directory::{ReplicaReport, ReplicaState};
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
-use tollgate_multiraft::{Host, Phase, Status};
+use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, IdRange, Membership, Now, Route};
 
-use crate::group::Group;
+use crate::group::GroupMachine;
 
 /// The slab, its index and their slack.
 const MEMORY_BYTES_PER_COIN: u64 = 100;
@@ -17,7 +17,7 @@ const MEMORY_BYTES_PER_COIN: u64 = 100;
 const LOAD_WINDOW: Duration = Duration::from_millis(900);
 
 #[derive(Debug, Clone, Default)]
-pub struct Stats {
+pub struct LaneStats {
     /// Questions that the validator is working on.
     pub tasks: usize,
     pub replicas: Vec<ReplicaStats>,
@@ -25,18 +25,18 @@ pub struct Stats {
 
 #[derive(Debug, Clone)]
 pub struct ReplicaStats {
-    pub status: Status,
+    pub status: ReplicaStatus,
     pub coins: u64,
     pub claims: u64,
     pub old_claims: Vec<OldClaim>,
     /// All zero for the directory, and for a blank replica.
-    pub shard: tollgate_ledger::Stats,
+    pub shard: tollgate_ledger::ShardStats,
 }
 
-pub(crate) fn replica_stats<D: Disk + History>(host: &Host<Group<D>, D>) -> Vec<ReplicaStats> {
-    let stats = |status: Status| match host.machine(status.group) {
-        Some(Group::Shard(shard)) => {
-            let (coins, claims) = (shard.book().coin_count(), shard.book().claim_count());
+pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>, D>) -> Vec<ReplicaStats> {
+    let stats = |status: ReplicaStatus| match host.machine(status.group) {
+        Some(GroupMachine::Shard(shard)) => {
+            let (coins, claims) = (shard.state().coin_count(), shard.state().claim_count());
             ReplicaStats { status, coins, claims, old_claims: shard.old_claims(), shard: shard.stats() }
         }
         _ => ReplicaStats { status, coins: 0, claims: 0, old_claims: Vec::new(), shard: Default::default() },
@@ -46,23 +46,32 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &Host<Group<D>, D>) -> Vec<
 
 /// Turns each leader's count of requests into a rate.
 #[derive(Default)]
-pub(crate) struct Reporter(BTreeMap<GroupId, Meter>);
+pub(crate) struct Reporter(BTreeMap<GroupId, RateMeter>);
 
 #[derive(Clone, Copy)]
-struct Meter {
+struct RateMeter {
     since: Now,
     requests: u64,
     per_s: u32,
 }
 
 impl Reporter {
-    pub fn reports<D: Disk + History>(&mut self, now: Now, host: &Host<Group<D>, D>) -> Vec<ReplicaReport> {
+    pub fn reports<D: Disk + History>(
+        &mut self,
+        now: Now,
+        host: &MultiRaft<GroupMachine<D>, D>,
+    ) -> Vec<ReplicaReport> {
         self.0.retain(|&group, _| host.leads(group));
         host.statuses().map(|status| self.report(now, host.machine(status.group), status)).collect()
     }
 
-    fn report<H: History>(&mut self, now: Now, machine: Option<&Group<H>>, status: Status) -> ReplicaReport {
-        let Status { group, route, phase, lag, .. } = status;
+    fn report<H: History>(
+        &mut self,
+        now: Now,
+        machine: Option<&GroupMachine<H>>,
+        status: ReplicaStatus,
+    ) -> ReplicaReport {
+        let ReplicaStatus { group, route, phase, lag, .. } = status;
         let state = match phase {
             Phase::Rejoining { waiting_for } => ReplicaState::Rejoining { waiting_for },
             Phase::Receiving { bytes } => ReplicaState::Receiving { bytes },
@@ -81,22 +90,23 @@ impl Reporter {
             split_by_coins: None,
             split_by_load: None,
         };
-        let Some(Group::Shard(shard)) = machine else { return report };
-        report.coins = shard.book().coin_count();
+        let Some(GroupMachine::Shard(shard)) = machine else { return report };
+        report.coins = shard.state().coin_count();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;
         if report.state == ReplicaState::Leading {
             report.load = self.load(now, group, shard.stats().requests);
             (report.split_by_coins, report.split_by_load) =
-                (shard.book().median_prefix(), shard.median_of_load());
+                (shard.state().median_prefix(), shard.median_of_load());
         }
         report
     }
 
     fn load(&mut self, now: Now, group: GroupId, requests: u64) -> u32 {
-        let meter = self.0.entry(group).or_insert(Meter { since: now, requests, per_s: 0 });
+        let meter = self.0.entry(group).or_insert(RateMeter { since: now, requests, per_s: 0 });
         let (elapsed, counted) = (now - meter.since, requests.saturating_sub(meter.requests));
         if elapsed >= LOAD_WINDOW {
-            *meter = Meter { since: now, requests, per_s: (counted as f64 / elapsed.as_secs_f64()) as u32 };
+            *meter =
+                RateMeter { since: now, requests, per_s: (counted as f64 / elapsed.as_secs_f64()) as u32 };
         }
         meter.per_s
     }

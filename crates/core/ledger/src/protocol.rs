@@ -104,7 +104,7 @@ impl Op {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Request {
+pub struct ShardRequest {
     /// Comes back with the reply.
     pub call: u64,
     pub client: ClientId,
@@ -141,7 +141,7 @@ pub struct Requester {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Reply {
+pub enum ShardReply {
     /// To a Claim, or to a dry run.
     Granted,
     /// The payment is accepted, by this attempt or another.

@@ -2,12 +2,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_multiraft::{Machine, disk::History};
+use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now};
 
-use crate::desk::{Desk, Replies};
-use crate::{Book, Op, Reply, Request, Requester, Stale, Stats, Ticket, Tuning, Write, entry};
+use crate::proposer::{Proposer, Replies};
+use crate::{
+    LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, Ticket,
+    Write, entry,
+};
 
 const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many is sampled, to find where the load lies.
@@ -25,13 +28,13 @@ pub struct OldClaim {
 }
 
 pub struct Shard<H> {
-    book: Book<H>,
-    tuning: Tuning,
+    state: ShardState<H>,
+    tuning: LedgerTuning,
     /// Only while this replica leads.
-    desk: Option<Desk>,
+    proposer: Option<Proposer>,
     /// Replies that did not come from the present desk.
     redirects: Replies,
-    stats: Stats,
+    stats: ShardStats,
     /// The oldest for each first byte of a home, so that those whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
@@ -43,17 +46,17 @@ pub struct Shard<H> {
 }
 
 impl<H: History> Shard<H> {
-    pub fn new(range: IdRange, history: H, tuning: Tuning) -> Self {
-        Self::of(Book::new(range, history), tuning)
+    pub fn new(range: IdRange, history: H, tuning: LedgerTuning) -> Self {
+        Self::of(ShardState::new(range, history), tuning)
     }
 
-    fn of(book: Book<H>, tuning: Tuning) -> Self {
+    fn of(state: ShardState<H>, tuning: LedgerTuning) -> Self {
         Self {
-            book,
+            state,
             tuning,
-            desk: None,
+            proposer: None,
             redirects: Replies::new(),
-            stats: Stats::default(),
+            stats: ShardStats::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -62,14 +65,19 @@ impl<H: History> Shard<H> {
         }
     }
 
-    pub fn book(&self) -> &Book<H> {
-        &self.book
+    pub fn state(&self) -> &ShardState<H> {
+        &self.state
     }
 
     /// Gives the requests back if this replica does not lead.
-    pub fn take(&mut self, now: Now, from: Requester, requests: Vec<Request>) -> Result<(), Vec<Request>> {
-        let Some(desk) = &mut self.desk else { return Err(requests) };
-        self.book.warm_inputs(requests.iter().filter_map(|request| match &request.op {
+    pub fn take(
+        &mut self,
+        now: Now,
+        from: Requester,
+        requests: Vec<ShardRequest>,
+    ) -> Result<(), Vec<ShardRequest>> {
+        let Some(proposer) = &mut self.proposer else { return Err(requests) };
+        self.state.warm_inputs(requests.iter().filter_map(|request| match &request.op {
             Op::Write(write) | Op::DryRun(write) => Some(write),
             Op::Read(_) => None,
         }));
@@ -82,36 +90,36 @@ impl<H: History> Shard<H> {
                     None => self.sampled_prefixes.push(request.op.prefix()),
                 }
             }
-            desk.take(now, &self.book, from, request);
+            proposer.take(now, &self.state, from, request);
         }
         Ok(())
     }
 
     /// Call it once in each turn of the lane. Between two calls a leader screens only so much.
     pub fn begin_turn(&mut self) {
-        self.desk.iter_mut().for_each(|desk| desk.begin_turn(&self.book));
+        self.proposer.iter_mut().for_each(|proposer| proposer.begin_turn(&self.state));
     }
 
     /// Whether it has work left for the next turn, which should then come at once.
     pub fn has_backlog(&self) -> bool {
-        self.desk.as_ref().is_some_and(Desk::has_backlog)
+        self.proposer.as_ref().is_some_and(Proposer::has_backlog)
     }
 
-    pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, Reply)>)> + use<H> {
-        let from_desk = self.desk.as_mut().map(|desk| std::mem::take(&mut desk.replies));
-        std::mem::take(&mut self.redirects).into_iter().chain(from_desk.into_iter().flatten())
+    pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, ShardReply)>)> + use<H> {
+        let from_proposer = self.proposer.as_mut().map(|proposer| std::mem::take(&mut proposer.replies));
+        std::mem::take(&mut self.redirects).into_iter().chain(from_proposer.into_iter().flatten())
     }
 
     /// Call it every few tens of milliseconds. A leader returns the tickets that it wants resolved, again
     /// and again until they are. While it is `full`, the shard does not grow.
-    pub fn tick(&mut self, now: Now, full: bool) -> Vec<Stale> {
-        if let Some(desk) = &mut self.desk {
-            desk.capacity.set_full(full, self.book.coin_count());
-            desk.expire(now);
+    pub fn tick(&mut self, now: Now, full: bool) -> Vec<StaleTicket> {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.capacity.set_full(full, self.state.coin_count());
+            proposer.expire(now);
             if now >= self.next_floor.0 {
-                let next = (now + self.tuning.floor_interval, self.book.highest_aborted_ticket());
+                let next = (now + self.tuning.floor_interval, self.state.highest_aborted_ticket());
                 if let (_, Some(floor)) = std::mem::replace(&mut self.next_floor, next) {
-                    desk.write(now, &self.book, Write::RaiseFloor(floor));
+                    proposer.write(now, &self.state, Write::RaiseFloor(floor));
                 }
             }
         }
@@ -119,13 +127,13 @@ impl<H: History> Shard<H> {
             return Vec::new();
         }
         self.next_look_at_claims = now + LOOK_AT_CLAIMS_EVERY;
-        self.book.shrink();
-        self.desk.iter_mut().for_each(Desk::shrink);
+        self.state.shrink();
+        self.proposer.iter_mut().for_each(Proposer::shrink);
         self.look_at_claims(now)
     }
 
     /// Followers look too, so that a new leader need not start the clock again.
-    fn look_at_claims(&mut self, now: Now) -> Vec<Stale> {
+    fn look_at_claims(&mut self, now: Now) -> Vec<StaleTicket> {
         let (mut stale, mut oldest) = (Vec::new(), Duration::ZERO);
         // A snapshot does not say how old its claims are, and a move must not start their clock again.
         let since = if std::mem::take(&mut self.restored) {
@@ -134,10 +142,10 @@ impl<H: History> Shard<H> {
             now
         };
         self.old_claims.clear();
-        for (coin, payment, ticket, age) in self.book.ticket_ages(now, since) {
+        for (coin, payment, ticket, age) in self.state.ticket_ages(now, since) {
             oldest = oldest.max(age);
-            if self.desk.as_ref().is_some_and(|desk| desk.is_stale(coin, age)) {
-                stale.push(Stale { coin, payment, ticket });
+            if self.proposer.as_ref().is_some_and(|proposer| proposer.is_stale(coin, age)) {
+                stale.push(StaleTicket { coin, payment, ticket });
                 if self.old_claims.get(&payment.0[0]).is_none_or(|other| other.age < age) {
                     let claim = OldClaim { coin: coin.payment.prefix(), home: payment.prefix(), age };
                     self.old_claims.insert(payment.0[0], claim);
@@ -146,13 +154,13 @@ impl<H: History> Shard<H> {
         }
         // A follower may be looking at a claim that its group got rid of long ago.
         self.stats.oldest_claim =
-            self.desk.as_mut().map_or(Duration::ZERO, |desk| oldest.max(desk.longest_wait(now)));
+            self.proposer.as_mut().map_or(Duration::ZERO, |proposer| oldest.max(proposer.longest_wait(now)));
         self.stats.longest_claim = self.stats.longest_claim.max(self.stats.oldest_claim);
-        self.desk.iter().for_each(|desk| desk.omit_resolved(&mut stale));
+        self.proposer.iter().for_each(|proposer| proposer.omit_resolved(&mut stale));
         stale.sort_unstable();
-        if let Some(desk) = self.desk.as_mut().filter(|_| planted(Bug::Timer)) {
+        if let Some(proposer) = self.proposer.as_mut().filter(|_| planted(Bug::Timer)) {
             stale.drain(..).for_each(|it| {
-                desk.write(now, &self.book, Write::Release { coin: it.coin, ticket: it.ticket })
+                proposer.write(now, &self.state, Write::Release { coin: it.coin, ticket: it.ticket })
             });
         }
         stale
@@ -162,14 +170,15 @@ impl<H: History> Shard<H> {
         self.old_claims.values().copied().collect()
     }
 
-    pub fn stats(&self) -> Stats {
-        let (queued_bytes, parked_bytes) = self.desk.as_ref().map_or((0, 0), Desk::bytes_queued_and_parked);
-        Stats { queued_bytes, parked_bytes, ..self.stats }
+    pub fn stats(&self) -> ShardStats {
+        let (queued_bytes, parked_bytes) =
+            self.proposer.as_ref().map_or((0, 0), Proposer::bytes_queued_and_parked);
+        ShardStats { queued_bytes, parked_bytes, ..self.stats }
     }
 
     /// The start of a slot at which a split would leave each side a quarter or more of the recent requests.
     pub fn median_of_load(&self) -> Option<u32> {
-        let range = self.book.range();
+        let range = self.state.range();
         let mut prefixes = self.sampled_prefixes.clone();
         prefixes.retain(|&prefix| range.contains_prefix(prefix));
         prefixes.sort_unstable();
@@ -183,28 +192,32 @@ impl<H: History> Shard<H> {
     }
 }
 
-impl<H: History> Machine for Shard<H> {
+impl<H: History> StateMachine for Shard<H> {
     fn apply(&mut self, _: Now, entry: &[u8], ours: bool) {
         if ours {
-            return self.desk.as_mut().expect("only a leader has entries of its own").apply(&mut self.book);
+            return self
+                .proposer
+                .as_mut()
+                .expect("only a leader has entries of its own")
+                .apply(&mut self.state);
         }
         let (mut rest, mut writes) =
             (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
-            self.book.warm(&writes);
-            writes.iter().for_each(|write| _ = self.book.apply(write));
+            self.state.warm(&writes);
+            writes.iter().for_each(|write| _ = self.state.apply(write));
             writes.clear();
         }
     }
 
     fn split(&mut self, at: u32) -> Self {
-        let child = Self::of(self.book.split(at), self.tuning.clone());
-        if child.book.claim_count() > 0 {
+        let child = Self::of(self.state.split(at), self.tuning.clone());
+        if child.state.claim_count() > 0 {
             reached("split: claims went with the child");
         }
-        if let Some(desk) = &mut self.desk {
-            desk.screen_parked(&self.book);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.screen_parked(&self.state);
         }
         child
     }
@@ -213,50 +226,51 @@ impl<H: History> Machine for Shard<H> {
         if leading {
             // Claims may have lain in the log for long before this replica applied them.
             let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
-            self.book.ticket_ages(now, since).for_each(drop);
+            self.state.ticket_ages(now, since).for_each(drop);
         }
-        let closed = std::mem::replace(&mut self.desk, leading.then(|| Desk::new(self.tuning.clone())));
-        for (requester, replies) in closed.into_iter().flat_map(Desk::close) {
+        let closed =
+            std::mem::replace(&mut self.proposer, leading.then(|| Proposer::new(self.tuning.clone())));
+        for (requester, replies) in closed.into_iter().flat_map(Proposer::close) {
             self.redirects.entry(requester).or_default().extend(replies);
         }
     }
 
     fn has_proposal(&self) -> bool {
-        self.desk.as_ref().is_some_and(Desk::has_proposal)
+        self.proposer.as_ref().is_some_and(Proposer::has_proposal)
     }
 
     fn take_proposal(&mut self) -> Vec<u8> {
-        let (entry, writes) = self.desk.as_mut().expect("only a leader proposes").take_proposal();
+        let (entry, writes) = self.proposer.as_mut().expect("only a leader proposes").take_proposal();
         self.stats.writes += writes as u64;
         entry
     }
 
     fn close_reads(&mut self) -> bool {
-        self.desk.as_mut().is_some_and(Desk::close_reads)
+        self.proposer.as_mut().is_some_and(Proposer::close_reads)
     }
 
     fn answer_reads(&mut self, _: Now) {
-        self.desk.as_mut().expect("only a leader reads").answer_reads(&self.book);
+        self.proposer.as_mut().expect("only a leader reads").answer_reads(&self.state);
     }
 
     fn begin_capture(&mut self) {
-        self.book.begin_capture();
+        self.state.begin_capture();
     }
 
     fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
-        self.book.capture_piece(max_bytes)
+        self.state.capture_piece(max_bytes)
     }
 
     fn abandon_capture(&mut self) {
-        self.book.abandon_capture();
+        self.state.abandon_capture();
     }
 
     fn restore_piece(&mut self, piece: &[u8]) {
-        self.book.restore_piece(piece);
+        self.state.restore_piece(piece);
         self.restored = true;
     }
 
     fn size_bytes(&self) -> u64 {
-        self.book.size_bytes()
+        self.state.size_bytes()
     }
 }

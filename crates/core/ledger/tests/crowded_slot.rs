@@ -2,8 +2,8 @@
 //!
 //! A step's work is measured by the bytes that it allocates, so these tests know nothing of the table's layout.
 
-use tollgate_ledger::{Book, Reply, Ticket, Write};
-use tollgate_multiraft::disk::{History, Record};
+use tollgate_ledger::{ShardReply, ShardState, Ticket, Write};
+use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{
     Amount, Draft, Input, MAX_INPUTS, MAX_OUTPUTS, Output, Payment, PaymentId, Placement, PublicKey,
 };
@@ -19,11 +19,11 @@ const PIECE_BYTES: usize = 256 << 10;
 struct NoHistory;
 
 impl History for NoHistory {
-    fn get(&self, _: &PaymentId) -> Option<Record> {
+    fn get(&self, _: &PaymentId) -> Option<HistoryRecord> {
         None
     }
 
-    fn insert(&self, _: PaymentId, _: Record) {}
+    fn insert(&self, _: PaymentId, _: HistoryRecord) {}
 }
 
 #[track_caller]
@@ -56,45 +56,47 @@ fn dust() -> impl Iterator<Item = Payment> {
     std::iter::successors(Draft::mint(0, vec![output(1 << 40)]).seal().ok(), next)
 }
 
-fn empty_book() -> Book<NoHistory> {
+fn empty_book() -> ShardState<NoHistory> {
     let slot = u32::from(dust().next().unwrap().id().slot()) << 16;
-    Book::new(IdRange { first: slot, last: slot | 0xffff }, NoHistory)
+    ShardState::new(IdRange { first: slot, last: slot | 0xffff }, NoHistory)
 }
 
-fn crowded_book() -> Book<NoHistory> {
-    let mut book = empty_book();
-    dust().take(PAYMENTS).for_each(|payment| assert_eq!(book.apply(&commit(&payment)), Reply::Accepted));
-    book
+fn crowded_book() -> ShardState<NoHistory> {
+    let mut state = empty_book();
+    dust()
+        .take(PAYMENTS)
+        .for_each(|payment| assert_eq!(state.apply(&commit(&payment)), ShardReply::Accepted));
+    state
 }
 
 #[test]
 fn filling_it_takes_small_steps() {
-    let mut book = empty_book();
+    let mut state = empty_book();
     for payment in dust().take(PAYMENTS) {
-        assert_eq!(step(|| book.apply(&commit(&payment))), Reply::Accepted);
+        assert_eq!(step(|| state.apply(&commit(&payment))), ShardReply::Accepted);
     }
 }
 
 #[test]
 fn emptying_it_takes_small_steps() {
-    let mut book = crowded_book();
+    let mut state = crowded_book();
     for parent in dust().take(PAYMENTS).skip(1) {
         let inputs: Vec<Input> = (1..MAX_INPUTS as u16).map(|index| parent.spend(index)).collect();
         let sweep = Draft::transfer(inputs, vec![output(MAX_INPUTS as u64 - 1)]).seal().unwrap();
-        assert_eq!(step(|| book.apply(&commit(&sweep))), Reply::Accepted);
+        assert_eq!(step(|| state.apply(&commit(&sweep))), ShardReply::Accepted);
     }
-    assert_eq!(book.coin_count(), PAYMENTS as u64);
+    assert_eq!(state.coin_count(), PAYMENTS as u64);
 }
 
 #[test]
 fn a_checkpoint_is_written_and_read_in_small_steps_while_the_slot_grows() {
-    let (mut book, mut restored) = (crowded_book(), empty_book());
-    let (expected, mut more) = (book.audit(), dust().skip(PAYMENTS));
-    step(|| book.begin_capture());
-    while let Some(piece) = step(|| book.capture_piece(PIECE_BYTES)) {
+    let (mut state, mut restored) = (crowded_book(), empty_book());
+    let (expected, mut more) = (state.audit(), dust().skip(PAYMENTS));
+    step(|| state.begin_capture());
+    while let Some(piece) = step(|| state.capture_piece(PIECE_BYTES)) {
         step(|| restored.restore_piece(&piece));
         let write = commit(&more.next().unwrap());
-        assert_eq!(step(|| book.apply(&write)), Reply::Accepted);
+        assert_eq!(step(|| state.apply(&write)), ShardReply::Accepted);
     }
     assert_eq!(restored.audit(), expected);
 }

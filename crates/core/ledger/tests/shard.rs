@@ -10,29 +10,29 @@ mod work;
 
 use std::time::Duration;
 
-use support::{Leader, abort, claim, commit, mint, pay, release, ticket};
-use tollgate_ledger::{Obstacle, Op, Read, Reply, Shard, Stale, Tuning, Write};
-use tollgate_multiraft::Machine;
+use support::{TestLeader, abort, claim, commit, mint, pay, release, ticket};
+use tollgate_ledger::{LedgerTuning, Obstacle, Op, Read, Shard, ShardReply, StaleTicket, Write};
+use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Input, PublicKey, RejectReason, RetryReason};
 use tollgate_topology::{ClientId, IdRange};
 
-fn refused(obstacle: Obstacle) -> Option<Reply> {
-    Some(Reply::Refused { input: 0, obstacle })
+fn refused(obstacle: Obstacle) -> Option<ShardReply> {
+    Some(ShardReply::Refused { input: 0, obstacle })
 }
 
 #[test]
 fn a_replayed_parent_does_not_revive_its_spent_output() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
-    assert_eq!(leader.call(commit(&pay(coin, 0), 2)), Some(Reply::Accepted));
+    assert_eq!(leader.call(commit(&pay(coin, 0), 2)), Some(ShardReply::Accepted));
 
-    assert_eq!(leader.call(commit(&mint(1), 3)), Some(Reply::Accepted));
-    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(Reply::Spent));
+    assert_eq!(leader.call(commit(&mint(1), 3)), Some(ShardReply::Accepted));
+    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(ShardReply::Spent));
 }
 
 #[test]
 fn a_false_statement_about_a_coin_is_refused_for_good() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     for (input, reason) in [
         (Input { owner: PublicKey([9; 32]), ..coin }, RejectReason::WrongOwner),
@@ -46,10 +46,10 @@ fn a_false_statement_about_a_coin_is_refused_for_good() {
 
 #[test]
 fn a_coin_is_held_until_its_last_ticket_is_released() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
-    assert_eq!(leader.call(claim(&pay(coin, 0), 2)), Some(Reply::Granted));
-    assert_eq!(leader.call(claim(&pay(coin, 0), 3)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&pay(coin, 0), 2)), Some(ShardReply::Granted));
+    assert_eq!(leader.call(claim(&pay(coin, 0), 3)), Some(ShardReply::Granted));
     let rival = leader.send(commit(&pay(coin, 1), 4), true);
 
     leader.call(release(coin, 2));
@@ -58,34 +58,34 @@ fn a_coin_is_held_until_its_last_ticket_is_released() {
 
     leader.call(release(coin, 3));
     leader.round();
-    assert_eq!(leader.reply(rival), Some(Reply::Accepted));
+    assert_eq!(leader.reply(rival), Some(ShardReply::Accepted));
 }
 
 #[test]
 fn an_abort_kills_the_ticket_and_not_the_payment_even_once_it_is_pruned() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let payment = pay(leader.mint(1), 0);
-    assert!(matches!(leader.call(abort(&payment, 5)), Some(Reply::Dead { .. })));
-    assert!(matches!(leader.call(commit(&payment, 5)), Some(Reply::Dead { .. })));
+    assert!(matches!(leader.call(abort(&payment, 5)), Some(ShardReply::Dead { .. })));
+    assert!(matches!(leader.call(commit(&payment, 5)), Some(ShardReply::Dead { .. })));
 
     for _ in 0..2 {
         leader.wait(10_000);
         leader.round();
     }
-    assert_eq!(leader.call(commit(&payment, 5)), Some(Reply::Dead { floor: ticket(5) }));
-    assert_eq!(leader.call(commit(&payment, 6)), Some(Reply::Accepted));
-    assert_eq!(leader.call(abort(&payment, 5)), Some(Reply::Accepted));
+    assert_eq!(leader.call(commit(&payment, 5)), Some(ShardReply::Dead { floor: ticket(5) }));
+    assert_eq!(leader.call(commit(&payment, 6)), Some(ShardReply::Accepted));
+    assert_eq!(leader.call(abort(&payment, 5)), Some(ShardReply::Accepted));
 }
 
 #[test]
 fn of_a_thousand_rivals_one_enters_the_log() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let calls: Vec<usize> =
         (0..1000).map(|nonce| leader.send(commit(&pay(coin, nonce), 2 + nonce), true)).collect();
     leader.round();
 
-    assert_eq!(leader.reply(calls[0]), Some(Reply::Accepted));
+    assert_eq!(leader.reply(calls[0]), Some(ShardReply::Accepted));
     for &loser in &calls[1..] {
         assert_eq!(leader.reply(loser), refused(Obstacle::Spent { spender: Some(pay(coin, 0).id()) }));
     }
@@ -94,19 +94,19 @@ fn of_a_thousand_rivals_one_enters_the_log() {
 
 #[test]
 fn a_chain_that_arrives_backwards_is_accepted_in_one_entry() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let chain: Vec<_> =
         std::iter::successors(Some(mint(1)), |it| Some(pay(it.spend(0), 0))).take(500).collect();
     let calls: Vec<usize> = chain.iter().rev().map(|link| leader.send(commit(link, 1), true)).collect();
     leader.round();
 
-    assert!(calls.into_iter().all(|call| leader.reply(call) == Some(Reply::Accepted)));
+    assert!(calls.into_iter().all(|call| leader.reply(call) == Some(ShardReply::Accepted)));
     assert_eq!(leader.log.len(), 1);
 }
 
 #[test]
 fn a_parent_is_called_unseen_only_after_a_quorum_has_confirmed_the_leader() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let orphan = leader.send(commit(&pay(mint(1).spend(0), 0), 1), true);
     leader.wait(2000);
     assert_eq!(leader.reply(orphan), None);
@@ -117,36 +117,39 @@ fn a_parent_is_called_unseen_only_after_a_quorum_has_confirmed_the_leader() {
 
 #[test]
 fn a_flood_of_orphans_pushes_out_only_its_own() {
-    let mut leader = Leader::with(Tuning { max_parked_bytes: 10_000, ..Tuning::default() });
+    let mut leader = TestLeader::with(LedgerTuning { max_parked_bytes: 10_000, ..LedgerTuning::default() });
     let honest = leader.send(commit(&pay(mint(0).spend(0), 0), 1), true);
     leader.client = ClientId(2);
     let flood: Vec<usize> =
         (1..500).map(|n| leader.send(commit(&pay(mint(n).spend(0), 0), 1), true)).collect();
     assert!(leader.shard.stats().parked_bytes <= 10_000);
-    assert_eq!(leader.reply(flood[0]), Some(Reply::Busy(RetryReason::Overloaded)));
+    assert_eq!(leader.reply(flood[0]), Some(ShardReply::Busy(RetryReason::Overloaded)));
 
     leader.mint(0);
-    assert_eq!(leader.reply(honest), Some(Reply::Accepted));
+    assert_eq!(leader.reply(honest), Some(ShardReply::Accepted));
 }
 
 #[test]
 fn an_old_claim_is_reported_and_stays_until_its_home_has_spoken() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let payment = pay(coin, 0);
     leader.call(claim(&payment, 2));
     assert_eq!(leader.wait(1), []);
-    assert_eq!(leader.wait(3000), [Stale { coin: coin.coin, payment: payment.id(), ticket: ticket(2) }]);
+    assert_eq!(
+        leader.wait(3000),
+        [StaleTicket { coin: coin.coin, payment: payment.id(), ticket: ticket(2) }]
+    );
     leader.round();
-    assert_eq!(leader.shard.book().holder(&coin.coin), Some(payment.id()));
+    assert_eq!(leader.shard.state().holder(&coin.coin), Some(payment.id()));
 
     leader.call(Op::Write(Write::Settle { coin: coin.coin }));
-    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(Reply::Spent));
+    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(ShardReply::Spent));
 }
 
 #[test]
 fn a_claim_is_reported_sooner_when_a_rival_waits_for_its_coin() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let (awaited, other) = (leader.mint(1), leader.mint(2));
     leader.call(claim(&pay(awaited, 0), 2));
     leader.call(claim(&pay(other, 0), 3));
@@ -155,13 +158,13 @@ fn a_claim_is_reported_sooner_when_a_rival_waits_for_its_coin() {
     assert_eq!(leader.wait(500), []);
     assert_eq!(
         leader.wait(200),
-        [Stale { coin: awaited.coin, payment: pay(awaited, 0).id(), ticket: ticket(2) }]
+        [StaleTicket { coin: awaited.coin, payment: pay(awaited, 0).id(), ticket: ticket(2) }]
     );
 }
 
 #[test]
 fn a_claim_is_not_reported_again_while_its_release_waits_for_the_log() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.call(claim(&pay(coin, 0), 2));
     leader.wait(1);
@@ -173,20 +176,20 @@ fn a_claim_is_not_reported_again_while_its_release_waits_for_the_log() {
 
 #[test]
 fn replay_is_not_fooled_by_history_that_outlived_a_crash() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.call(commit(&pay(coin, 0), 2));
     leader.mint(2);
 
-    let mut restarted = Shard::new(IdRange::ALL, leader.history.clone(), Tuning::default());
+    let mut restarted = Shard::new(IdRange::ALL, leader.history.clone(), LedgerTuning::default());
     leader.log.iter().for_each(|entry| restarted.apply(Duration::ZERO, entry, false));
-    assert_eq!(restarted.book().audit(), leader.shard.book().audit());
-    assert_eq!(restarted.book().coin_count(), 2);
+    assert_eq!(restarted.state().audit(), leader.shard.state().audit());
+    assert_eq!(restarted.state().coin_count(), 2);
 }
 
 #[test]
 fn claims_and_dead_tickets_go_with_their_range() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let (holder, dead) = (pay(coin, 0), pay(coin, 1));
     leader.call(claim(&holder, 2));
@@ -194,12 +197,12 @@ fn claims_and_dead_tickets_go_with_their_range() {
     let waiting = leader.send(commit(&pay(coin, 2), 4), true);
 
     let child = leader.shard.split(coin.coin.payment.prefix() & 0xffff_0000);
-    assert_eq!(leader.reply(waiting), Some(Reply::Elsewhere));
+    assert_eq!(leader.reply(waiting), Some(ShardReply::Elsewhere));
 
     leader.shard = child;
     leader.shard.lead(Duration::ZERO, true);
-    assert_eq!(leader.shard.book().holder(&coin.coin), Some(holder.id()));
-    assert!(matches!(leader.call(commit(&dead, 3)), Some(Reply::Dead { .. })));
+    assert_eq!(leader.shard.state().holder(&coin.coin), Some(holder.id()));
+    assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
     leader.call(release(coin, 2));
-    assert!(matches!(leader.call(commit(&dead, 3)), Some(Reply::Dead { .. })));
+    assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
 }

@@ -15,7 +15,7 @@ use tollgate_topology::{GroupId, IdRange, Membership};
 /// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
 pub trait Disk: Clone {
     /// The groups of this lane that have a saved state. Called once, at the start.
-    fn stored(&self) -> Result<Vec<Stored>, Corrupt>;
+    fn stored(&self) -> Result<Vec<StoredGroup>, Corrupt>;
 
     /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only at the start.
     fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt>;
@@ -25,7 +25,7 @@ pub trait Disk: Clone {
 
     /// Starts a job without blocking. Log jobs finish in order, and so do all the others, but the two
     /// queues do not wait for each other.
-    fn submit(&self, job: Job);
+    fn submit(&self, job: DiskJob);
 
     /// Whether a write that may have been synced was cut off the end of the log. That stays so, through restarts,
     /// until every replica of the node [has caught up](crate::Status::has_caught_up).
@@ -36,15 +36,15 @@ pub trait Disk: Clone {
 ///
 /// A row is a fact: every replica derives the same one from the same log, and it never changes. So rows
 /// may be written twice, come from a snapshot, or outlive a crash that their checkpoint did not. A row is
-/// readable at once, and durable at the latest when a later [`Job::FinishCheckpoint`] is done.
+/// readable at once, and durable at the latest when a later [`DiskJob::FinishCheckpoint`] is done.
 pub trait History: Clone {
-    fn get(&self, payment: &PaymentId) -> Option<Record>;
-    fn insert(&self, payment: PaymentId, record: Record);
+    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord>;
+    fn insert(&self, payment: PaymentId, record: HistoryRecord);
 }
 
 /// What is kept for good of an accepted payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Record {
+pub struct HistoryRecord {
     /// How many payments its shard and that shard's ancestors had then accepted, itself included; below
     /// 2^48. A shard that has not counted this far ignores the row, so history is never ahead of the coins.
     pub serial: u64,
@@ -56,18 +56,18 @@ pub struct Record {
 pub struct Corrupt(pub String);
 
 #[derive(Debug, Clone, PartialEq)]
-pub struct Stored {
+pub struct StoredGroup {
     pub group: GroupId,
     /// The last [`LogWrite::State`].
     pub state: Vec<u8>,
     /// The index of the log's last entry, if it has any.
     pub last_index: Option<u64>,
-    pub checkpoint: Option<Header>,
+    pub checkpoint: Option<CheckpointHeader>,
 }
 
 /// What a checkpoint is of.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Header {
+pub struct CheckpointHeader {
     pub position: Position,
     pub range: IdRange,
     pub membership: Membership,
@@ -89,7 +89,7 @@ pub enum Piece {
     /// Bytes that only the group's state machine understands. They are read back as they were written.
     State(Bytes),
     /// Rows of history, ascending, and beyond those of the checkpoint's earlier pieces.
-    History(Vec<(PaymentId, Record)>),
+    History(Vec<(PaymentId, HistoryRecord)>),
 }
 
 /// Where to go on reading a checkpoint: its state, then (for a shard) the history of its range.
@@ -114,15 +114,15 @@ pub enum LogWrite {
 }
 
 #[derive(Debug, Clone, PartialEq)]
-pub enum Job {
-    /// Makes the writes in order, all or none, and syncs them. Ends in [`Done::Logged`].
+pub enum DiskJob {
+    /// Makes the writes in order, all or none, and syncs them. Ends in [`DiskDone::Logged`].
     Log { sequence: u64, writes: Vec<LogWrite> },
     /// Starts the group's next checkpoint, discarding an unfinished one.
-    BeginCheckpoint(GroupId, Header),
-    /// Ends in [`Done::PieceWritten`], whether or not the piece is durable yet.
+    BeginCheckpoint(GroupId, CheckpointHeader),
+    /// Ends in [`DiskDone::PieceWritten`], whether or not the piece is durable yet.
     WritePiece { group: GroupId, piece: Piece, token: u64 },
     /// Syncs the new checkpoint and all history so far, and only then puts it in place of the old one,
-    /// atomically. Ends in [`Done::CheckpointFinished`].
+    /// atomically. Ends in [`DiskDone::CheckpointFinished`].
     FinishCheckpoint { group: GroupId, token: u64 },
     /// Discards an unfinished checkpoint, if there is one.
     AbandonCheckpoint(GroupId),
@@ -130,12 +130,12 @@ pub enum Job {
     DeleteCheckpoint(GroupId),
     /// Frees the history of a range that the node no longer holds. Rows written by later jobs stay.
     ForgetHistory(IdRange),
-    /// Reads and verifies a piece of the checkpoint at log index `index`. Ends in [`Done::PieceRead`].
+    /// Reads and verifies a piece of the checkpoint at log index `index`. Ends in [`DiskDone::PieceRead`].
     ReadPiece { group: GroupId, index: u64, cursor: Cursor, token: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq)]
-pub enum Done {
+pub enum DiskDone {
     /// Every log job up to this one is synced.
     Logged {
         sequence: u64,

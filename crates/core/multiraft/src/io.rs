@@ -6,30 +6,30 @@ use rand::rngs::StdRng;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 
 use crate::disk::LogWrite;
-use crate::greeting::Greetings;
-use crate::message::{Body, Content, Letter};
+use crate::incarnations::Incarnations;
+use crate::message::{Envelope, MessageBody, Payload};
 use crate::starts::{Start, Starts};
 use crate::vouch::Vouches;
-use crate::{Message, Superseded, Tuning};
+use crate::{ReplicaMessage, ReplicaTuning, Superseded};
 
-pub(crate) struct Io<D> {
+pub(crate) struct HostContext<D> {
     pub node: NodeId,
     pub incarnation: Incarnation,
     /// The highest that a replica here has claimed for this start.
     pub generation: u64,
     pub superseded: Option<Superseded>,
-    pub tuning: Tuning,
+    pub tuning: ReplicaTuning,
     pub now: Now,
     pub random: StdRng,
     pub disk: D,
-    pub greetings: Greetings,
+    pub incarnations: Incarnations,
     /// A few other nodes, to ask whether a group has moved on.
-    pub bystanders: Vec<NodeId>,
+    pub non_members: Vec<NodeId>,
     /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
     pub unreachable: BTreeSet<NodeId>,
     /// A range that each shard has had whole during this start of the node. Any shard that begins inside one is new.
     pub unsplit: BTreeMap<GroupId, (IdRange, Start)>,
-    pub outbox: Vec<(NodeId, Message)>,
+    pub outbox: Vec<(NodeId, ReplicaMessage)>,
     /// These will be log job number `sequence`.
     pub writes: Vec<LogWrite>,
     pub sequence: u64,
@@ -45,21 +45,21 @@ pub(crate) struct Io<D> {
     pub stopping: bool,
 }
 
-impl<D> Io<D> {
+impl<D> HostContext<D> {
     /// A number that this start of the lane has not used before.
     pub fn token(&mut self) -> u64 {
         self.last_token += 1;
         self.last_token
     }
 
-    pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
+    pub fn send(&mut self, to: NodeId, group: GroupId, body: MessageBody) {
         let sent_ms = (self.now - Now::ZERO).as_millis() as u64;
-        self.outbox.push((to, Message { group, sender: self.incarnation, sent_ms, body }));
+        self.outbox.push((to, ReplicaMessage { group, sender: self.incarnation, sent_ms, body }));
     }
 
     pub fn greet(&mut self, node: NodeId, group: GroupId) {
-        if let Some(nonce) = self.greetings.hello(self.now, node, group, &mut self.random) {
-            self.send(node, group, Body::Hello { nonce });
+        if let Some(nonce) = self.incarnations.hello(self.now, node, group, &mut self.random) {
+            self.send(node, group, MessageBody::Hello { nonce });
         }
     }
 
@@ -70,13 +70,13 @@ impl<D> Io<D> {
         group: GroupId,
         from: ReplicaId,
         to: ReplicaId,
-        content: Content,
-    ) -> Option<Letter> {
-        let recipient = self.greetings.current(to.node);
+        payload: Payload,
+    ) -> Option<Envelope> {
+        let recipient = self.incarnations.current(to.node);
         if recipient.is_none() {
             self.greet(to.node, group);
         }
-        Some(Letter { recipient: recipient?, from, to, newborn: false, starts: Starts::default(), content })
+        Some(Envelope { recipient: recipient?, from, to, newborn: false, starts: Starts::default(), payload })
     }
 
     /// If `group` was split off during this start of the node: the start under which its ancestor had rejoined.
@@ -85,12 +85,12 @@ impl<D> Io<D> {
         ancestor.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
     }
 
-    pub fn post(&mut self, group: GroupId, letter: Letter) {
-        self.send(letter.to.node, group, Body::Letter(letter));
+    pub fn post(&mut self, group: GroupId, envelope: Envelope) {
+        self.send(envelope.to.node, group, MessageBody::Letter(envelope));
     }
 
-    pub fn reply(&mut self, group: GroupId, letter: &Letter, content: Content) {
-        if let Some(reply) = self.address(group, letter.to, letter.from, content) {
+    pub fn reply(&mut self, group: GroupId, envelope: &Envelope, payload: Payload) {
+        if let Some(reply) = self.address(group, envelope.to, envelope.from, payload) {
             self.post(group, reply);
         }
     }

@@ -8,12 +8,12 @@
 //! - `checkpoint`, `snapshot`: state is copied out piece by piece while entries go on being applied;
 //! - `moves`, `split`: a group changes its members and its range through its own log.
 //!
-//! A [`Host`] takes messages, disk completions and the time, and gives messages back. It knows nothing of
-//! what the entries mean: that is up to each group's [`Machine`].
+//! A [`MultiRaft`] takes messages, disk completions and the time, and gives messages back. It knows nothing of
+//! what the entries mean: that is up to each group's [`StateMachine`].
 
 pub mod disk;
-mod greeting;
 mod host;
+mod incarnations;
 mod io;
 mod log;
 mod machine;
@@ -23,8 +23,8 @@ mod starts;
 mod tuning;
 mod vouch;
 
-pub use host::{Founding, Host, Superseded};
-pub use machine::Machine;
-pub use message::Message;
-pub use replica::{Phase, Status};
-pub use tuning::Tuning;
+pub use host::{FoundingGroup, MultiRaft, Superseded};
+pub use machine::StateMachine;
+pub use message::ReplicaMessage;
+pub use replica::{Phase, ReplicaStatus};
+pub use tuning::ReplicaTuning;

@@ -6,13 +6,13 @@ use raft::eraftpb::{ConfState, HardState, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, StorageError};
 use tollgate_topology::{GroupId, Membership, ReplicaId};
 
-use crate::disk::{Disk, Entry, Header, Position};
+use crate::disk::{CheckpointHeader, Disk, Entry, Position};
 use crate::io::encode;
 
 /// In one message to a follower that is catching up. At full speed it would take a small leader's whole processor.
 const MOST_BYTES_FROM_DISK: usize = 16 << 10;
 
-pub(crate) struct Log<D> {
+pub(crate) struct RaftLog<D> {
     group: GroupId,
     disk: D,
     /// The entry before the first. Zero in a blank replica, and only there.
@@ -26,12 +26,12 @@ pub(crate) struct Log<D> {
     /// What `raft` reads when it starts.
     initial: RaftState,
     /// The checkpoint on disk.
-    pub checkpoint: Option<Header>,
+    pub checkpoint: Option<CheckpointHeader>,
     /// A new checkpoint is needed, whatever the size of the log.
     pub checkpoint_wanted: Cell<bool>,
 }
 
-impl<D> Log<D> {
+impl<D> RaftLog<D> {
     pub fn new(group: GroupId, disk: D, base: Position) -> Self {
         Self {
             group,
@@ -97,7 +97,7 @@ impl<D> Log<D> {
     }
 }
 
-impl<D: Disk> raft::Storage for Log<D> {
+impl<D: Disk> raft::Storage for RaftLog<D> {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(self.initial.clone())
     }

@@ -3,9 +3,9 @@
 use tollgate_topology::Now;
 
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
-pub trait Machine: Sized {
+pub trait StateMachine: Sized {
     /// Applies a committed entry. It is `ours` if it is the oldest unapplied one that
-    /// [`Machine::take_proposal`] gave since [`Machine::lead`] was last called.
+    /// [`StateMachine::take_proposal`] gave since [`StateMachine::lead`] was last called.
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool);
 
     /// Gives up the IDs from prefix `at` on, as a new machine. Never called during a capture.
@@ -15,7 +15,7 @@ pub trait Machine: Sized {
     /// of its proposals unknown.
     fn lead(&mut self, now: Now, leading: bool);
 
-    /// Whether [`Machine::take_proposal`] has anything to give.
+    /// Whether [`StateMachine::take_proposal`] has anything to give.
     fn has_proposal(&self) -> bool;
 
     /// The next log entry, which is not empty. It goes into the leader's log without fail.

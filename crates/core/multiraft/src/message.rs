@@ -12,22 +12,25 @@ use crate::starts::Starts;
 
 /// It may be lost, copied, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Message {
+pub struct ReplicaMessage {
     pub(crate) group: GroupId,
     pub(crate) sender: Incarnation,
     /// By the sender's clock.
     pub(crate) sent_ms: u64,
-    pub(crate) body: Body,
+    pub(crate) body: MessageBody,
 }
 
-impl Message {
+impl ReplicaMessage {
     pub fn group(&self) -> GroupId {
         self.group
     }
 
     /// Whether somebody waits for it. A plain heartbeat can ride along with other traffic.
     pub fn is_urgent(&self) -> bool {
-        let Body::Letter(Letter { content: Content::Raft(Raft(raft)), .. }) = &self.body else { return true };
+        let MessageBody::Letter(Envelope { payload: Payload::Raft(RaftMessage(raft)), .. }) = &self.body
+        else {
+            return true;
+        };
         let heartbeat =
             matches!(raft.msg_type, MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse);
         !heartbeat || !raft.context.is_empty()
@@ -35,14 +38,14 @@ impl Message {
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Body {
+pub(crate) enum MessageBody {
     Hello {
         nonce: u64,
     },
     HelloBack {
         nonce: u64,
     },
-    Letter(Letter),
+    Letter(Envelope),
     /// A starting replica asks a node outside its group which members it knows of.
     Canvass,
     /// For the start that asked. The membership is empty if the node knows none.
@@ -54,7 +57,7 @@ pub(crate) enum Body {
 
 /// From one replica to another, between one start of each of their nodes.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Letter {
+pub(crate) struct Envelope {
     pub recipient: Incarnation,
     pub from: ReplicaId,
     pub to: ReplicaId,
@@ -62,12 +65,12 @@ pub(crate) struct Letter {
     pub newborn: bool,
     /// All that the sender knows, its own included. Empty if the host writes on a replica's behalf.
     pub starts: Starts,
-    pub content: Content,
+    pub payload: Payload,
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Content {
-    Raft(Raft),
+pub(crate) enum Payload {
+    Raft(RaftMessage),
     /// A starting replica asks what it may have forgotten.
     Question {
         round: u64,
@@ -75,7 +78,7 @@ pub(crate) enum Content {
     },
     Answer {
         round: u64,
-        testimony: Testimony,
+        recovery_state: RecoveryState,
     },
     /// To a start that is below the one in this letter's table.
     Outranked,
@@ -96,7 +99,7 @@ pub(crate) enum Content {
 
 /// What one replica, or the tombstone of one, knows of its group.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct RecoveryState {
     pub term: u64,
     pub last: Position,
     pub committed: Position,
@@ -107,9 +110,9 @@ pub(crate) struct Testimony {
 }
 
 #[derive(Debug, Clone, PartialEq)]
-pub(crate) struct Raft(pub Box<eraftpb::Message>);
+pub(crate) struct RaftMessage(pub Box<eraftpb::Message>);
 
-impl BorshSerialize for Raft {
+impl BorshSerialize for RaftMessage {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         // As a `Vec<u8>` would be written, without copying the entries into one first.
         self.0.compute_size().serialize(writer)?;
@@ -117,7 +120,7 @@ impl BorshSerialize for Raft {
     }
 }
 
-impl BorshDeserialize for Raft {
+impl BorshDeserialize for RaftMessage {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let bytes = Vec::<u8>::deserialize_reader(reader)?.into();
         let message = eraftpb::Message::parse_from_carllerche_bytes(&bytes);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 #[derive(Debug, Clone)]
-pub struct Tuning {
+pub struct ReplicaTuning {
     pub tick: Duration,
     pub heartbeat_ticks: usize,
     /// A follower that hears no leader stands after this many ticks, or up to half as many again.
@@ -24,7 +24,7 @@ pub struct Tuning {
     pub snapshot_bytes_per_s: u64,
 }
 
-impl Default for Tuning {
+impl Default for ReplicaTuning {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(50),

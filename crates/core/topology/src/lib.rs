@@ -12,7 +12,7 @@ mod scope;
 pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
 pub use map::{RangeMap, Route};
 pub use membership::{Member, Membership, Position};
-pub use order::{Order, Step};
+pub use order::{ChangeKind, GroupChange};
 pub use scope::{Scope, Scopes};
 
 /// A reading of the node's monotonic clock: the time since some moment in this start of the node.

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{CoinId, Payment, Question};
+use tollgate_payment::{ClientRequest, CoinId, Payment};
 
 use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
@@ -86,11 +86,11 @@ impl RangeMap {
     /// Sharing the home's slot is not enough, since a split may lie inside a slot.
     pub fn prefixes_needed_by<'a, P: AsRef<Payment>>(
         &self,
-        question: &'a Question<P>,
+        question: &'a ClientRequest<P>,
     ) -> impl Iterator<Item = u32> + Clone + use<'a, P> {
         let (home, payment) = match question {
-            Question::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
-            Question::Status(payment) | Question::Coin(CoinId { payment, .. }) => (*payment, None),
+            ClientRequest::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
+            ClientRequest::Status(payment) | ClientRequest::Coin(CoinId { payment, .. }) => (*payment, None),
         };
         let at_home = self.route(home.prefix()).range;
         let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);

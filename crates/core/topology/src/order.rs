@@ -6,15 +6,15 @@ use crate::{GroupId, IdRange, NodeId};
 
 /// Void unless the group still has this range and membership version, so a late copy does nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Order {
+pub struct GroupChange {
     pub group: GroupId,
     pub range: IdRange,
     pub version: u32,
-    pub step: Step,
+    pub step: ChangeKind,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Step {
+pub enum ChangeKind {
     /// Adds a replica on `to`, and once it is whole swaps it for the one on `from`. From its first log entry on,
     /// the group's leaders finish or undo the move by themselves. If a move to `to` is under way already, it
     /// replaces `from` instead, provided that `from` is silent.

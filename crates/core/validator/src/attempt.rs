@@ -10,14 +10,14 @@
 //! its claims: a dry run waits for every parent, so a chain of them would advance by one link for each round of Raft.
 
 use smallvec::SmallVec;
-use tollgate_ledger::{Obstacle, Op, Read, Reply, Ticket, Write};
+use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
 use tollgate_payment::{
     CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
 };
 use tollgate_probe::{Bug, planted, reached};
 
 /// What an attempt needs from around it.
-pub trait World {
+pub trait AttemptContext {
     /// A ticket that has never been used.
     fn ticket(&mut self) -> Ticket;
     /// A guess at whether one shard has both IDs. A wrong guess costs time and nothing else.
@@ -27,7 +27,7 @@ pub trait World {
 
 /// Which request a reply is to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Call {
+pub enum CallKind {
     /// Of an input's Claim, or with no input, of the Commit.
     DryRun {
         ticket: Ticket,
@@ -45,7 +45,7 @@ pub enum Call {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
     /// Deliver this until it is answered or no longer [wanted](Attempt::wants).
-    Ask { call: Call, op: Op, empty_handed: bool, seniority: Option<Ticket> },
+    Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket> },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
     /// Another payment spent this coin.
@@ -63,7 +63,7 @@ pub struct Attempt {
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
     awaited: u16,
-    stage: Stage,
+    stage: AttemptStage,
     /// It has lost time waiting for another payment's claim.
     met_holder: bool,
 }
@@ -79,7 +79,7 @@ enum Hold {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Stage {
+enum AttemptStage {
     DryRun {
         home_passed: bool,
     },
@@ -101,8 +101,8 @@ enum Next {
 }
 
 impl Attempt {
-    pub fn begin(payment: Payment, world: &mut impl World) -> Self {
-        let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), Stage::Claiming);
+    pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), AttemptStage::Claiming);
         let mut attempt =
             Self { payment, ticket, seniority: None, inputs, awaited: 0, stage, met_holder: false };
         attempt.start(None, world);
@@ -114,124 +114,128 @@ impl Attempt {
     }
 
     /// Whether the call is still worth sending.
-    pub fn wants(&self, call: Call) -> bool {
+    pub fn wants(&self, call: CallKind) -> bool {
         match (call, self.stage) {
-            (Call::DryRun { ticket, input }, Stage::DryRun { home_passed }) => {
+            (CallKind::DryRun { ticket, input }, AttemptStage::DryRun { home_passed }) => {
                 let is_open = |input: u16| self.inputs[usize::from(input)] == Hold::InDryRun;
                 ticket == self.ticket && input.map_or(!home_passed, is_open)
             }
-            (Call::Claim { ticket, input }, Stage::Claiming) => {
+            (CallKind::Claim { ticket, input }, AttemptStage::Claiming) => {
                 ticket == self.ticket && self.inputs[usize::from(input)] == Hold::Asked
             }
-            (Call::Commit(ticket), Stage::Committing) | (Call::Abort(ticket), Stage::Aborting(_)) => {
-                ticket == self.ticket
-            }
-            (Call::Read, Stage::Confirming(_)) => true,
+            (CallKind::Commit(ticket), AttemptStage::Committing)
+            | (CallKind::Abort(ticket), AttemptStage::Aborting(_)) => ticket == self.ticket,
+            (CallKind::Read, AttemptStage::Confirming(_)) => true,
             _ => false,
         }
     }
 
     /// Takes the reply to a call. One that is no longer wanted is ignored.
-    pub fn hear(&mut self, call: Call, reply: Reply, world: &mut impl World) {
+    pub fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut impl AttemptContext) {
         if !self.wants(call) {
             return;
         }
         match (call, reply, self.stage) {
-            (Call::DryRun { input, .. }, Reply::Granted, _) => self.passed(input, world),
-            (Call::Claim { input, .. }, Reply::Granted, _) => self.granted(input, world),
-            (_, Reply::Accepted, _) => self.accepted(world),
+            (CallKind::DryRun { input, .. }, ShardReply::Granted, _) => self.passed(input, world),
+            (CallKind::Claim { input, .. }, ShardReply::Granted, _) => self.granted(input, world),
+            (_, ShardReply::Accepted, _) => self.accepted(world),
             (
-                Call::Claim { input, .. } | Call::DryRun { input: Some(input), .. },
-                Reply::Refused { obstacle, .. },
+                CallKind::Claim { input, .. } | CallKind::DryRun { input: Some(input), .. },
+                ShardReply::Refused { obstacle, .. },
                 _,
             )
-            | (Call::DryRun { input: None, .. }, Reply::Refused { input, obstacle }, _) => {
+            | (CallKind::DryRun { input: None, .. }, ShardReply::Refused { input, obstacle }, _) => {
                 let next = match obstacle {
                     Obstacle::Spent { spender: None } => Next::Confirm(input),
                     _ => self.facing(input, obstacle, world),
                 };
                 self.let_go(next, world);
             }
-            (Call::Claim { .. } | Call::DryRun { .. }, Reply::Busy(reason), _) => {
+            (CallKind::Claim { .. } | CallKind::DryRun { .. }, ShardReply::Busy(reason), _) => {
                 self.let_go(retry(reason), world)
             }
-            (Call::Commit(_), Reply::Refused { input, obstacle }, _) => {
+            (CallKind::Commit(_), ShardReply::Refused { input, obstacle }, _) => {
                 match self.facing(input, obstacle, world) {
                     next if obstacle.is_final() => self.let_go(next, world),
                     next => self.abort(next, world),
                 }
             }
-            (Call::Commit(_), Reply::Busy(reason), _) => self.abort(retry(reason), world),
-            (Call::Commit(_) | Call::DryRun { .. }, Reply::Dead { .. }, _) => {
+            (CallKind::Commit(_), ShardReply::Busy(reason), _) => self.abort(retry(reason), world),
+            (CallKind::Commit(_) | CallKind::DryRun { .. }, ShardReply::Dead { .. }, _) => {
                 reached("attempt: the ticket was dead");
                 self.let_go(Next::Again(None), world);
             }
-            (Call::Abort(_), Reply::Dead { .. }, Stage::Aborting(next)) => self.let_go(next, world),
-            (Call::Read, Reply::NotFound, Stage::Confirming(input)) => {
+            (CallKind::Abort(_), ShardReply::Dead { .. }, AttemptStage::Aborting(next)) => {
+                self.let_go(next, world)
+            }
+            (CallKind::Read, ShardReply::NotFound, AttemptStage::Confirming(input)) => {
                 self.end(rejected(RejectReason::InputSpent, input), world);
             }
-            (Call::Abort(_) | Call::Read, Reply::Busy(reason), _) => self.end(deferred(reason), world),
-            (_, Reply::Elsewhere, _) => {}
+            (CallKind::Abort(_) | CallKind::Read, ShardReply::Busy(reason), _) => {
+                self.end(deferred(reason), world)
+            }
+            (_, ShardReply::Elsewhere, _) => {}
             _ => panic!("{reply:?} is no reply to {call:?}"),
         }
     }
 
     /// Ends the attempt with the outcome open. Claims that may yet be committed are left to the resolver.
-    pub fn give_up(&mut self, reason: RetryReason, world: &mut impl World) {
+    pub fn give_up(&mut self, reason: RetryReason, world: &mut impl AttemptContext) {
         let reason = match reason {
             RetryReason::Overloaded if self.met_holder => RetryReason::InputHeld,
             reason => reason,
         };
         match self.stage {
-            Stage::DryRun { .. } | Stage::Claiming => self.let_go(retry(reason), world),
-            Stage::Aborting(Next::Answer(verdict)) => self.end(verdict, world),
-            Stage::Over => {}
+            AttemptStage::DryRun { .. } | AttemptStage::Claiming => self.let_go(retry(reason), world),
+            AttemptStage::Aborting(Next::Answer(verdict)) => self.end(verdict, world),
+            AttemptStage::Over => {}
             _ => self.end(deferred(reason), world),
         }
     }
 
-    fn start(&mut self, stray: Option<u16>, world: &mut impl World) {
+    fn start(&mut self, stray: Option<u16>, world: &mut impl AttemptContext) {
         let home = self.payment.id();
         let hold = |(position, input): (u16, Input)| {
             let is_at_home = stray != Some(position) && world.together(&input.coin.payment, &home);
             if is_at_home { Hold::AtHome } else { Hold::Wanted }
         };
         self.inputs = (0..).zip(self.payment.inputs()).map(hold).collect();
-        (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, Stage::Claiming);
+        (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, AttemptStage::Claiming);
         self.advance(world);
     }
 
-    fn start_with_dry_run(&mut self, world: &mut impl World) {
+    fn start_with_dry_run(&mut self, world: &mut impl AttemptContext) {
         let (ticket, count) = (world.ticket(), self.payment.input_count());
-        (self.ticket, self.awaited, self.stage) = (ticket, count, Stage::DryRun { home_passed: false });
+        (self.ticket, self.awaited, self.stage) =
+            (ticket, count, AttemptStage::DryRun { home_passed: false });
         self.inputs.fill(Hold::InDryRun);
         for input in 0..count {
             self.ask(
-                Call::DryRun { ticket, input: Some(input) },
+                CallKind::DryRun { ticket, input: Some(input) },
                 Op::DryRun(self.claim_of(input)),
                 true,
                 world,
             );
         }
         let commit = Write::Commit { payment: self.payment.clone(), ticket, claimed: (0..count).collect() };
-        self.ask(Call::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
+        self.ask(CallKind::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
     }
 
     /// After a dry run even the inputs at home are claimed, since a Commit would need them all free at one moment.
-    fn passed(&mut self, input: Option<u16>, world: &mut impl World) {
+    fn passed(&mut self, input: Option<u16>, world: &mut impl AttemptContext) {
         match input {
             Some(input) => (self.inputs[usize::from(input)], self.awaited) = (Hold::Wanted, self.awaited - 1),
-            None => self.stage = Stage::DryRun { home_passed: true },
+            None => self.stage = AttemptStage::DryRun { home_passed: true },
         }
-        if self.awaited == 0 && self.stage == (Stage::DryRun { home_passed: true }) {
+        if self.awaited == 0 && self.stage == (AttemptStage::DryRun { home_passed: true }) {
             reached("attempt: passed a dry run");
-            self.stage = Stage::Claiming;
+            self.stage = AttemptStage::Claiming;
             self.advance(world);
         }
     }
 
     /// With no claim outstanding: claims all that is wanted together, or commits.
-    fn advance(&mut self, world: &mut impl World) {
+    fn advance(&mut self, world: &mut impl AttemptContext) {
         let claims = self.inputs.iter().filter(|&&hold| hold != Hold::AtHome).count();
         for input in 0..self.payment.input_count() {
             if self.inputs[usize::from(input)] == Hold::Wanted {
@@ -239,19 +243,19 @@ impl Attempt {
             }
         }
         if self.awaited == 0 {
-            self.stage = Stage::Committing;
+            self.stage = AttemptStage::Committing;
             let (payment, ticket, claimed) =
                 (self.payment.clone(), self.ticket, self.granted_inputs().collect());
             let op = Op::Write(Write::Commit { payment, ticket, claimed });
-            self.ask(Call::Commit(ticket), op, claims == 0, world);
+            self.ask(CallKind::Commit(ticket), op, claims == 0, world);
         }
     }
 
-    fn claim(&mut self, input: u16, empty_handed: bool, world: &mut impl World) {
+    fn claim(&mut self, input: u16, empty_handed: bool, world: &mut impl AttemptContext) {
         self.inputs[usize::from(input)] = Hold::Asked;
         self.awaited += 1;
         self.ask(
-            Call::Claim { ticket: self.ticket, input },
+            CallKind::Claim { ticket: self.ticket, input },
             Op::Write(self.claim_of(input)),
             empty_handed,
             world,
@@ -262,11 +266,11 @@ impl Attempt {
         Write::Claim { payment: self.payment.id(), ticket: self.ticket, input: self.payment.input(input) }
     }
 
-    fn ask(&self, call: Call, op: Op, empty_handed: bool, world: &mut impl World) {
+    fn ask(&self, call: CallKind, op: Op, empty_handed: bool, world: &mut impl AttemptContext) {
         world.emit(Effect::Ask { call, op, empty_handed, seniority: self.seniority });
     }
 
-    fn granted(&mut self, input: u16, world: &mut impl World) {
+    fn granted(&mut self, input: u16, world: &mut impl AttemptContext) {
         self.inputs[usize::from(input)] = Hold::Granted;
         self.awaited -= 1;
         if self.awaited == 0 {
@@ -275,14 +279,14 @@ impl Attempt {
     }
 
     /// If another attempt got there first, these claims are spent marks all the same.
-    fn accepted(&mut self, world: &mut impl World) {
+    fn accepted(&mut self, world: &mut impl AttemptContext) {
         for input in self.granted_inputs() {
             world.emit(Effect::Tell(Write::Settle { coin: self.payment.input(input).coin }));
         }
         self.end(Verdict::Accepted, world);
     }
 
-    fn facing(&mut self, input: u16, obstacle: Obstacle, world: &mut impl World) -> Next {
+    fn facing(&mut self, input: u16, obstacle: Obstacle, world: &mut impl AttemptContext) -> Next {
         match obstacle {
             Obstacle::Invalid(reason) => Next::Answer(rejected(reason, input)),
             Obstacle::Spent { spender } => {
@@ -306,18 +310,18 @@ impl Attempt {
     }
 
     /// For a ticket whose Commit was sent and may yet land.
-    fn abort(&mut self, next: Next, world: &mut impl World) {
+    fn abort(&mut self, next: Next, world: &mut impl AttemptContext) {
         if self.granted_inputs().next().is_none() || planted(Bug::TrustBusy) {
             return self.let_go(next, world);
         }
         reached("attempt: aborted");
-        self.stage = Stage::Aborting(next);
+        self.stage = AttemptStage::Aborting(next);
         let op = Op::Write(Write::Abort { payment: self.payment.id(), ticket: self.ticket });
-        self.ask(Call::Abort(self.ticket), op, false, world);
+        self.ask(CallKind::Abort(self.ticket), op, false, world);
     }
 
     /// For a ticket that can never commit, or that has nothing to release.
-    fn let_go(&mut self, next: Next, world: &mut impl World) {
+    fn let_go(&mut self, next: Next, world: &mut impl AttemptContext) {
         for input in self.granted_inputs() {
             world.emit(Effect::Tell(Write::Release {
                 coin: self.payment.input(input).coin,
@@ -329,16 +333,16 @@ impl Attempt {
             Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
             Next::Again(stray) => self.start(stray, world),
             Next::Confirm(input) => {
-                self.stage = Stage::Confirming(input);
+                self.stage = AttemptStage::Confirming(input);
                 let op = Op::Read(Read::Status(self.payment.id()));
-                self.ask(Call::Read, op, true, world);
+                self.ask(CallKind::Read, op, true, world);
             }
             Next::Answer(verdict) => self.end(verdict, world),
         }
     }
 
-    fn end(&mut self, verdict: Verdict, world: &mut impl World) {
-        self.stage = Stage::Over;
+    fn end(&mut self, verdict: Verdict, world: &mut impl AttemptContext) {
+        self.stage = AttemptStage::Over;
         world.emit(Effect::Answer(verdict));
     }
 

@@ -6,12 +6,12 @@
 //! the look-ups.
 
 mod attempt;
-mod contact;
-mod courier;
-mod lineup;
+mod commit_order;
+mod health;
+mod shard_client;
 mod tickets;
 mod validator;
 
-pub use attempt::{Attempt, Call, Effect, World};
-pub use courier::Dispatch;
-pub use validator::{Output, Tuning, Validator};
+pub use attempt::{Attempt, AttemptContext, CallKind, Effect};
+pub use shard_client::Dispatch;
+pub use validator::{Validator, ValidatorOutput, ValidatorTuning};

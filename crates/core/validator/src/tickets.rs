@@ -9,13 +9,13 @@ use tollgate_topology::Now;
 const MARGIN_US: u64 = 1_000_000;
 
 /// Starts at the wall clock, runs with the monotonic one, and only ever jumps forward.
-pub(crate) struct Tickets {
+pub(crate) struct TicketClock {
     validator: u64,
     offset_us: u64,
     last_us: u64,
 }
 
-impl Tickets {
+impl TicketClock {
     pub fn new(now: Now, wall_clock: Duration, validator: u64) -> Self {
         Self { validator, offset_us: wall_clock.saturating_sub(now).as_micros() as u64, last_us: 0 }
     }

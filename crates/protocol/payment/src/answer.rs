@@ -9,36 +9,36 @@ use crate::{CoinId, Output, PaymentId};
 
 /// `P` is the payment in the form that it has reached: bytes at the door, a checked `Payment` behind it.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Question<P> {
+pub enum ClientRequest<P> {
     Submit(P),
     Status(PaymentId),
     Coin(CoinId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Answer {
+pub enum ClientResponse {
     Submit(Verdict),
-    Status(Status),
+    Status(PaymentStatus),
     Coin(CoinStatus),
 }
 
-impl<P> Question<P> {
+impl<P> ClientRequest<P> {
     /// The answer that says "not now" to this question.
-    pub fn deferred(&self, retry: Retry) -> Answer {
+    pub fn deferred(&self, retry: Retry) -> ClientResponse {
         match self {
-            Self::Submit(_) => Answer::Submit(Verdict::Retry(retry)),
-            Self::Status(_) => Answer::Status(Status::Unavailable(retry)),
-            Self::Coin(_) => Answer::Coin(CoinStatus::Unavailable(retry)),
+            Self::Submit(_) => ClientResponse::Submit(Verdict::Retry(retry)),
+            Self::Status(_) => ClientResponse::Status(PaymentStatus::Unavailable(retry)),
+            Self::Coin(_) => ClientResponse::Coin(CoinStatus::Unavailable(retry)),
         }
     }
 }
 
-impl Answer {
+impl ClientResponse {
     /// What it says if it is "not now".
     pub fn retry(&self) -> Option<Retry> {
         match *self {
             Self::Submit(Verdict::Retry(retry))
-            | Self::Status(Status::Unavailable(retry))
+            | Self::Status(PaymentStatus::Unavailable(retry))
             | Self::Coin(CoinStatus::Unavailable(retry)) => Some(retry),
             _ => None,
         }
@@ -57,7 +57,7 @@ pub enum Verdict {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Status {
+pub enum PaymentStatus {
     Accepted,
     /// Not accepted so far. An attempt may still be under way.
     NotFound,

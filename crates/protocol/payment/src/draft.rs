@@ -3,7 +3,7 @@
 use bytes::BufMut;
 
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
-use crate::{Input, InvalidPayment, Kind, Output, Payment, Placement};
+use crate::{Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
 
 /// A payout with more outputs than this scatters, so that one slot does not gather all the coins.
 const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
@@ -11,7 +11,7 @@ const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
 /// A payment's fields, not yet checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Draft {
-    pub kind: Kind,
+    pub kind: PaymentKind,
     pub placement: Placement,
     /// Tells apart payments that are otherwise alike, above all mints.
     pub nonce: u64,
@@ -26,16 +26,21 @@ impl Draft {
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         let wide = outputs.len() > MOST_OUTPUTS_THAT_FOLLOW;
         let placement = if wide { Placement::Scatter } else { Placement::Follow };
-        Self { kind: Kind::Transfer, placement, nonce: 0, inputs, outputs, reference: Vec::new() }
+        Self { kind: PaymentKind::Transfer, placement, nonce: 0, inputs, outputs, reference: Vec::new() }
     }
 
     pub fn mint(nonce: u64, outputs: Vec<Output>) -> Self {
-        Self { kind: Kind::Mint, placement: Placement::Scatter, nonce, ..Self::transfer(Vec::new(), outputs) }
+        Self {
+            kind: PaymentKind::Mint,
+            placement: Placement::Scatter,
+            nonce,
+            ..Self::transfer(Vec::new(), outputs)
+        }
     }
 
     /// Removes from the ledger what `inputs` hold beyond `change`.
     pub fn redeem(inputs: Vec<Input>, change: Vec<Output>) -> Self {
-        Self { kind: Kind::Redeem, ..Self::transfer(inputs, change) }
+        Self { kind: PaymentKind::Redeem, ..Self::transfer(inputs, change) }
     }
 
     /// Encodes the payment and checks the rules.

@@ -17,7 +17,8 @@ mod verify;
 
 pub use address::Address;
 pub use answer::{
-    Answer, CoinStatus, Question, RejectReason, Rejection, Retry, RetryReason, Status, Verdict,
+    ClientRequest, ClientResponse, CoinStatus, PaymentStatus, RejectReason, Rejection, Retry, RetryReason,
+    Verdict,
 };
 pub use draft::Draft;
 pub use error::{InvalidPayment, ParseError};
@@ -25,7 +26,7 @@ pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
 pub use keys::{Ledger, SecretKey, Signature};
 pub use packing::{Packer, Unpacker};
 pub use payment::{
-    Header, Input, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, Placement,
+    Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
 };
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

@@ -18,16 +18,16 @@ const FLAGS_BYTES: usize = 4;
 const BODIES_BYTES: usize = 16 << 10;
 
 /// A payment ID or a public key.
-type Name = [u8; 32];
+type IdOrKey = [u8; 32];
 
 pub struct Packer {
     bytes: Vec<u8>,
-    names: [Name; PLACES],
+    names: [IdOrKey; PLACES],
 }
 
 impl Packer {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), names: [Name::default(); PLACES] }
+        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES] }
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -72,7 +72,7 @@ impl Packer {
         self.number(output.amount.get());
     }
 
-    fn name(&mut self, name: &Name) {
+    fn name(&mut self, name: &IdOrKey) {
         let place = place_of(name);
         if self.names[place] == *name {
             return self.bytes.push(place as u8);
@@ -86,13 +86,13 @@ impl Packer {
 /// Reads what a [`Packer`] wrote, in the same order. It panics at anything else.
 pub struct Unpacker<'a> {
     bytes: &'a [u8],
-    names: [Name; PLACES],
+    names: [IdOrKey; PLACES],
     bodies: BytesMut,
 }
 
 impl<'a> Unpacker<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: [Name::default(); PLACES], bodies: BytesMut::new() }
+        Self { bytes, names: [IdOrKey::default(); PLACES], bodies: BytesMut::new() }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -150,7 +150,7 @@ impl<'a> Unpacker<'a> {
         Output { owner, amount: Amount::new(self.number()).expect("only amounts are packed as amounts") }
     }
 
-    fn name(&mut self) -> Name {
+    fn name(&mut self) -> IdOrKey {
         match self.take() {
             [NEW_NAME] => {
                 let name = self.take();
@@ -168,6 +168,6 @@ impl<'a> Unpacker<'a> {
     }
 }
 
-fn place_of([.., last]: &Name) -> usize {
+fn place_of([.., last]: &IdOrKey) -> usize {
     usize::from(*last) % PLACES
 }

@@ -21,11 +21,11 @@ pub(crate) const VERSION: u8 = 1;
 pub(crate) const HEADER_BYTES: usize = 16;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
-const KINDS: [Kind; 3] = [Kind::Transfer, Kind::Mint, Kind::Redeem];
+const KINDS: [PaymentKind; 3] = [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Kind {
+pub enum PaymentKind {
     /// The outputs add up to the inputs.
     Transfer = 0,
     /// No inputs. The issuer signs.
@@ -114,7 +114,7 @@ impl Payment {
         Sha256::digest(&self.body).into()
     }
 
-    pub fn kind(&self) -> Kind {
+    pub fn kind(&self) -> PaymentKind {
         KINDS[usize::from(self.body[1])]
     }
 
@@ -197,11 +197,15 @@ impl Payment {
     fn check_rules(&self) -> Result<(), InvalidPayment> {
         let (inputs, outputs) = (self.input_records(), self.output_records());
         match self.kind() {
-            Kind::Mint if !inputs.is_empty() || self.placement() == Placement::Follow => {
+            PaymentKind::Mint if !inputs.is_empty() || self.placement() == Placement::Follow => {
                 return Err(InvalidPayment::BadMint);
             }
-            Kind::Transfer | Kind::Redeem if inputs.is_empty() => return Err(InvalidPayment::NoInputs),
-            Kind::Transfer | Kind::Mint if outputs.is_empty() => return Err(InvalidPayment::NoOutputs),
+            PaymentKind::Transfer | PaymentKind::Redeem if inputs.is_empty() => {
+                return Err(InvalidPayment::NoInputs);
+            }
+            PaymentKind::Transfer | PaymentKind::Mint if outputs.is_empty() => {
+                return Err(InvalidPayment::NoOutputs);
+            }
             _ => {}
         }
 
@@ -214,9 +218,9 @@ impl Payment {
         let inputs = checked_sum(inputs.iter().map(|input| &input[34..]), InvalidPayment::ZeroInput)?;
         let outputs = checked_sum(outputs.iter().map(|output| &output[..]), InvalidPayment::ZeroOutput)?;
         let balanced = match self.kind() {
-            Kind::Transfer => inputs == outputs,
-            Kind::Mint => true,
-            Kind::Redeem => inputs > outputs,
+            PaymentKind::Transfer => inputs == outputs,
+            PaymentKind::Mint => true,
+            PaymentKind::Redeem => inputs > outputs,
         };
         if balanced { Ok(()) } else { Err(InvalidPayment::Unbalanced { inputs, outputs }) }
     }
@@ -241,7 +245,7 @@ impl fmt::Debug for Payment {
 /// What a submission says of its own shape. Reading it takes no time, and checks none of the payment's rules.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
-    pub kind: Kind,
+    pub kind: PaymentKind,
     pub inputs: u16,
     pub outputs: u16,
 }
@@ -263,7 +267,7 @@ fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
     let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference);
     match () {
         () if version != VERSION => Err(InvalidPayment::Version(version)),
-        () if kind > Kind::Redeem as u8 => Err(InvalidPayment::Kind(kind)),
+        () if kind > PaymentKind::Redeem as u8 => Err(InvalidPayment::Kind(kind)),
         () if placement > Placement::Follow as u8 => Err(InvalidPayment::Placement(placement)),
         () if usize::from(reference) > MAX_REFERENCE_BYTES => Err(InvalidPayment::ReferenceTooLong),
         () if inputs > MAX_INPUTS => Err(InvalidPayment::TooManyInputs),

@@ -6,7 +6,7 @@ use thiserror::Error;
 
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
 use crate::{
-    InvalidPayment, Kind, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId,
+    InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId, PaymentKind,
     PublicKey, SecretKey, Signature,
 };
 
@@ -50,7 +50,7 @@ impl SignedPayment {
             return Err(InvalidPayment::WeakOwner(index as u16));
         }
         let first_inputs_of_owners = payment.first_inputs_of_owners();
-        let expected = first_inputs_of_owners.len() + usize::from(payment.kind() != Kind::Transfer);
+        let expected = first_inputs_of_owners.len() + usize::from(payment.kind() != PaymentKind::Transfer);
         if bytes.len() != payment.body().len() + expected * SIGNATURE_BYTES {
             return Err(InvalidPayment::SignatureCount { expected });
         }
@@ -95,7 +95,7 @@ impl Payment {
     /// Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed.
     pub fn signers(&self, ledger: &Ledger) -> impl Iterator<Item = PublicKey> {
         let owners = self.first_inputs_of_owners().into_iter().map(|position| self.input(position).owner);
-        owners.chain((self.kind() != Kind::Transfer).then_some(ledger.issuer))
+        owners.chain((self.kind() != PaymentKind::Transfer).then_some(ledger.issuer))
     }
 
     /// Signs with those of `keys` that are needed.

@@ -42,7 +42,7 @@ pub struct Verifier {
     random: StdRng,
 }
 
-struct Check<'a> {
+struct SignatureCheck<'a> {
     payment: usize,
     input: Option<u16>,
     key: PublicKey,
@@ -65,7 +65,13 @@ impl Verifier {
         for signed in payments {
             for (n, signature) in signed.signatures().iter().enumerate() {
                 let (key, input) = signed.signer(n, &self.ledger);
-                checks.push(Check { payment: results.len(), input, key, signature, digest: signed.digest() });
+                checks.push(SignatureCheck {
+                    payment: results.len(),
+                    input,
+                    key,
+                    signature,
+                    digest: signed.digest(),
+                });
             }
             results.push(Ok(()));
         }
@@ -79,7 +85,7 @@ impl Verifier {
     /// Returns whether there were any. `known_bad` saves checking a half whose twin was clean.
     fn find_forgeries(
         &mut self,
-        checks: &[Check],
+        checks: &[SignatureCheck],
         known_bad: bool,
         results: &mut [Result<(), Rejection>],
     ) -> bool {
@@ -102,7 +108,7 @@ impl Verifier {
         self.find_forgeries(right, !found_left, results) || found_left
     }
 
-    fn passes_alone(&self, check: &Check) -> bool {
+    fn passes_alone(&self, check: &SignatureCheck) -> bool {
         match self.backend {
             Backend::Ifma => {
                 let (key, signature) = check.for_ifma();
@@ -112,7 +118,7 @@ impl Verifier {
         }
     }
 
-    fn pass_together(&mut self, checks: &[Check]) -> bool {
+    fn pass_together(&mut self, checks: &[SignatureCheck]) -> bool {
         match self.backend {
             Backend::Ifma => {
                 let namespace = self.ledger.id.namespace();
@@ -138,7 +144,7 @@ impl Verifier {
     }
 }
 
-impl Check<'_> {
+impl SignatureCheck<'_> {
     fn for_ifma(&self) -> (wide::VerifyingKey, wide::Signature) {
         let key = wide::VerifyingKey::decode(commonware_codec::Copying(&self.key.0[..]));
         let signature = wide::Signature::decode(commonware_codec::Copying(&self.signature[..]));

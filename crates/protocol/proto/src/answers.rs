@@ -1,7 +1,8 @@
 //! Answers on the wire. A batch names each distinct answer once, with the tags of all who get it.
 
 use tollgate_payment::{
-    Amount, Answer, CoinStatus, Output, RejectReason, Rejection, Retry, RetryReason, Status, Verdict,
+    Amount, ClientResponse, CoinStatus, Output, PaymentStatus, RejectReason, Rejection, Retry, RetryReason,
+    Verdict,
 };
 
 use crate::v1::{self, Empty, answer_group, coin_status, payment_status, verdict};
@@ -13,25 +14,26 @@ const OPEN_GROUPS: usize = 16;
 const UNKNOWN: BadMessage = BadMessage("an answer is of a kind that this client does not know");
 
 impl v1::Answers {
-    pub fn pack(answers: impl IntoIterator<Item = (Tag, Answer)>) -> Self {
-        let mut groups: Vec<(Answer, Vec<Tag>)> = Vec::new();
+    pub fn pack(answers: impl IntoIterator<Item = (Tag, ClientResponse)>) -> Self {
+        let mut groups: Vec<(ClientResponse, Vec<Tag>)> = Vec::new();
         for (tag, answer) in answers {
             match groups.iter_mut().rev().take(OPEN_GROUPS).find(|(shared, _)| *shared == answer) {
                 Some((_, tags)) => tags.push(tag),
                 None => groups.push((answer, vec![tag])),
             }
         }
-        let group = |(answer, tags): (Answer, _)| v1::AnswerGroup { tags, answer: Some(answer.into()) };
+        let group =
+            |(answer, tags): (ClientResponse, _)| v1::AnswerGroup { tags, answer: Some(answer.into()) };
         Self { groups: groups.into_iter().map(group).collect() }
     }
 
-    pub fn unpack(self) -> Result<Vec<(Tag, Answer)>, BadMessage> {
+    pub fn unpack(self) -> Result<Vec<(Tag, ClientResponse)>, BadMessage> {
         let mut answers = Vec::with_capacity(self.groups.iter().map(|group| group.tags.len()).sum());
         for group in self.groups {
             let answer = match group.answer.ok_or(UNKNOWN)? {
-                answer_group::Answer::Verdict(verdict) => Answer::Submit(verdict.try_into()?),
-                answer_group::Answer::Status(status) => Answer::Status(status.try_into()?),
-                answer_group::Answer::Coin(coin) => Answer::Coin(coin.try_into()?),
+                answer_group::Answer::Verdict(verdict) => ClientResponse::Submit(verdict.try_into()?),
+                answer_group::Answer::Status(status) => ClientResponse::Status(status.try_into()?),
+                answer_group::Answer::Coin(coin) => ClientResponse::Coin(coin.try_into()?),
             };
             answers.extend(group.tags.into_iter().map(|tag| (tag, answer)));
         }
@@ -39,12 +41,12 @@ impl v1::Answers {
     }
 }
 
-impl From<Answer> for answer_group::Answer {
-    fn from(answer: Answer) -> Self {
+impl From<ClientResponse> for answer_group::Answer {
+    fn from(answer: ClientResponse) -> Self {
         match answer {
-            Answer::Submit(verdict) => Self::Verdict(verdict.into()),
-            Answer::Status(status) => Self::Status(status.into()),
-            Answer::Coin(coin) => Self::Coin(coin.into()),
+            ClientResponse::Submit(verdict) => Self::Verdict(verdict.into()),
+            ClientResponse::Status(status) => Self::Status(status.into()),
+            ClientResponse::Coin(coin) => Self::Coin(coin.into()),
         }
     }
 }
@@ -78,18 +80,18 @@ impl TryFrom<v1::Verdict> for Verdict {
     }
 }
 
-impl From<Status> for v1::PaymentStatus {
-    fn from(status: Status) -> Self {
+impl From<PaymentStatus> for v1::PaymentStatus {
+    fn from(status: PaymentStatus) -> Self {
         let is = match status {
-            Status::Accepted => payment_status::Is::Accepted(Empty {}),
-            Status::NotFound => payment_status::Is::NotFound(Empty {}),
-            Status::Unavailable(retry) => payment_status::Is::Unavailable(retry.into()),
+            PaymentStatus::Accepted => payment_status::Is::Accepted(Empty {}),
+            PaymentStatus::NotFound => payment_status::Is::NotFound(Empty {}),
+            PaymentStatus::Unavailable(retry) => payment_status::Is::Unavailable(retry.into()),
         };
         Self { is: Some(is) }
     }
 }
 
-impl TryFrom<v1::PaymentStatus> for Status {
+impl TryFrom<v1::PaymentStatus> for PaymentStatus {
     type Error = BadMessage;
 
     fn try_from(status: v1::PaymentStatus) -> Result<Self, BadMessage> {

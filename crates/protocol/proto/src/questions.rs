@@ -3,7 +3,7 @@
 use std::iter;
 
 use bytes::Bytes;
-use tollgate_payment::{CoinId, PaymentId, Question};
+use tollgate_payment::{ClientRequest, CoinId, PaymentId};
 
 use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, v1};
 
@@ -15,26 +15,28 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 
 impl v1::Questions {
     /// As many batches as the limits call for.
-    pub fn pack(questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>) -> impl Iterator<Item = Self> {
+    pub fn pack(
+        questions: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
+    ) -> impl Iterator<Item = Self> {
         let mut questions = questions.into_iter().peekable();
         iter::from_fn(move || questions.peek().is_some().then(|| Self::pack_one(&mut questions)))
     }
 
-    fn pack_one(questions: impl Iterator<Item = (Tag, Question<Bytes>)>) -> Self {
+    fn pack_one(questions: impl Iterator<Item = (Tag, ClientRequest<Bytes>)>) -> Self {
         let mut batch = Self::default();
         let (mut payments, mut payment_ids, mut coin_ids) = (Vec::new(), Vec::new(), Vec::new());
         for (tag, question) in questions.take(MAX_BATCH_QUESTIONS) {
             match question {
-                Question::Submit(payment) => {
+                ClientRequest::Submit(payment) => {
                     batch.submit_tags.push(tag);
                     batch.payment_lengths.push(payment.len() as u32);
                     payments.extend_from_slice(&payment);
                 }
-                Question::Status(id) => {
+                ClientRequest::Status(id) => {
                     batch.status_tags.push(tag);
                     payment_ids.extend_from_slice(&id.0);
                 }
-                Question::Coin(coin) => {
+                ClientRequest::Coin(coin) => {
                     batch.coin_tags.push(tag);
                     coin_ids.extend_from_slice(&coin.payment.0);
                     coin_ids.extend_from_slice(&coin.index.to_be_bytes());
@@ -53,16 +55,16 @@ impl v1::Questions {
     }
 
     /// The payments are slices of the batch, not copies.
-    pub fn unpack(mut self) -> Result<Vec<(Tag, Question<Bytes>)>, BadMessage> {
+    pub fn unpack(mut self) -> Result<Vec<(Tag, ClientRequest<Bytes>)>, BadMessage> {
         let mut questions = Vec::with_capacity(self.checked_count()?);
         for (tag, length) in self.submit_tags.into_iter().zip(self.payment_lengths) {
-            questions.push((tag, Question::Submit(self.payments.split_to(length as usize))));
+            questions.push((tag, ClientRequest::Submit(self.payments.split_to(length as usize))));
         }
         for (tag, id) in self.status_tags.into_iter().zip(self.payment_ids.chunks(PAYMENT_ID_BYTES)) {
-            questions.push((tag, Question::Status(payment_id(id)?)));
+            questions.push((tag, ClientRequest::Status(payment_id(id)?)));
         }
         for (tag, id) in self.coin_tags.into_iter().zip(self.coin_ids.chunks(COIN_ID_BYTES)) {
-            questions.push((tag, Question::Coin(coin_id(id)?)));
+            questions.push((tag, ClientRequest::Coin(coin_id(id)?)));
         }
         Ok(questions)
     }

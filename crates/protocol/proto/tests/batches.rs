@@ -6,30 +6,31 @@ use prost::Message;
 use tollgate_payment::*;
 use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS, Tag, v1};
 
-fn any_question() -> impl Strategy<Value = Question<Bytes>> {
+fn any_question() -> impl Strategy<Value = ClientRequest<Bytes>> {
     prop_oneof![
-        vec(any::<u8>(), 0..20).prop_map(|bytes| Question::Submit(bytes.into())),
-        any::<[u8; 32]>().prop_map(|id| Question::Status(PaymentId(id))),
-        any::<([u8; 32], u16)>().prop_map(|(id, index)| Question::Coin(PaymentId(id).coin(index))),
+        vec(any::<u8>(), 0..20).prop_map(|bytes| ClientRequest::Submit(bytes.into())),
+        any::<[u8; 32]>().prop_map(|id| ClientRequest::Status(PaymentId(id))),
+        any::<([u8; 32], u16)>().prop_map(|(id, index)| ClientRequest::Coin(PaymentId(id).coin(index))),
     ]
 }
 
-fn any_answer() -> impl Strategy<Value = Answer> {
+fn any_answer() -> impl Strategy<Value = ClientResponse> {
     let plain = vec![
-        Answer::Submit(Verdict::Accepted),
-        Answer::Status(Status::Accepted),
-        Answer::Status(Status::NotFound),
-        Answer::Coin(CoinStatus::Spent),
-        Answer::Coin(CoinStatus::NotFound),
+        ClientResponse::Submit(Verdict::Accepted),
+        ClientResponse::Status(PaymentStatus::Accepted),
+        ClientResponse::Status(PaymentStatus::NotFound),
+        ClientResponse::Coin(CoinStatus::Spent),
+        ClientResponse::Coin(CoinStatus::NotFound),
     ];
     prop_oneof![
         select(plain),
-        (select(RejectReason::ALL), any::<Option<u16>>())
-            .prop_map(|(reason, input)| Answer::Submit(Verdict::Rejected(Rejection { reason, input }))),
+        (select(RejectReason::ALL), any::<Option<u16>>()).prop_map(|(reason, input)| ClientResponse::Submit(
+            Verdict::Rejected(Rejection { reason, input })
+        )),
         (any_question(), select(RetryReason::ALL), any::<u32>())
             .prop_map(|(question, reason, after_ms)| question.deferred(Retry { reason, after_ms })),
         (any::<[u8; 32]>(), 1..u64::MAX).prop_map(|(owner, amount)| {
-            Answer::Coin(CoinStatus::Unspent(Output {
+            ClientResponse::Coin(CoinStatus::Unspent(Output {
                 owner: PublicKey(owner),
                 amount: Amount::new(amount).unwrap(),
             }))
@@ -80,9 +81,10 @@ proptest! {
 
 #[test]
 fn packing_keeps_every_batch_within_the_limits() {
-    let largest = Question::Submit(Bytes::from(vec![0; MAX_SIGNED_BYTES]));
+    let largest = ClientRequest::Submit(Bytes::from(vec![0; MAX_SIGNED_BYTES]));
     let questions =
-        [vec![Question::Status(PaymentId([0; 32])); MAX_BATCH_QUESTIONS + 1], vec![largest; 20]].concat();
+        [vec![ClientRequest::Status(PaymentId([0; 32])); MAX_BATCH_QUESTIONS + 1], vec![largest; 20]]
+            .concat();
     let questions: Vec<_> = (0..).zip(questions).collect();
     let batches = v1::Questions::pack(questions.clone())
         .inspect(|batch| assert!(batch.encoded_len() <= MAX_BATCH_BYTES));

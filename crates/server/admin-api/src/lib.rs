@@ -32,7 +32,7 @@ pub struct NodeStats {
     /// The greatest age that such a claim has reached.
     pub longest_claim_s: f64,
     /// The oldest few of those that it is trying to resolve. They show which shard it is waiting for.
-    pub old_claims: Vec<OldClaim>,
+    pub old_claims: Vec<OldClaimReport>,
     /// Answers to submissions: `accepted`, or the code of a reason.
     pub verdicts: BTreeMap<String, u64>,
     /// For each shard, the requests that this node has put into its log while leading it.
@@ -49,7 +49,7 @@ pub struct NodeStats {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct OldClaim {
+pub struct OldClaimReport {
     /// The first four bytes of the coin's ID, and of its holder's.
     pub coin_prefix: u32,
     pub home_prefix: u32,

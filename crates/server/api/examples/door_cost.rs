@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::{net::TcpListener, runtime::Builder, runtime::Runtime};
-use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
+use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_client::{Client, Connection, Endpoint};
 use tollgate_payment::*;
 use tollgate_pki::{Authority, Identity};
@@ -33,9 +33,10 @@ impl Service for AcceptAll {
         Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() })
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
-        replier
-            .send(questions.into_iter().map(|(tag, _)| (tag, Answer::Submit(Verdict::Accepted))).collect());
+    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
+        replier.send(
+            questions.into_iter().map(|(tag, _)| (tag, ClientResponse::Submit(Verdict::Accepted))).collect(),
+        );
     }
 }
 
@@ -44,7 +45,7 @@ fn main() -> Result<()> {
     let authority = Authority::generate()?;
     let identity =
         Identity::new(&authority.issue("node", &["127.0.0.1".into()], SystemTime::now() + 1000 * RUN)?)?;
-    let door = || Server::new(Arc::new(AcceptAll));
+    let door = || ApiServer::new(Arc::new(AcceptAll));
     let plain = server.block_on(serve("http", door()))?;
     let secure = server.block_on(serve("https", door().tls(identity.api_server_config())))?;
     let secure = secure.with_ca(authority.certificate_pem());
@@ -61,7 +62,7 @@ fn main() -> Result<()> {
     })
 }
 
-async fn serve(scheme: &str, server: Server) -> Result<Endpoint> {
+async fn serve(scheme: &str, server: ApiServer) -> Result<Endpoint> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("{scheme}://{}", listener.local_addr()?);
     tokio::spawn(server.serve(listener, std::future::pending()));
@@ -71,7 +72,7 @@ async fn serve(scheme: &str, server: Server) -> Result<Endpoint> {
 /// One batch at a time, so that each pays for its own wake-up and system calls.
 async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: u64) -> Result<f64> {
     let (questions, mut answers) = Connection::open(endpoint).await?.stream().await?;
-    let payment = Question::Submit(Bytes::from(vec![0; PAYMENT_BYTES]));
+    let payment = ClientRequest::Submit(Bytes::from(vec![0; PAYMENT_BYTES]));
     let (start, nanos_before, mut answered) = (Instant::now(), cpu_nanos(server).await?, 0);
     while start.elapsed() < RUN {
         questions.send((0..batch).map(|tag| (tag, payment.clone()))).await?;

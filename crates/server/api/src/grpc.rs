@@ -7,7 +7,7 @@ use axum::{Extension, Router, body::Body, extract, extract::State};
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{Answer, MAX_SIGNED_BYTES, Question};
+use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin_id, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
 
 use crate::quota::{Quota, keep_until_end_of};
-use crate::{Caller, Limits, Service, auth::bearer_token, stream::Opening};
+use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
 /// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
@@ -121,44 +121,44 @@ fn caller<T>(request: &Request<T>) -> Caller {
     *request.extensions().get().expect("the interceptor added it")
 }
 
-type Reply<T> = Result<Response<T>, Status>;
+type GrpcResult<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
 impl Tollgate for Grpc {
-    async fn get_ledger(&self, _: Request<v1::Empty>) -> Reply<v1::LedgerInfo> {
+    async fn get_ledger(&self, _: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
         Ok(Response::new(self.service.ledger().into()))
     }
 
-    async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::Verdict> {
-        let question = Question::Submit(request.get_ref().payment.clone());
+    async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {
+        let question = ClientRequest::Submit(request.get_ref().payment.clone());
         match self.service.ask_one(caller(&request), question).await {
-            Answer::Submit(verdict) => Ok(Response::new(verdict.into())),
+            ClientResponse::Submit(verdict) => Ok(Response::new(verdict.into())),
             other => unreachable!("{other:?} answers another question"),
         }
     }
 
-    async fn get_status(&self, request: Request<v1::StatusRequest>) -> Reply<v1::PaymentStatus> {
-        let question = Question::Status(payment_id(&request.get_ref().payment_id)?);
+    async fn get_status(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentStatus> {
+        let question = ClientRequest::Status(payment_id(&request.get_ref().payment_id)?);
         match self.service.ask_one(caller(&request), question).await {
-            Answer::Status(status) => Ok(Response::new(status.into())),
+            ClientResponse::Status(status) => Ok(Response::new(status.into())),
             other => unreachable!("{other:?} answers another question"),
         }
     }
 
-    async fn get_coin(&self, request: Request<v1::CoinRequest>) -> Reply<v1::CoinStatus> {
-        let question = Question::Coin(coin_id(&request.get_ref().coin_id)?);
+    async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
+        let question = ClientRequest::Coin(coin_id(&request.get_ref().coin_id)?);
         match self.service.ask_one(caller(&request), question).await {
-            Answer::Coin(coin) => Ok(Response::new(coin.into())),
+            ClientResponse::Coin(coin) => Ok(Response::new(coin.into())),
             other => unreachable!("{other:?} answers another question"),
         }
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;
 
-    async fn ask(&self, request: Request<Streaming<v1::Questions>>) -> Reply<Self::AskStream> {
+    async fn ask(&self, request: Request<Streaming<v1::Questions>>) -> GrpcResult<Self::AskStream> {
         let caller = caller(&request);
         let too_many = || Status::resource_exhausted("this client has too many streams open");
-        let opening = Opening {
+        let opening = StreamSetup {
             _share: self.streams.take(caller.client, 1).ok_or_else(too_many)?,
             service: self.service.clone(),
             limits: self.limits,

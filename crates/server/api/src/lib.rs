@@ -2,7 +2,7 @@
 //!
 //! This is the door, and decides nothing about payments. It checks credentials, bounds what a connection
 //! may hold, and turns requests into tagged questions. The node behind it decodes, admits and answers.
-//! A node adds routes of its own to the [`Server`], and guards them with [`require`].
+//! A node adds routes of its own to the [`ApiServer`], and guards them with [`require`].
 
 mod account;
 mod anonymous;
@@ -17,7 +17,7 @@ mod stream;
 
 pub use auth::{Caller, Denied, require};
 pub use error::ApiError;
-pub use server::{Limits, Server};
+pub use server::{ApiServer, Limits};
 pub use service::{Replier, Service};
 pub use tollgate_proto::Tag;
 pub use tollgate_topology::Scope;

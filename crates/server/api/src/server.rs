@@ -87,14 +87,14 @@ impl Default for Limits {
     }
 }
 
-pub struct Server {
+pub struct ApiServer {
     service: Arc<dyn Service>,
     routes: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
 }
 
-impl Server {
+impl ApiServer {
     pub fn new(service: Arc<dyn Service>) -> Self {
         Self { service, routes: Router::new(), tls: None, limits: Limits::default() }
     }
@@ -126,7 +126,7 @@ impl Server {
             .merge(grpc::routes(service.clone(), limits, stopping.clone()))
             .fallback(http::no_such_route)
             .layer(Extension(service.clone()));
-        let door = Door {
+        let door = ConnectionContext {
             service,
             routes,
             tls,
@@ -168,7 +168,7 @@ impl Server {
 
 /// What every connection needs.
 #[derive(Clone)]
-struct Door {
+struct ConnectionContext {
     service: Arc<dyn Service>,
     routes: Router,
     tls: Option<TlsAcceptor>,
@@ -177,7 +177,7 @@ struct Door {
     stopping: CancellationToken,
 }
 
-impl Door {
+impl ConnectionContext {
     async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
         let socket = MeteredSocket { socket, allowance: allowance.clone() };

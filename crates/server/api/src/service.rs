@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollgate_payment::{Answer, Ledger, Question, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Retry, RetryReason};
 use tollgate_proto::Tag;
 
 use crate::{Caller, Denied};
@@ -21,22 +21,22 @@ pub trait Service: Send + Sync + 'static {
 
     /// Each question must get exactly one answer, within seconds, even if that is "retry". Tags are the
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
-    fn ask(&self, caller: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier);
+    fn ask(&self, caller: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
 }
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
 #[derive(Debug, Clone)]
-pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, Answer)>>>);
+pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, ClientResponse)>>>);
 
 impl Replier {
     /// The channel needs no bound of its own: it holds no more answers than questions were let in.
-    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, Answer)>>) {
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, ClientResponse)>>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(Arc::new(sender)), receiver)
     }
 
     /// Never blocks. Answers to a client that has left are dropped.
-    pub fn send(&self, answers: Vec<(Tag, Answer)>) {
+    pub fn send(&self, answers: Vec<(Tag, ClientResponse)>) {
         if !answers.is_empty() {
             let _ = self.0.send(answers);
         }
@@ -59,10 +59,15 @@ impl Hash for Replier {
 
 impl dyn Service {
     /// One answer for each question, in order.
-    pub(crate) async fn ask_all(&self, caller: Caller, questions: Vec<Question<Bytes>>) -> Vec<Answer> {
+    pub(crate) async fn ask_all(
+        &self,
+        caller: Caller,
+        questions: Vec<ClientRequest<Bytes>>,
+    ) -> Vec<ClientResponse> {
         // What stands if the node stops, and drops a question unanswered.
         let stopped = Retry { reason: RetryReason::ShuttingDown, after_ms: 100 };
-        let mut answers: Vec<Answer> = questions.iter().map(|question| question.deferred(stopped)).collect();
+        let mut answers: Vec<ClientResponse> =
+            questions.iter().map(|question| question.deferred(stopped)).collect();
 
         let (replier, mut replies) = Replier::channel();
         self.ask(caller, (0..).zip(questions).collect(), replier);
@@ -76,7 +81,7 @@ impl dyn Service {
         answers
     }
 
-    pub(crate) async fn ask_one(&self, caller: Caller, question: Question<Bytes>) -> Answer {
+    pub(crate) async fn ask_one(&self, caller: Caller, question: ClientRequest<Bytes>) -> ClientResponse {
         self.ask_all(caller, vec![question]).await[0]
     }
 }

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::Answer;
+use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag, v1};
 use tollgate_topology::ClientId;
 use tonic::{Status, Streaming};
@@ -27,7 +27,7 @@ const BUSY_QUESTIONS: usize = 64;
 const LONGEST_PAUSE_MS: usize = 3;
 
 /// What a stream is given when it opens.
-pub(crate) struct Opening {
+pub(crate) struct StreamSetup {
     pub service: Arc<dyn Service>,
     pub limits: Limits,
     pub stopping: CancellationToken,
@@ -37,10 +37,10 @@ pub(crate) struct Opening {
     pub _share: Share<ClientId>,
 }
 
-struct Stream {
-    opening: Opening,
+struct RequestStream {
+    opening: StreamSetup,
     replier: Replier,
-    replies: UnboundedReceiver<Vec<(Tag, Answer)>>,
+    replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     credential_check: Interval,
     unanswered: usize,
     held_bytes: Arc<AtomicUsize>,
@@ -49,13 +49,13 @@ struct Stream {
     ending: Option<Result<(), Status>>,
 }
 
-impl Opening {
+impl StreamSetup {
     pub fn into_answers(self) -> BoxStream<'static, Result<v1::Answers, Status>> {
         let (replier, replies) = Replier::channel();
         let mut credential_check = interval(CREDENTIAL_CHECK_PERIOD);
         credential_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let held_bytes = Arc::default();
-        let stream = Stream {
+        let stream = RequestStream {
             opening: self,
             replier,
             replies,
@@ -72,7 +72,7 @@ impl Opening {
     }
 }
 
-impl Stream {
+impl RequestStream {
     async fn next_answers(&mut self) -> Result<Option<v1::Answers>, Status> {
         loop {
             if let Some(ending) = self.ending.take_if(|_| self.unanswered == 0) {
@@ -106,7 +106,7 @@ impl Stream {
     }
 
     fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
-        batch.payments = Held::count(mem::take(&mut batch.payments), &self.held_bytes);
+        batch.payments = BatchMemory::count(mem::take(&mut batch.payments), &self.held_bytes);
         let questions = batch.unpack()?;
         if !questions.is_empty() {
             self.unanswered += questions.len();
@@ -116,7 +116,7 @@ impl Stream {
     }
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
-    fn gather(&mut self, mut answers: Vec<(Tag, Answer)>) -> v1::Answers {
+    fn gather(&mut self, mut answers: Vec<(Tag, ClientResponse)>) -> v1::Answers {
         while answers.len() < MAX_BATCH_QUESTIONS
             && let Ok(more) = self.replies.try_recv()
         {
@@ -130,9 +130,9 @@ impl Stream {
 }
 
 async fn next_reply(
-    replies: &mut UnboundedReceiver<Vec<(Tag, Answer)>>,
+    replies: &mut UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     paused_until: Option<Instant>,
-) -> Option<Vec<(Tag, Answer)>> {
+) -> Option<Vec<(Tag, ClientResponse)>> {
     if let Some(instant) = paused_until.filter(|instant| *instant > Instant::now()) {
         sleep_until(instant).await;
     }
@@ -140,25 +140,25 @@ async fn next_reply(
 }
 
 /// A batch's payments. One parked payment keeps them all in memory, so they count until the last is dropped.
-struct Held {
+struct BatchMemory {
     payments: Bytes,
     total: Arc<AtomicUsize>,
 }
 
-impl Held {
+impl BatchMemory {
     fn count(payments: Bytes, total: &Arc<AtomicUsize>) -> Bytes {
         total.fetch_add(payments.len(), Relaxed);
         Bytes::from_owner(Self { payments, total: total.clone() })
     }
 }
 
-impl AsRef<[u8]> for Held {
+impl AsRef<[u8]> for BatchMemory {
     fn as_ref(&self) -> &[u8] {
         &self.payments
     }
 }
 
-impl Drop for Held {
+impl Drop for BatchMemory {
     fn drop(&mut self) {
         self.total.fetch_sub(self.payments.len(), Relaxed);
     }

@@ -21,7 +21,7 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, de::value::StrDeserializer};
-use tollgate_mesh::{Config, Handler, Mesh, Message, Options, Routing, Stats, Tuning};
+use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshStats, MeshTuning, Routing, SendOptions};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Identity};
 use tollgate_topology::NodeId;
@@ -30,7 +30,7 @@ use tollgate_topology::NodeId;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-const OPTIONS: Options = Options { urgent: true, may_relay: true };
+const OPTIONS: SendOptions = SendOptions { urgent: true, may_relay: true };
 const WARM_UP: Duration = Duration::from_secs(3);
 /// Lane keys.
 const REQUEST: u8 = 0;
@@ -51,7 +51,7 @@ struct Args {
     /// direct, grid or auto.
     #[arg(long, default_value = "auto", value_parser = routing)]
     routing: Routing,
-    #[arg(long, default_value_t = Tuning::default().packets_per_s)]
+    #[arg(long, default_value_t = MeshTuning::default().packets_per_s)]
     packets_per_s: u32,
 }
 
@@ -59,16 +59,16 @@ fn routing(name: &str) -> Result<Routing, serde::de::value::Error> {
     Routing::deserialize(StrDeserializer::new(name))
 }
 
-struct Node {
+struct EchoNode {
     mesh: OnceLock<Mesh>,
     round_trips_us: Mutex<Histogram<u64>>,
 }
 
-impl Handler for Node {
-    fn deliver(&self, messages: vec::Drain<'_, Message>) {
+impl Handler for EchoNode {
+    fn deliver(&self, messages: vec::Drain<'_, MeshMessage>) {
         let (mut batch, mut round_trips_us) = (self.mesh.wait().batch(), self.round_trips_us.lock());
         let now_us = START.elapsed().as_micros() as u64;
-        for Message { from, lane_key, mut payload, .. } in messages {
+        for MeshMessage { from, lane_key, mut payload, .. } in messages {
             match lane_key {
                 REQUEST => batch.send(from, REPLY, OPTIONS, |bytes| bytes.extend_from_slice(&payload)),
                 _ => *round_trips_us += now_us - payload.get_u64(),
@@ -81,8 +81,12 @@ impl Handler for Node {
     }
 }
 
-impl Node {
-    fn start(config: Config, listener: TcpListener, identity: Identity) -> Result<Arc<Self>, Box<dyn Error>> {
+impl EchoNode {
+    fn start(
+        config: MeshConfig,
+        listener: TcpListener,
+        identity: Identity,
+    ) -> Result<Arc<Self>, Box<dyn Error>> {
         let node = Arc::new(Self { mesh: OnceLock::new(), round_trips_us: Mutex::new(Histogram::new(2)?) });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let context = runtime.enter();
@@ -121,18 +125,18 @@ fn cpu_us() -> Result<u64, Box<dyn Error>> {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let tuning = Tuning { routing: args.routing, packets_per_s: args.packets_per_s };
+    let tuning = MeshTuning { routing: args.routing, packets_per_s: args.packets_per_s };
     let credentials = Authority::generate()?.issue("cost", &[], SystemTime::now() + WARM_UP * 10_000)?;
-    let (mut nodes, mut book) = (Vec::new(), Vec::new());
+    let (mut nodes, mut peer_table) = (Vec::new(), Vec::new());
     for node in (1..=args.nodes).map(NodeId) {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?.to_string();
-        book.push((node, address.clone()));
-        let config = Config { ledger: LedgerId([0; 16]), node, address, tuning };
-        nodes.push(Node::start(config, listener, Identity::new(&credentials)?)?);
+        peer_table.push((node, address.clone()));
+        let config = MeshConfig { ledger: LedgerId([0; 16]), node, address, tuning };
+        nodes.push(EchoNode::start(config, listener, Identity::new(&credentials)?)?);
     }
     for (own, node) in (0..).zip(nodes.clone()) {
-        node.mesh.wait().set_addresses(book.clone());
+        node.mesh.wait().set_addresses(peer_table.clone());
         thread::spawn(move || node.send_for_ever(own, args));
     }
 
@@ -144,7 +148,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (after, cpu_after) = (stats(), cpu_us()?);
 
     let round_trips_us: Histogram<u64> = nodes.iter().map(|node| node.round_trips_us.lock().clone()).sum();
-    let total = |stats: &[Stats], figure: fn(&Stats) -> u64| stats.iter().map(figure).sum::<u64>();
+    let total = |stats: &[MeshStats], figure: fn(&MeshStats) -> u64| stats.iter().map(figure).sum::<u64>();
     let grown = |figure| total(&after, figure) - total(&before, figure);
     let nodes = u64::from(args.nodes);
     println!(

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
-    frame::{Header, Kind},
-    hub::{Book, Hub},
+    frame::{FrameHeader, FrameKind},
+    hub::{Hub, PeerTable},
     pacer::Class,
-    peer::{Peer, Pushed},
+    peer::{Peer, PushOutcome},
 };
 
 /// How one message travels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Options {
+pub struct SendOptions {
     /// Otherwise it rides along with an urgent one, or waits about 20 ms.
     pub urgent: bool,
     /// Set for requests and replies, which go to many nodes; not for replication, which goes to few.
@@ -22,9 +22,9 @@ pub struct Options {
 
 /// Messages that the flusher is told of once, when this is dropped. Drop it soon: other threads'
 /// messages to the same peers may wait for it.
-pub struct Batch<'a> {
+pub struct SendBatch<'a> {
     hub: &'a Hub,
-    book: Arc<Book>,
+    peer_table: Arc<PeerTable>,
     now: Now,
     to_list: Vec<(NodeId, Class)>,
     sent: u64,
@@ -32,37 +32,45 @@ pub struct Batch<'a> {
     dropped: u64,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> SendBatch<'a> {
     pub(crate) fn new(hub: &'a Hub) -> Self {
-        Self { hub, book: hub.book(), now: hub.now(), to_list: Vec::new(), sent: 0, relayed: 0, dropped: 0 }
+        Self {
+            hub,
+            peer_table: hub.peer_table(),
+            now: hub.now(),
+            to_list: Vec::new(),
+            sent: 0,
+            relayed: 0,
+            dropped: 0,
+        }
     }
 
     /// Queues what `write` appends. It runs under the outbox's lock, so it should only copy or encode.
-    pub fn send(&mut self, to: NodeId, lane_key: u8, options: Options, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn send(&mut self, to: NodeId, lane_key: u8, options: SendOptions, write: impl FnOnce(&mut Vec<u8>)) {
         let (kind, class) = match options {
-            Options { urgent: false, .. } => (Kind::Lazy, Class::Lazy),
-            Options { may_relay: true, .. } => (Kind::Urgent, Class::Request),
-            Options { may_relay: false, .. } => (Kind::Urgent, Class::Replication),
+            SendOptions { urgent: false, .. } => (FrameKind::Lazy, Class::Lazy),
+            SendOptions { may_relay: true, .. } => (FrameKind::Urgent, Class::Request),
+            SendOptions { may_relay: false, .. } => (FrameKind::Urgent, Class::Replication),
         };
         let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
-        let header = Header { kind, lane_key, from: self.hub.config.node, to };
+        let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
         self.sent += u64::from(self.push(hop, header, class, write));
     }
 
     /// Passes on another node's frame.
-    pub(crate) fn relay(&mut self, header: Header, payload: &[u8]) {
-        let class = if header.kind == Kind::Lazy { Class::Lazy } else { Class::Request };
+    pub(crate) fn relay(&mut self, header: FrameHeader, payload: &[u8]) {
+        let class = if header.kind == FrameKind::Lazy { Class::Lazy } else { Class::Request };
         let queued = self.push(header.to, header, class, |bytes| bytes.extend_from_slice(payload));
         self.relayed += u64::from(queued && header.kind.is_message());
     }
 
     /// Sends a probe or an echo.
-    pub(crate) fn signal(&mut self, kind: Kind, relay: NodeId, to: NodeId) {
-        self.push(relay, Header::signal(kind, self.hub.config.node, to), Class::Request, |_| {});
+    pub(crate) fn signal(&mut self, kind: FrameKind, relay: NodeId, to: NodeId) {
+        self.push(relay, FrameHeader::signal(kind, self.hub.config.node, to), Class::Request, |_| {});
     }
 
     pub(crate) fn peer(&self, node: NodeId) -> Option<&Peer> {
-        self.book.peers.get(&node).map(Arc::as_ref)
+        self.peer_table.peers.get(&node).map(Arc::as_ref)
     }
 
     /// The better of the corners that work, if the grid is in use.
@@ -72,7 +80,7 @@ impl<'a> Batch<'a> {
             return None;
         }
         let mut last_resort = None;
-        let mut ranked = self.book.grid.corners(self.hub.config.node, to).enumerate();
+        let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
         let mut corners = [ranked.next(), ranked.next()];
         if self.peer(to)?.paths.prefers_second() {
             corners.reverse();
@@ -81,12 +89,12 @@ impl<'a> Batch<'a> {
             && self.peer(to)?.paths.is_busy(self.now)
             && self.peer(to)?.paths.spare_wants_probe(self.now, rank, spare)
         {
-            self.signal(Kind::Probe, spare, to);
+            self.signal(FrameKind::Probe, spare, to);
         }
         for (rank, relay) in corners.into_iter().flatten() {
             let health = self.peer(to)?.paths.check(self.now, rank, relay);
             if health.wants_probe {
-                self.signal(Kind::Probe, relay, to);
+                self.signal(FrameKind::Probe, relay, to);
             }
             if self.peer(relay)?.is_unreachable() {
                 continue;
@@ -102,11 +110,17 @@ impl<'a> Batch<'a> {
         last_resort
     }
 
-    fn push(&mut self, hop: NodeId, header: Header, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> bool {
-        match self.peer(hop).map_or(Pushed::Dropped, |peer| peer.push(header, class, write)) {
-            Pushed::List(class) => self.to_list.push((hop, class)),
-            Pushed::AlreadyListed => {}
-            Pushed::Dropped => {
+    fn push(
+        &mut self,
+        hop: NodeId,
+        header: FrameHeader,
+        class: Class,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
+        match self.peer(hop).map_or(PushOutcome::Dropped, |peer| peer.push(header, class, write)) {
+            PushOutcome::List(class) => self.to_list.push((hop, class)),
+            PushOutcome::AlreadyListed => {}
+            PushOutcome::Dropped => {
                 self.dropped += u64::from(header.kind.is_message());
                 return false;
             }
@@ -115,7 +129,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-impl Drop for Batch<'_> {
+impl Drop for SendBatch<'_> {
     fn drop(&mut self) {
         if !self.to_list.is_empty() {
             self.hub.list(self.now, &self.to_list);

@@ -5,30 +5,30 @@ use tollgate_payment::LedgerId;
 use tollgate_topology::NodeId;
 
 #[derive(Debug, Clone)]
-pub struct Config {
+pub struct MeshConfig {
     pub ledger: LedgerId,
     pub node: NodeId,
     /// The `host:port` at which others reach this node.
     pub address: String,
-    pub tuning: Tuning,
+    pub tuning: MeshTuning,
 }
 
 /// What an operator may set.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Tuning {
+pub struct MeshTuning {
     pub routing: Routing,
     /// The packet budget: how many writes a second the node aims to stay under.
     pub packets_per_s: u32,
 }
 
-impl Default for Tuning {
+impl Default for MeshTuning {
     fn default() -> Self {
         Self { routing: Routing::Auto, packets_per_s: 3_000 }
     }
 }
 
-impl Tuning {
+impl MeshTuning {
     /// Replication and requests each have half of the budget, so that neither can starve the other.
     pub(crate) fn share_per_s(&self) -> u32 {
         (self.packets_per_s / 2).max(1)

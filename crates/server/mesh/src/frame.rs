@@ -3,7 +3,7 @@
 //! | bytes | field |
 //! | --- | --- |
 //! | 4 | the payload's length, little-endian like the rest |
-//! | 1 | [`Kind`] |
+//! | 1 | [`FrameKind`] |
 //! | 1 | lane key |
 //! | 4 | the node that wrote it |
 //! | 4 | the node that it is for; any other is being asked to relay it |
@@ -18,7 +18,7 @@ pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const HEAD_BYTES: usize = 14;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Kind {
+pub enum FrameKind {
     Urgent,
     Lazy,
     /// Asks for an echo by way of the same relay.
@@ -29,8 +29,8 @@ pub enum Kind {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    pub kind: Kind,
+pub struct FrameHeader {
+    pub kind: FrameKind,
     pub lane_key: u8,
     pub from: NodeId,
     pub to: NodeId,
@@ -38,7 +38,7 @@ pub struct Header {
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Frame {
-    pub header: Header,
+    pub header: FrameHeader,
     /// Its place among the bytes that were parsed.
     pub payload: Range<usize>,
 }
@@ -51,15 +51,15 @@ pub enum BadFrame {
     UnknownKind,
 }
 
-impl Kind {
+impl FrameKind {
     pub fn is_message(self) -> bool {
         matches!(self, Self::Urgent | Self::Lazy)
     }
 }
 
-impl Header {
+impl FrameHeader {
     /// For a frame of the mesh's own, which has no lane and no payload.
-    pub fn signal(kind: Kind, from: NodeId, to: NodeId) -> Self {
+    pub fn signal(kind: FrameKind, from: NodeId, to: NodeId) -> Self {
         Self { kind, lane_key: 0, from, to }
     }
 
@@ -82,7 +82,8 @@ impl Header {
 pub fn parse(bytes: &[u8], frames: &mut Vec<Frame>) -> Result<usize, BadFrame> {
     let mut end = 0;
     while let Some(head) = bytes.get(end..end + HEAD_BYTES) {
-        let (length, header) = <(u32, Header)>::try_from_slice(head).map_err(|_| BadFrame::UnknownKind)?;
+        let (length, header) =
+            <(u32, FrameHeader)>::try_from_slice(head).map_err(|_| BadFrame::UnknownKind)?;
         let length = length as usize;
         if length > MAX_MESSAGE_BYTES {
             return Err(BadFrame::TooLong(length));
@@ -103,9 +104,15 @@ mod tests {
 
     use super::*;
 
-    fn frames() -> impl Strategy<Value = Vec<(Header, Vec<u8>)>> {
-        let kind = prop::sample::select(vec![Kind::Urgent, Kind::Lazy, Kind::Probe, Kind::Echo, Kind::Heard]);
-        let header = (kind, any::<(u8, u32, u32)>()).prop_map(|(kind, (lane_key, from, to))| Header {
+    fn frames() -> impl Strategy<Value = Vec<(FrameHeader, Vec<u8>)>> {
+        let kind = prop::sample::select(vec![
+            FrameKind::Urgent,
+            FrameKind::Lazy,
+            FrameKind::Probe,
+            FrameKind::Echo,
+            FrameKind::Heard,
+        ]);
+        let header = (kind, any::<(u8, u32, u32)>()).prop_map(|(kind, (lane_key, from, to))| FrameHeader {
             kind,
             lane_key,
             from: NodeId(from),
@@ -114,7 +121,7 @@ mod tests {
         vec((header, vec(any::<u8>(), 0..40)), 1..12)
     }
 
-    fn encode(frames: &[(Header, Vec<u8>)]) -> Vec<u8> {
+    fn encode(frames: &[(FrameHeader, Vec<u8>)]) -> Vec<u8> {
         let mut bytes = Vec::new();
         for (header, payload) in frames {
             assert!(header.append(&mut bytes, |bytes| bytes.extend(payload)));
@@ -123,7 +130,7 @@ mod tests {
     }
 
     /// Takes the whole frames off the front.
-    fn decode(bytes: &mut Vec<u8>) -> Result<Vec<(Header, Vec<u8>)>, BadFrame> {
+    fn decode(bytes: &mut Vec<u8>) -> Result<Vec<(FrameHeader, Vec<u8>)>, BadFrame> {
         let mut frames = Vec::new();
         let end = parse(bytes, &mut frames)?;
         let whole: Vec<u8> = bytes.drain(..end).collect();
@@ -158,7 +165,7 @@ mod tests {
 
     #[test]
     fn an_oversized_frame_is_neither_written_nor_waited_for() {
-        let header = Header::signal(Kind::Urgent, NodeId(1), NodeId(2));
+        let header = FrameHeader::signal(FrameKind::Urgent, NodeId(1), NodeId(2));
         let mut bytes = Vec::new();
         assert!(!header.append(&mut bytes, |bytes| bytes.extend(vec![0; MAX_MESSAGE_BYTES + 1])));
         assert!(bytes.is_empty());

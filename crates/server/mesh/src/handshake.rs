@@ -1,7 +1,7 @@
 //! How a connection to the peer port begins.
 //!
-//! After TLS, in which both sides prove a node certificate, the dialler sends an [`Opening`] and gets a
-//! [`Reply`]. Each is the wire version (2 bytes), a length (4 bytes) and that much borsh. Every version
+//! After TLS, in which both sides prove a node certificate, the dialler sends an [`HandshakeRequest`] and gets a
+//! [`HandshakeReply`]. Each is the wire version (2 bytes), a length (4 bytes) and that much borsh. Every version
 //! must begin so, for a mismatch to be reported as one.
 
 use std::{
@@ -36,7 +36,7 @@ pub const STEP_WITHIN: Duration = Duration::from_secs(2);
 pub const CALL_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub enum Opening {
+pub enum HandshakeRequest {
     Link(Hello),
     Call(Bytes),
 }
@@ -52,14 +52,14 @@ pub struct Hello {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub enum Reply {
+pub enum HandshakeReply {
     Refused(String),
     Welcome,
     Answer(Bytes),
 }
 
 /// A connection to the holder of an admitted certificate.
-pub struct Session {
+pub struct TlsSession {
     pub stream: TlsStream<TcpStream>,
     pub peer: Certificate,
 }
@@ -68,14 +68,14 @@ pub struct Session {
 /// certificate. It gives up after 30 s. `from` is the IP address of the caller's own listener, which may
 /// be unspecified.
 pub async fn call(identity: &Identity, from: IpAddr, address: &str, request: &[u8]) -> io::Result<Bytes> {
-    let mut session = Session::dial(identity, from, address).await?;
-    match timeout(CALL_WITHIN, session.ask(Opening::Call(Bytes::copy_from_slice(request)))).await?? {
-        Reply::Answer(answer) => Ok(answer),
+    let mut session = TlsSession::dial(identity, from, address).await?;
+    match timeout(CALL_WITHIN, session.ask(HandshakeRequest::Call(Bytes::copy_from_slice(request)))).await?? {
+        HandshakeReply::Answer(answer) => Ok(answer),
         reply => Err(reply.into_error()),
     }
 }
 
-impl Reply {
+impl HandshakeReply {
     fn into_error(self) -> io::Error {
         match self {
             Self::Refused(reason) => io::Error::other(format!("refused: {reason}")),
@@ -84,7 +84,7 @@ impl Reply {
     }
 }
 
-impl Session {
+impl TlsSession {
     pub async fn dial(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
         let socket = connect(from, address).await?;
         socket.set_nodelay(true)?;
@@ -94,7 +94,7 @@ impl Session {
         Ok(Self { peer: identity.admit(stream.get_ref().1).map_err(invalid)?, stream })
     }
 
-    pub async fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Self, Opening)> {
+    pub async fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Self, HandshakeRequest)> {
         socket.set_nodelay(true)?;
         let handshake = TlsAcceptor::from(identity.peer_server_config()).accept(socket);
         let mut stream: TlsStream<_> = timeout(STEP_WITHIN, handshake).await??.into();
@@ -106,24 +106,25 @@ impl Session {
         match admitted.await {
             Ok((peer, opening)) => Ok((Self { stream, peer }, opening)),
             Err(error) => {
-                _ = timeout(STEP_WITHIN, write(&mut stream, &Reply::Refused(error.to_string()))).await;
+                _ = timeout(STEP_WITHIN, write(&mut stream, &HandshakeReply::Refused(error.to_string())))
+                    .await;
                 Err(error)
             }
         }
     }
 
     pub async fn greet(&mut self, hello: Hello) -> io::Result<()> {
-        match timeout(STEP_WITHIN, self.ask(Opening::Link(hello))).await?? {
-            Reply::Welcome => Ok(()),
+        match timeout(STEP_WITHIN, self.ask(HandshakeRequest::Link(hello))).await?? {
+            HandshakeReply::Welcome => Ok(()),
             reply => Err(reply.into_error()),
         }
     }
 
-    pub async fn reply(&mut self, reply: Reply) -> io::Result<()> {
+    pub async fn reply(&mut self, reply: HandshakeReply) -> io::Result<()> {
         timeout(CALL_WITHIN, write(&mut self.stream, &reply)).await?
     }
 
-    async fn ask(&mut self, opening: Opening) -> io::Result<Reply> {
+    async fn ask(&mut self, opening: HandshakeRequest) -> io::Result<HandshakeReply> {
         write(&mut self.stream, &opening).await?;
         read(&mut self.stream, MAX_REPLY_BYTES).await
     }

@@ -15,29 +15,29 @@ use tollgate_pki::Identity;
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
-    Config, Grid, Handler, Stats,
+    Grid, Handler, MeshConfig, MeshStats,
     lifecycle::Dials,
     link::Link,
     pacer::{Class, Pacer},
-    patience::Patience,
+    patience::AdaptiveTimeout,
     peer::{Flush, Peer},
     receive::Inbox,
-    relay::{Chooser, ECHO_PATIENCE},
+    relay::{ECHO_PATIENCE, RoutingChooser},
 };
 
 pub struct Hub {
-    pub config: Config,
+    pub config: MeshConfig,
     pub identity: Identity,
     pub handler: Arc<dyn Handler>,
     pub inbox: Inbox,
-    pub chooser: Chooser,
+    pub chooser: RoutingChooser,
     /// With silent corners, before a direct link is dialled instead.
-    pub echo_patience: Patience,
+    pub echo_patience: AdaptiveTimeout,
     pub dials: Dials,
-    pub stats: Mutex<Stats>,
+    pub stats: Mutex<MeshStats>,
     pub own_ip: IpAddr,
     pub started: Instant,
-    book: Mutex<Arc<Book>>,
+    peer_table: Mutex<Arc<PeerTable>>,
     pacer: Mutex<Pacer>,
     wake_flusher: Notify,
     runtime: Handle,
@@ -46,31 +46,31 @@ pub struct Hub {
 
 /// Copied when it changes, so that a batch reads it without a lock.
 #[derive(Clone)]
-pub struct Book {
+pub struct PeerTable {
     /// The members, and the strangers that have dialled this node.
     pub peers: HashMap<NodeId, Arc<Peer>>,
     /// The members only.
     pub grid: Grid,
 }
 
-impl Book {
+impl PeerTable {
     fn enter(&mut self, node: NodeId, address: String) {
         self.peers.entry(node).or_insert_with(|| Arc::new(Peer::new(node))).set_address(address);
     }
 }
 
 impl Hub {
-    pub fn new(config: Config, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
+    pub fn new(config: MeshConfig, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
         Self {
             identity,
             handler,
             inbox: Inbox::new(),
-            chooser: Chooser::new(config.tuning),
-            echo_patience: Patience::new(ECHO_PATIENCE),
+            chooser: RoutingChooser::new(config.tuning),
+            echo_patience: AdaptiveTimeout::new(ECHO_PATIENCE),
             dials: Dials::new(),
             stats: Mutex::default(),
             own_ip,
-            book: Mutex::new(Arc::new(Book { peers: HashMap::new(), grid: Grid::new([]) })),
+            peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.share_per_s())),
             wake_flusher: Notify::new(),
             started: Instant::now(),
@@ -93,35 +93,36 @@ impl Hub {
         self.started.elapsed()
     }
 
-    pub fn stats(&self) -> Stats {
-        Stats { using_grid: self.chooser.using_grid(), ..*self.stats.lock() }
+    pub fn stats(&self) -> MeshStats {
+        MeshStats { using_grid: self.chooser.using_grid(), ..*self.stats.lock() }
     }
 
-    pub fn book(&self) -> Arc<Book> {
-        self.book.lock().clone()
+    pub fn peer_table(&self) -> Arc<PeerTable> {
+        self.peer_table.lock().clone()
     }
 
     pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
         let addresses: Vec<_> = addresses.into_iter().collect();
         let grid = Grid::new(addresses.iter().map(|(node, _)| *node));
-        let mut current = self.book.lock();
+        let mut current = self.peer_table.lock();
         // A node that is not a member stays while a link or a dial holds it: it may be joining or leaving.
         let kept =
             current.peers.iter().filter(|(node, peer)| grid.contains(**node) || Arc::strong_count(peer) > 1);
-        let mut book = Book { peers: kept.map(|(node, peer)| (*node, peer.clone())).collect(), grid };
+        let mut peer_table =
+            PeerTable { peers: kept.map(|(node, peer)| (*node, peer.clone())).collect(), grid };
         for (node, address) in addresses {
-            book.enter(node, address);
+            peer_table.enter(node, address);
         }
-        *current = Arc::new(book);
+        *current = Arc::new(peer_table);
     }
 
     /// The peer that has dialled this node. Its own word for its address counts only if it is a stranger.
     pub fn meet(&self, node: NodeId, address: String) -> Arc<Peer> {
-        let mut book = self.book.lock();
-        if !book.grid.contains(node) {
-            Arc::make_mut(&mut book).enter(node, address);
+        let mut peer_table = self.peer_table.lock();
+        if !peer_table.grid.contains(node) {
+            Arc::make_mut(&mut peer_table).enter(node, address);
         }
-        book.peers[&node].clone()
+        peer_table.peers[&node].clone()
     }
 
     /// Tells the pacer of outboxes to flush.
@@ -156,18 +157,18 @@ impl Hub {
         let now = self.now();
         self.pacer.lock().take_round(now, round);
         // Taken after the round, so that it is no older than the book of any sender in it.
-        let book = self.book();
-        for peer in round.drain(..).filter_map(|(_, node)| book.peers.get(&node)) {
+        let peer_table = self.peer_table();
+        for peer in round.drain(..).filter_map(|(_, node)| peer_table.peers.get(&node)) {
             match peer.flush() {
                 Flush::Write(link, frames) => {
-                    link.pulse.lock().wrote_messages();
+                    link.keepalive.lock().wrote_messages();
                     self.write(&link, &frames);
                 }
                 Flush::Dial(address) => _ = self.spawn(self.clone().dial(peer.clone(), address)),
                 Flush::Nothing => {}
             }
         }
-        self.chooser.review(now, &book.grid);
+        self.chooser.review(now, &peer_table.grid);
     }
 
     pub fn write(&self, link: &Link, frames: &[u8]) {

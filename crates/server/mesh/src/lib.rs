@@ -17,33 +17,33 @@ pub mod frame;
 mod grid;
 mod handshake;
 mod hub;
+mod keepalive;
 mod lifecycle;
 mod link;
 mod pacer;
 mod patience;
 mod peer;
 mod port;
-mod pulse;
 mod receive;
 mod relay;
 mod stats;
 
 use std::{io, pin::Pin, sync::Arc, vec};
 
-pub use batch::{Batch, Options};
+pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
-pub use config::{Config, Routing, Tuning};
+pub use config::{MeshConfig, MeshTuning, Routing};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{WIRE_VERSION, call};
 use hub::Hub;
-pub use stats::Stats;
+pub use stats::MeshStats;
 use tokio::net::TcpListener;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Message {
+pub struct MeshMessage {
     pub from: NodeId,
     /// Then no certificate proves `from`: it is only the relay's word.
     pub relayed: bool,
@@ -56,7 +56,7 @@ pub struct Message {
 /// The node, as the mesh sees it.
 pub trait Handler: Send + Sync + 'static {
     /// Takes what one read brought. It runs on the runtime, so it must not block.
-    fn deliver(&self, messages: vec::Drain<'_, Message>);
+    fn deliver(&self, messages: vec::Drain<'_, MeshMessage>);
 
     /// Answers a [`call`] from the holder of the certificate named `caller`.
     fn answer(&self, caller: String, request: Bytes) -> Pin<Box<dyn Future<Output = Vec<u8>> + Send + '_>>;
@@ -70,7 +70,7 @@ pub struct Mesh {
 impl Mesh {
     /// Serves `listener` on the current tokio runtime.
     pub fn start(
-        config: Config,
+        config: MeshConfig,
         listener: TcpListener,
         identity: Identity,
         handler: Arc<dyn Handler>,
@@ -87,16 +87,16 @@ impl Mesh {
     }
 
     /// Queues what `write` appends, from any thread, without blocking.
-    pub fn send(&self, to: NodeId, lane_key: u8, options: Options, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn send(&self, to: NodeId, lane_key: u8, options: SendOptions, write: impl FnOnce(&mut Vec<u8>)) {
         self.batch().send(to, lane_key, options, write);
     }
 
     /// For many messages at once: they are flushed together when the batch is dropped.
-    pub fn batch(&self) -> Batch<'_> {
-        Batch::new(&self.hub)
+    pub fn batch(&self) -> SendBatch<'_> {
+        SendBatch::new(&self.hub)
     }
 
-    pub fn stats(&self) -> Stats {
+    pub fn stats(&self) -> MeshStats {
         self.hub.stats()
     }
 }

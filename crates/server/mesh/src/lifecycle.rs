@@ -7,14 +7,14 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tollgate_topology::NodeId;
 
 use crate::{
-    Config,
-    frame::{Header, Kind},
-    handshake::{Hello, STEP_WITHIN, Session, invalid},
+    MeshConfig,
+    frame::{FrameHeader, FrameKind},
+    handshake::{Hello, STEP_WITHIN, TlsSession, invalid},
     hub::Hub,
+    keepalive::{KeepaliveVerdict, TICK},
     link::Link,
-    patience::Patience,
+    patience::AdaptiveTimeout,
     peer::Peer,
-    pulse::{Finding, TICK},
     receive::receive,
 };
 
@@ -25,14 +25,14 @@ const SHORTEST_TURN: Duration = Duration::from_millis(10);
 pub struct Dials {
     turns: Semaphore,
     /// A dial that outlasts this has probably met a dead peer. It goes on, but gives up its turn.
-    patience: Patience,
+    patience: AdaptiveTimeout,
 }
 
 impl Dials {
     pub fn new() -> Self {
         Self {
             turns: Semaphore::new(DIALS_AT_ONCE),
-            patience: Patience::new(SHORTEST_TURN..=STEP_WITHIN / 2),
+            patience: AdaptiveTimeout::new(SHORTEST_TURN..=STEP_WITHIN / 2),
         }
     }
 
@@ -40,8 +40,8 @@ impl Dials {
     async fn in_turn(
         &self,
         peer: &Peer,
-        dial: impl Future<Output = io::Result<Session>>,
-    ) -> Option<io::Result<Session>> {
+        dial: impl Future<Output = io::Result<TlsSession>>,
+    ) -> Option<io::Result<TlsSession>> {
         // One that has just failed will most likely fail again, and must not keep others waiting.
         let turn = if peer.is_unreachable() { None } else { self.turns.acquire().await.ok() };
         if peer.has_link() {
@@ -57,9 +57,9 @@ impl Dials {
 
 impl Hub {
     pub async fn dial(self: Arc<Self>, peer: Arc<Peer>, address: String) {
-        let Config { ledger, node, .. } = self.config;
+        let MeshConfig { ledger, node, .. } = self.config;
         let greeted = async {
-            let mut session = Session::dial(&self.identity, self.own_ip, &address).await?;
+            let mut session = TlsSession::dial(&self.identity, self.own_ip, &address).await?;
             self.identity.check_id(&session.peer, peer.node).map_err(invalid)?;
             session
                 .greet(Hello { ledger, from: node, to: peer.node, address: self.config.address.clone() })
@@ -80,7 +80,7 @@ impl Hub {
     }
 
     /// Returns when the link has closed.
-    pub async fn run_link(&self, peer: &Peer, session: Session, dialler: NodeId) {
+    pub async fn run_link(&self, peer: &Peer, session: TlsSession, dialler: NodeId) {
         let (link, socket) = Link::new(session.stream);
         let link = Arc::new(link);
         self.stats.lock().links_up += 1;
@@ -123,18 +123,19 @@ impl Hub {
         loop {
             ticks.tick().await;
             if link.is_congested() {
-                link.pulse.lock().still_writing();
+                link.keepalive.lock().still_writing();
             }
             let spare = !peer.has_chosen(link);
             // Where echoes are slow, so are answers, and a new link would be slower still.
             let patience =
                 if self.chooser.using_grid() { 2 * self.echo_patience.limit() } else { Duration::ZERO };
-            let finding = link.pulse.lock().tick(spare, patience);
+            let finding = link.keepalive.lock().tick(spare, patience);
             match finding {
-                Finding::Fine => {}
-                Finding::Answer => {
+                KeepaliveVerdict::Fine => {}
+                KeepaliveVerdict::Answer => {
                     let mut frame = Vec::new();
-                    Header::signal(Kind::Heard, self.config.node, peer.node).append(&mut frame, |_| {});
+                    FrameHeader::signal(FrameKind::Heard, self.config.node, peer.node)
+                        .append(&mut frame, |_| {});
                     self.write(link, &frame);
                     // The link that was preferred to this one has died. The peer may have moved, so a dial won't do.
                     if !peer.has_link() {
@@ -142,8 +143,10 @@ impl Hub {
                         self.resume(peer);
                     }
                 }
-                Finding::Silent => return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"),
-                Finding::Idle => return io::Error::other("it was idle"),
+                KeepaliveVerdict::Silent => {
+                    return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent");
+                }
+                KeepaliveVerdict::Idle => return io::Error::other("it was idle"),
             }
         }
     }

@@ -24,7 +24,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::{handshake::invalid, pulse::Pulse};
+use crate::{handshake::invalid, keepalive::Keepalive};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -34,7 +34,7 @@ pub struct Link {
     /// The socket has not taken all of the last write, so the next should wait in the outbox.
     congested: AtomicBool,
     became_congested: Notify,
-    pub pulse: Mutex<Pulse>,
+    pub keepalive: Mutex<Keepalive>,
 }
 
 impl Link {
@@ -57,7 +57,7 @@ impl Link {
             socket,
             congested: AtomicBool::new(false),
             became_congested: Notify::new(),
-            pulse: Mutex::default(),
+            keepalive: Mutex::default(),
         };
         (link, reader)
     }

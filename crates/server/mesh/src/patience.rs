@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 /// It waits this many times as long as is usual.
 const MARGIN: u32 = 4;
 
-pub struct Patience {
+pub struct AdaptiveTimeout {
     limits: RangeInclusive<Duration>,
     /// Smoothed. It begins at the worst.
     usual: Mutex<Duration>,
 }
 
-impl Patience {
+impl AdaptiveTimeout {
     pub fn new(limits: RangeInclusive<Duration>) -> Self {
         Self { usual: Mutex::new(*limits.end() / MARGIN), limits }
     }
@@ -38,7 +38,7 @@ mod tests {
     #[test]
     fn it_follows_what_is_usual_within_its_limits() {
         let ms = Duration::from_millis;
-        let patience = Patience::new(ms(200)..=ms(2000));
+        let patience = AdaptiveTimeout::new(ms(200)..=ms(2000));
         assert_eq!(patience.limit(), ms(2000));
         for (took, limit) in [(1, 200), (100, 400), (60_000, 2000)] {
             (0..100).for_each(|_| patience.note(ms(took)));

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
-use crate::{frame::Header, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
+use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
 
 /// An outbox takes no further message once it holds this much.
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
@@ -17,30 +17,30 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 pub struct Peer {
     pub node: NodeId,
     pub paths: Paths,
-    state: Mutex<State>,
+    state: Mutex<PeerState>,
 }
 
 #[derive(Default)]
-struct State {
+struct PeerState {
     address: String,
     outbox: Vec<u8>,
     messages: u64,
     /// The strongest reason to flush that the pacer has been told of.
     listed: Option<Class>,
-    chosen: Option<Chosen>,
+    chosen: Option<ChosenLink>,
     /// Includes the backoff after a failure.
     dialling: bool,
     /// Why the last dial failed and how long the backoff was, until there is a link again.
     failure: Option<(String, Duration)>,
 }
 
-struct Chosen {
+struct ChosenLink {
     link: Arc<Link>,
     dialler: NodeId,
     since: Now,
 }
 
-pub enum Pushed {
+pub enum PushOutcome {
     /// The caller must tell the pacer.
     List(Class),
     AlreadyListed,
@@ -63,22 +63,22 @@ impl Peer {
         self.state.lock().address = address;
     }
 
-    pub fn push(&self, header: Header, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> Pushed {
+    pub fn push(&self, header: FrameHeader, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> PushOutcome {
         let mut state = self.state.lock();
         if state.outbox.len() >= MAX_OUTBOX_BYTES {
-            return Pushed::Dropped;
+            return PushOutcome::Dropped;
         }
         if !header.append(&mut state.outbox, write) {
             tracing::error!(to = %header.to, "dropped a message that is too long to send");
-            return Pushed::Dropped;
+            return PushOutcome::Dropped;
         }
         state.messages += u64::from(header.kind.is_message());
         let class = if state.outbox.len() >= FULL_PACKET_BYTES { Class::Replication } else { class };
         if state.listed >= Some(class) {
-            return Pushed::AlreadyListed;
+            return PushOutcome::AlreadyListed;
         }
         state.listed = Some(class);
-        Pushed::List(class)
+        PushOutcome::List(class)
     }
 
     pub fn flush(&self) -> Flush {
@@ -139,7 +139,7 @@ impl Peer {
             tracing::info!(peer = %self.node, "reached a peer again");
         }
         if !state.chosen.as_ref().is_some_and(|old| old.dialler < dialler && now < old.since + STEP_WITHIN) {
-            state.chosen = Some(Chosen { link: link.clone(), dialler, since: now });
+            state.chosen = Some(ChosenLink { link: link.clone(), dialler, since: now });
         }
     }
 

@@ -14,7 +14,7 @@ use tokio::{
 use tollgate_topology::Now;
 
 use crate::{
-    handshake::{CALL_WITHIN, Hello, Opening, Reply, Session, invalid},
+    handshake::{CALL_WITHIN, HandshakeReply, HandshakeRequest, Hello, TlsSession, invalid},
     hub::Hub,
 };
 
@@ -55,21 +55,21 @@ pub async fn serve(hub: Arc<Hub>, listener: TcpListener) {
 
 impl Port {
     async fn shake_hands(self: Arc<Self>, socket: TcpStream, source: SocketAddr) {
-        let (session, opening) = match Session::accept(&self.hub.identity, socket).await {
+        let (session, opening) = match TlsSession::accept(&self.hub.identity, socket).await {
             Ok(accepted) => accepted,
             Err(error) => return self.report(source, error),
         };
         // A task of its own, which newer handshakes do not push out.
         self.hub.clone().spawn(async move {
             let served = match opening {
-                Opening::Link(hello) => self.welcome(session, hello).await,
-                Opening::Call(request) => self.answer(session, request).await,
+                HandshakeRequest::Link(hello) => self.welcome(session, hello).await,
+                HandshakeRequest::Call(request) => self.answer(session, request).await,
             };
             served.unwrap_or_else(|error| self.report(source, error));
         });
     }
 
-    async fn welcome(&self, mut session: Session, hello: Hello) -> io::Result<()> {
+    async fn welcome(&self, mut session: TlsSession, hello: Hello) -> io::Result<()> {
         let (ledger, node) = (self.hub.config.ledger, self.hub.config.node);
         let refusal = if (hello.ledger, hello.to) != (ledger, node) {
             Some(format!("this is {node} of ledger {ledger}, not {} of {}", hello.to, hello.ledger))
@@ -77,22 +77,22 @@ impl Port {
             self.hub.identity.check_id(&session.peer, hello.from).err().map(|refusal| refusal.to_string())
         };
         if let Some(reason) = refusal {
-            session.reply(Reply::Refused(reason.clone())).await?;
+            session.reply(HandshakeReply::Refused(reason.clone())).await?;
             return Err(invalid(reason));
         }
-        session.reply(Reply::Welcome).await?;
+        session.reply(HandshakeReply::Welcome).await?;
         let peer = self.hub.meet(hello.from, hello.address);
         self.hub.run_link(&peer, session, hello.from).await;
         Ok(())
     }
 
-    async fn answer(&self, mut session: Session, request: Bytes) -> io::Result<()> {
+    async fn answer(&self, mut session: TlsSession, request: Bytes) -> io::Result<()> {
         let Ok(_permit) = self.calls.try_acquire() else {
-            return session.reply(Reply::Refused("too many calls at once".into())).await;
+            return session.reply(HandshakeReply::Refused("too many calls at once".into())).await;
         };
         let answer =
             timeout(CALL_WITHIN, self.hub.handler.answer(session.peer.name.clone(), request)).await?;
-        session.reply(Reply::Answer(answer.into())).await
+        session.reply(HandshakeReply::Answer(answer.into())).await
     }
 
     fn report(&self, source: SocketAddr, error: io::Error) {

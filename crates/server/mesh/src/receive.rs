@@ -11,12 +11,12 @@ use tokio::{
 use tollgate_topology::NodeId;
 
 use crate::{
-    Batch, Message,
-    frame::{self, Frame, Kind},
+    MeshMessage, SendBatch,
+    frame::{self, Frame, FrameKind},
     handshake::invalid,
     hub::Hub,
+    keepalive::TICK,
     link::Link,
-    pulse::TICK,
 };
 
 const INBOX_BYTES: usize = 64 << 20;
@@ -48,7 +48,7 @@ impl Inbox {
             match timeout(TICK, &mut room).await {
                 Ok(room) => return Bytes::from_owner(Burst { bytes, _room: room.expect("never closed") }),
                 // The node is slow, but the link is not dead, and neither end should think so.
-                Err(_) => link.pulse.lock().heard_messages(),
+                Err(_) => link.keepalive.lock().heard_messages(),
             }
         }
     }
@@ -65,8 +65,8 @@ pub async fn receive(
     link.decrypt(&[], &mut pending)?;
     loop {
         let end = frame::parse(&pending, &mut frames).map_err(invalid)?;
-        if pending.len() > end || frames.iter().any(|frame| frame.header.kind != Kind::Heard) {
-            link.pulse.lock().heard_messages();
+        if pending.len() > end || frames.iter().any(|frame| frame.header.kind != FrameKind::Heard) {
+            link.keepalive.lock().heard_messages();
         }
         if end > 0 {
             let rest = pending.split_off(end);
@@ -82,7 +82,7 @@ pub async fn receive(
             }
         }
         link.read(&mut socket, &mut pending).await?;
-        link.pulse.lock().heard_answer();
+        link.keepalive.lock().heard_answer();
     }
 }
 
@@ -92,9 +92,9 @@ fn sort(
     peer: NodeId,
     burst: &Bytes,
     frames: impl Iterator<Item = Frame>,
-    messages: &mut Vec<Message>,
+    messages: &mut Vec<MeshMessage>,
 ) {
-    let mut batch = Batch::new(hub);
+    let mut batch = SendBatch::new(hub);
     for Frame { header, payload } in frames {
         let (from, lane_key) = (header.from, header.lane_key);
         if header.to != hub.config.node {
@@ -105,22 +105,22 @@ fn sort(
             continue;
         }
         match (header.kind, batch.peer(from)) {
-            (Kind::Urgent | Kind::Lazy, _) => {
-                messages.push(Message {
+            (FrameKind::Urgent | FrameKind::Lazy, _) => {
+                messages.push(MeshMessage {
                     from,
                     relayed: from != peer,
                     lane_key,
                     payload: burst.slice(payload),
                 });
             }
-            (Kind::Probe, Some(_)) => batch.signal(Kind::Echo, peer, from),
-            (Kind::Echo, Some(writer)) => {
+            (FrameKind::Probe, Some(_)) => batch.signal(FrameKind::Echo, peer, from),
+            (FrameKind::Echo, Some(writer)) => {
                 if let Some(silence) = writer.paths.echoed(hub.now(), peer) {
                     hub.echo_patience.note(silence);
                 }
             }
             // We could not reply to a stranger's requests. With no echo it will dial, and tell its address.
-            (Kind::Probe | Kind::Echo, None) | (Kind::Heard, _) => {}
+            (FrameKind::Probe | FrameKind::Echo, None) | (FrameKind::Heard, _) => {}
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
-use crate::{Grid, Routing, Tuning, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND};
+use crate::{Grid, MeshTuning, Routing, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND};
 
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -28,12 +28,12 @@ const MARGIN: f64 = 1.25;
 /// makes no difference whether the relay or either of its links is at fault.
 #[derive(Default)]
 pub struct Paths {
-    corners: Mutex<[Option<Corner>; 2]>,
+    corners: Mutex<[Option<RelayPath>; 2]>,
     /// The last round in which a direct link would have been flushed.
     round: AtomicU64,
 }
 
-struct Corner {
+struct RelayPath {
     relay: NodeId,
     next_probe: Now,
     /// When the oldest probe since the last echo was sent.
@@ -42,7 +42,7 @@ struct Corner {
     delay: Option<Duration>,
 }
 
-pub struct Health {
+pub struct PathHealth {
     pub works: bool,
     /// How long a probe has gone without an echo.
     pub silence: Duration,
@@ -54,17 +54,17 @@ pub struct Health {
 
 impl Paths {
     /// Looks at the first or second corner, on behalf of a message. A corner is trusted until it fails.
-    pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> Health {
+    pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> PathHealth {
         let slot = &mut self.corners.lock()[rank];
         slot.take_if(|corner| corner.relay != relay);
-        let corner = slot.get_or_insert(Corner { relay, next_probe: now, unanswered: None, delay: None });
+        let corner = slot.get_or_insert(RelayPath { relay, next_probe: now, unanswered: None, delay: None });
         let wants_probe = corner.next_probe <= now;
         if wants_probe {
             corner.next_probe = now + PROBE_EVERY;
             corner.unanswered.get_or_insert(now);
         }
         let silence = corner.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since));
-        Health {
+        PathHealth {
             works: silence < ECHO_WITHIN,
             silence,
             is_new: corner.delay.is_none() && silence < STEP_WITHIN,
@@ -82,7 +82,7 @@ impl Paths {
 
     /// Whether a corner that is not in use should be probed now. If so, the caller must send one.
     pub fn spare_wants_probe(&self, now: Now, rank: usize, relay: NodeId) -> bool {
-        let recent = |corner: &Corner| {
+        let recent = |corner: &RelayPath| {
             corner.relay == relay && now + PROBE_EVERY < corner.next_probe + PROBE_SPARE_EVERY
         };
         let is_due = !self.corners.lock()[rank].as_ref().is_some_and(recent);
@@ -91,7 +91,7 @@ impl Paths {
 
     /// Whether messages have gone this way lately. For the odd one, a spare's probes cost more than they gain.
     pub fn is_busy(&self, now: Now) -> bool {
-        let is_recent = |corner: &Corner| corner.delay.is_some() && now < corner.next_probe + PROBE_EVERY;
+        let is_recent = |corner: &RelayPath| corner.delay.is_some() && now < corner.next_probe + PROBE_EVERY;
         self.corners.lock().iter().flatten().any(is_recent)
     }
 
@@ -107,16 +107,16 @@ impl Paths {
 }
 
 /// Chooses between direct links and the grid, by what direct links cost or would cost.
-pub struct Chooser {
-    tuning: Tuning,
+pub struct RoutingChooser {
+    tuning: MeshTuning,
     using_grid: AtomicBool,
     window_start: Mutex<Now>,
     /// What this node's own requests need in this window, if they go direct in the slowest rounds.
     direct_packets: AtomicU64,
 }
 
-impl Chooser {
-    pub fn new(tuning: Tuning) -> Self {
+impl RoutingChooser {
+    pub fn new(tuning: MeshTuning) -> Self {
         Self {
             tuning,
             using_grid: AtomicBool::new(tuning.routing == Routing::Grid),
@@ -211,7 +211,8 @@ mod tests {
 
     /// The choice after each second of requests, spread evenly over the nodes.
     fn choices<const N: usize>(nodes: u32, requests_per_s: [u32; N]) -> [bool; N] {
-        let (chooser, grid) = (Chooser::new(Tuning::default()), Grid::new((1..=nodes).map(NodeId)));
+        let (chooser, grid) =
+            (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=nodes).map(NodeId)));
         let others: Vec<Paths> = (1..nodes).map(|_| Paths::default()).collect();
         let mut now = Now::ZERO;
         requests_per_s.map(|rate| {

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 /// Counts since the start, but for the last two.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
-pub struct Stats {
+pub struct MeshStats {
     /// Writes to links. The network cuts a long one into several packets.
     pub packets_sent: u64,
     /// Before encryption, like `bytes_received`.

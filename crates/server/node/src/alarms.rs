@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_directory::{Alarm, AlarmKind, View};
-use tollgate_lane::{Phase, Status};
+use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::node::Node;
@@ -41,7 +41,7 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
 }
 
 /// Why a replica cannot serve, and the nodes that can end that.
-fn wait_of(status: &Status) -> Option<(AlarmKind, BTreeSet<NodeId>)> {
+fn wait_of(status: &ReplicaStatus) -> Option<(AlarmKind, BTreeSet<NodeId>)> {
     match (&status.phase, &status.route) {
         (Phase::Rejoining { waiting_for }, _) if !waiting_for.is_empty() => {
             Some((AlarmKind::RejoinStalled, waiting_for.iter().copied().collect()))

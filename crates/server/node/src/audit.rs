@@ -6,7 +6,7 @@ use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
 use tollgate_admin_api::Audit;
 use tollgate_directory::{ClusterStatus, ShardStatus};
-use tollgate_lane::Audit as Books;
+use tollgate_lane::ShardAudit as Books;
 use tollgate_topology::{IdRange, NodeId};
 
 use crate::lanes::Lanes;
@@ -14,7 +14,7 @@ use crate::lanes::Lanes;
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 
 /// What each of a shard's voters said, if anything.
-type Testimony = Vec<(NodeId, Option<Books>)>;
+type VoterReports = Vec<(NodeId, Option<Books>)>;
 
 pub async fn audit(lanes: &Lanes, status: ClusterStatus) -> Audit {
     // A lane does nothing else while it counts, so no node is given many shards at once.
@@ -23,7 +23,7 @@ pub async fn audit(lanes: &Lanes, status: ClusterStatus) -> Audit {
     judge(testimonies.collect().await)
 }
 
-async fn ask(lanes: &Lanes, shard: ShardStatus) -> (IdRange, Testimony) {
+async fn ask(lanes: &Lanes, shard: ShardStatus) -> (IdRange, VoterReports) {
     let ask = async |&node| {
         let inspection = timeout(ANSWER_WITHIN, lanes.inspect(node, shard.group)).await;
         (node, inspection.ok().flatten().map(|inspection| inspection.audit))
@@ -31,7 +31,7 @@ async fn ask(lanes: &Lanes, shard: ShardStatus) -> (IdRange, Testimony) {
     (shard.range, join_all(shard.voters.iter().map(ask)).await)
 }
 
-fn judge(shards: Vec<(IdRange, Testimony)>) -> Audit {
+fn judge(shards: Vec<(IdRange, VoterReports)>) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let mut ranges = Vec::new();
     for (shard, testimony) in &shards {
@@ -81,7 +81,7 @@ fn cover_every_id_once(ascending: &[IdRange]) -> bool {
 mod tests {
     use super::*;
 
-    fn problems(spoil: impl FnOnce(&mut Vec<(IdRange, Testimony)>)) -> String {
+    fn problems(spoil: impl FnOnce(&mut Vec<(IdRange, VoterReports)>)) -> String {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         let shard = |range, minted, redeemed, unspent| {
             let books = Books { range, coins: 1, claims: 0, unspent, minted, redeemed, digest: 7 };
@@ -92,7 +92,7 @@ mod tests {
         judge(shards).problems.join("; ")
     }
 
-    fn on_every_replica(shard: &mut (IdRange, Testimony), change: impl Fn(&mut Books)) {
+    fn on_every_replica(shard: &mut (IdRange, VoterReports), change: impl Fn(&mut Books)) {
         shard.1.iter_mut().flat_map(|(_, books)| books).for_each(change);
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use serde::Deserialize;
-use tollgate_directory::{Profile, Role};
+use tollgate_directory::{NodeProfile, NodeRole};
 use tollgate_payment::Backend;
 use toml::{Table, Value};
 
@@ -19,10 +19,10 @@ const PEER_PORT: u16 = 8400;
 /// Relative paths start from the folder that holds the file.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Config {
+pub struct NodeConfig {
     /// Nodes in one zone may fail together.
     pub zone: String,
-    pub role: Role,
+    pub role: NodeRole,
     pub data_dir: PathBuf,
     /// The folder of `ca.pem`, `node.pem`, `node.key`, `api.pem` and `api.key`. `node.pem` names the node.
     pub certificates: PathBuf,
@@ -62,7 +62,7 @@ pub struct Config {
     pub checkpoint_after: Option<ByteSize>,
     /// The log is freed a file at a time.
     pub log_file_size: Option<ByteSize>,
-    pub mesh: tollgate_mesh::Tuning,
+    pub mesh: tollgate_mesh::MeshTuning,
     #[serde(skip)]
     pub(crate) founding_data: PathBuf,
 }
@@ -81,11 +81,11 @@ pub enum LogFormat {
     Json,
 }
 
-impl Default for Config {
+impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             zone: "default".into(),
-            role: Role::Both,
+            role: NodeRole::Both,
             data_dir: FOUNDING_DATA.into(),
             certificates: ".".into(),
             host: None,
@@ -109,7 +109,7 @@ impl Default for Config {
             checkpoint_rate: None,
             checkpoint_after: None,
             log_file_size: None,
-            mesh: tollgate_mesh::Tuning::default(),
+            mesh: tollgate_mesh::MeshTuning::default(),
             founding_data: FOUNDING_DATA.into(),
         }
     }
@@ -125,7 +125,7 @@ pub(crate) struct Threads {
     pub api: usize,
 }
 
-impl Config {
+impl NodeConfig {
     /// Reads the file, if there is one, with `overrides` in place of what it says.
     pub fn load(path: Option<&Path>, overrides: Table) -> Result<Self> {
         let mut table = Table::new();
@@ -212,8 +212,8 @@ impl Config {
         hosts.into_iter().map(String::from).collect()
     }
 
-    pub fn profile(&self, name: &str) -> Profile {
-        Profile {
+    pub fn profile(&self, name: &str) -> NodeProfile {
+        NodeProfile {
             name: name.into(),
             zone: self.zone.clone(),
             peer_address: self.peer_address(),
@@ -260,16 +260,16 @@ impl Config {
         }
     }
 
-    pub(crate) fn lane_tuning(&self) -> tollgate_lane::Tuning {
-        let mut tuning = tollgate_lane::Tuning::default();
+    pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
+        let mut tuning = tollgate_lane::LaneTuning::default();
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
         set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
         set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);
         tuning
     }
 
-    pub(crate) fn storage_options(&self) -> tollgate_storage::Options {
-        let mut options = tollgate_storage::Options::default();
+    pub(crate) fn storage_options(&self) -> tollgate_storage::StorageOptions {
+        let mut options = tollgate_storage::StorageOptions::default();
         set_bytes(&mut options.log_file_bytes, self.log_file_size);
         options
     }

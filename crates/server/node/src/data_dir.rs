@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_directory::{View, Welcome};
+use tollgate_directory::{JoinInfo, View};
 use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_file};
 
-use crate::{config::Config, process};
+use crate::{config::NodeConfig, process};
 
 /// The data directory that `init` stamps, in a founder's folder.
 pub const FOUNDING_DATA: &str = "data";
@@ -20,14 +20,14 @@ pub struct DataDir(pub PathBuf);
 
 impl DataDir {
     /// Makes this the directory of one node of one cluster. The identity comes last, and decides.
-    pub fn stamp(&self, welcome: &Welcome) -> Result<(), Failure> {
+    pub fn stamp(&self, welcome: &JoinInfo) -> Result<(), Failure> {
         std::fs::create_dir_all(&self.0)?;
         self.save_view(&welcome.view)?;
         save(&self.0.join(IDENTITY), &(welcome.node, &welcome.genesis))
     }
 
     /// `None` if the node must join: the directory is empty, or was damaged and has now been set aside.
-    pub(crate) fn reopen(&self, config: &Config) -> Result<Option<(Welcome, Storage)>, Failure> {
+    pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Option<(JoinInfo, Storage)>, Failure> {
         self.take_over(&Self(config.founding_data.clone()))?;
         let opened =
             self.load().and_then(|welcome| welcome.map(|it| Ok((it, self.open(config)?))).transpose());
@@ -41,7 +41,7 @@ impl DataDir {
         }
     }
 
-    pub(crate) fn open(&self, config: &Config) -> Result<Storage, Failure> {
+    pub(crate) fn open(&self, config: &NodeConfig) -> Result<Storage, Failure> {
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
     }
 
@@ -61,13 +61,13 @@ impl DataDir {
     }
 
     /// `None` if it was never stamped.
-    fn load(&self) -> Result<Option<Welcome>, Failure> {
+    fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let Some((node, genesis)) = load(&self.0.join(IDENTITY))? else {
             let used = has_been_opened(&self.0);
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
         let view = load(&self.0.join(VIEW))?.ok_or_else(|| damaged("the view file is missing"))?;
-        Ok(Some(Welcome { node, genesis, view }))
+        Ok(Some(JoinInfo { node, genesis, view }))
     }
 
     pub(crate) fn save_view(&self, view: &View) -> Result<(), Failure> {

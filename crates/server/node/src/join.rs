@@ -3,7 +3,9 @@
 use std::{net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_directory::{Command, Outcome, Profile, Refusal, Reply, Welcome};
+use tollgate_directory::{
+    CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo, NodeProfile,
+};
 use tollgate_pki::Identity;
 
 use crate::lanes::Lanes;
@@ -14,7 +16,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const SEED_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Tries the seeds in turn until the cluster says yes or no.
-pub async fn join(identity: &Identity, from: IpAddr, seeds: &[String], profile: Profile) -> Result<Welcome> {
+pub async fn join(
+    identity: &Identity,
+    from: IpAddr,
+    seeds: &[String],
+    profile: NodeProfile,
+) -> Result<JoinInfo> {
     ensure!(
         !seeds.is_empty(),
         "the data directory is empty and there are no `seeds` to join through. \
@@ -25,9 +32,9 @@ pub async fn join(identity: &Identity, from: IpAddr, seeds: &[String], profile: 
     loop {
         for seed in seeds {
             match ask(identity, from, seed, &request).await {
-                Ok(Ok(Reply::Joined(welcome))) => return Ok(*welcome),
+                Ok(Ok(CommandReply::Joined(welcome))) => return Ok(*welcome),
                 Ok(Ok(reply)) => bail!("{seed} answered a request to join with {reply:?}"),
-                Ok(Err(Refusal::Unavailable)) => {
+                Ok(Err(CommandError::Unavailable)) => {
                     tracing::warn!(seed, "cannot join yet: the directory is silent")
                 }
                 Ok(Err(refusal)) => bail!("the cluster refuses this node: {refusal}"),
@@ -39,7 +46,7 @@ pub async fn join(identity: &Identity, from: IpAddr, seeds: &[String], profile: 
     }
 }
 
-async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<Outcome> {
+async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<CommandOutcome> {
     let reply =
         tokio::time::timeout(SEED_PATIENCE, tollgate_mesh::call(identity, from, seed, request)).await??;
     borsh::from_slice(&reply).context("the seed's answer cannot be read")
@@ -47,7 +54,7 @@ async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> R
 
 /// The seed's side. `caller` is the name in the joiner's certificate, to which its new ID will be bound.
 pub async fn answer(lanes: &Lanes, caller: &str, request: &[u8]) -> Vec<u8> {
-    let Ok((profile, token)) = borsh::from_slice::<(Profile, u64)>(request) else { return Vec::new() };
+    let Ok((profile, token)) = borsh::from_slice::<(NodeProfile, u64)>(request) else { return Vec::new() };
     if profile.name != caller {
         tracing::warn!(
             caller,
@@ -56,6 +63,6 @@ pub async fn answer(lanes: &Lanes, caller: &str, request: &[u8]) -> Vec<u8> {
         );
         return Vec::new();
     }
-    let outcome = lanes.command(Command::Join { profile, token }).await;
+    let outcome = lanes.command(DirectoryCommand::Join { profile, token }).await;
     borsh::to_vec(&outcome).expect("a vector takes any bytes")
 }

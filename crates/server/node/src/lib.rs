@@ -18,6 +18,7 @@ mod access;
 mod admission;
 mod alarms;
 mod audit;
+mod backpressure;
 mod coalesce;
 pub mod config;
 mod console;
@@ -35,7 +36,6 @@ mod rate_limit;
 mod routes;
 mod signatures;
 mod spent;
-mod strain;
 mod torn_write;
 mod upkeep;
 

@@ -10,15 +10,15 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
-use tollgate_api::{Limits, Server};
-use tollgate_directory::Welcome;
-use tollgate_lane::{Phase, ReplicaStats, Status};
+use tollgate_api::{ApiServer, Limits};
+use tollgate_directory::JoinInfo;
+use tollgate_lane::{Phase, ReplicaStats, ReplicaStatus};
 use tollgate_mesh::Mesh;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_topology::Incarnation;
 
-use crate::config::Config;
-use crate::node::{Node, Stage};
+use crate::config::NodeConfig;
+use crate::node::{Node, NodeStage};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, upkeep};
 
@@ -35,7 +35,7 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
 const LINGER: Duration = Duration::from_millis(200);
 
 /// Runs a node until SIGTERM or SIGINT. The caller must then end the process.
-pub fn run(config: Config, on_ready: impl FnOnce()) -> Result<()> {
+pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
     config.check_exposure()?;
     process::die_with_any_task();
     process::allow_many_files();
@@ -58,7 +58,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> Result<()> {
     ending
 }
 
-async fn live(config: Config, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
+async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Left alone, this signal would kill the node without a word. Now the write fails, and the node says why.
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -83,7 +83,7 @@ async fn live(config: Config, api_runtime: &Runtime, on_ready: impl FnOnce()) ->
     tokio::select! { () = serve => {}, () = told_to_stop() => {} }
 
     tracing::info!("stopping: handing over leaderships and finishing the work in flight");
-    *node.stage.write() = Stage::Stopping;
+    *node.stage.write() = NodeStage::Stopping;
     drop(close_api);
     let finish = async {
         _ = tokio::join!(api, timeout(HAND_OVER_WITHIN, hand_over(&node)));
@@ -94,7 +94,7 @@ async fn live(config: Config, api_runtime: &Runtime, on_ready: impl FnOnce()) ->
     Ok(())
 }
 
-async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
+async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
     let identity = Identity::new(&credentials)?;
@@ -102,7 +102,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
 
     let data_dir = DataDir(config.data_dir.clone());
-    let (Welcome { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
+    let (JoinInfo { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
         Some(opened) => opened,
         None => {
             let profile = config.profile(&identity.certificate().name);
@@ -115,7 +115,7 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
     let threads = config.threads();
     let (lanes, meters) = (Lanes::new(threads.lanes), Arc::new(Meters::default()));
     let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
-    let mesh = tollgate_mesh::Config { ledger: ledger.id, node: id, address, tuning };
+    let mesh = tollgate_mesh::MeshConfig { ledger: ledger.id, node: id, address, tuning };
     upkeep::trust(&identity, &view);
     let node = Arc::new(Node {
         id,
@@ -123,12 +123,12 @@ async fn start(config: Config) -> Result<(Arc<Node>, TcpListener)> {
         ledger,
         started: Instant::now(),
         memory_limit_bytes: config.memory_limit_bytes(),
-        stage: RwLock::new(Stage::Loading),
+        stage: RwLock::new(NodeStage::Loading),
         keyring: RwLock::default(),
         view: watch::Sender::new(Arc::new(view)),
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, threads.lanes, meters.clone()),
         spent: RwLock::default(),
-        strained: RwLock::default(),
+        backpressure: RwLock::default(),
         mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(lanes.clone()))?,
         identity,
         lanes,
@@ -156,8 +156,8 @@ async fn listen(key: &str, address: String) -> Result<TcpListener> {
     TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address} (`{key}`)"))
 }
 
-fn server(node: &Arc<Node>) -> Server {
-    let server = Server::new(node.clone()).routes(routes::router(node.clone()));
+fn server(node: &Arc<Node>) -> ApiServer {
+    let server = ApiServer::new(node.clone()).routes(routes::router(node.clone()));
     if node.config.secure {
         return server.tls(node.identity.api_server_config());
     }
@@ -172,7 +172,7 @@ fn server(node: &Arc<Node>) -> Server {
 }
 
 async fn catch_up(node: &Node) {
-    let is_led = |status: &Status| status.route.as_ref().is_some_and(|route| route.leader.is_some());
+    let is_led = |status: &ReplicaStatus| status.route.as_ref().is_some_and(|route| route.leader.is_some());
     let has_backlog = |ReplicaStats { status, .. }: &ReplicaStats| {
         status.phase == Phase::Following && is_led(status) && status.lag >= CLOSE_BEHIND
     };
@@ -184,18 +184,18 @@ async fn catch_up(node: &Node) {
         Phase::Rejoining { .. } => false,
     };
     let mut stats = node.lanes.stats().await;
-    *node.stage.write() = Stage::CatchingUp;
+    *node.stage.write() = NodeStage::CatchingUp;
     let mut last_busy = Instant::now();
     while !stats.replicas.iter().all(is_back) {
         if stats.replicas.iter().any(has_backlog) {
             last_busy = Instant::now();
         } else if last_busy.elapsed() >= WAITING_AFTER {
-            *node.stage.write() = Stage::Waiting;
+            *node.stage.write() = NodeStage::Waiting;
         }
         sleep(LOOK_EVERY).await;
         stats = node.lanes.stats().await;
     }
-    *node.stage.write() = Stage::Ready;
+    *node.stage.write() = NodeStage::Ready;
     tracing::info!(api = node.config.api_address(), replicas = stats.replicas.len(), "ready");
 }
 

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use tollgate_api::Tag;
 use tollgate_directory::{BUCKETS_US, Buckets, Traffic};
-use tollgate_payment::{Answer, CoinStatus, RejectReason, RetryReason, Status, Verdict};
+use tollgate_payment::{ClientResponse, CoinStatus, PaymentStatus, RejectReason, RetryReason, Verdict};
 
 #[derive(Default)]
 pub struct Meters {
-    pub answers: Mutex<BTreeMap<(Subject, Outcome), u64>>,
+    pub responses: Mutex<BTreeMap<(RequestLabel, OutcomeLabel), u64>>,
     /// From a question's arrival to its turn.
     pub queue: Mutex<Histogram>,
     /// From then until a lane has it.
@@ -21,20 +21,20 @@ pub struct Meters {
 }
 
 impl Meters {
-    pub fn count(&self, answers: &[(Tag, Answer)]) {
-        let mut counts = self.answers.lock();
-        answers.iter().for_each(|(_, answer)| *counts.entry(classify(answer)).or_default() += 1);
+    pub fn count(&self, responses: &[(Tag, ClientResponse)]) {
+        let mut counts = self.responses.lock();
+        responses.iter().for_each(|(_, answer)| *counts.entry(classify(answer)).or_default() += 1);
     }
 
     /// Since the node started.
     pub fn traffic(&self) -> Traffic {
         let mut traffic = Traffic { accepted: self.accepted.lock().counts, ..Traffic::default() };
-        for (kind, count) in self.answers.lock().iter() {
+        for (kind, count) in self.responses.lock().iter() {
             match kind {
-                (Subject::Status | Subject::Coin, _) => traffic.look_ups += count,
-                (Subject::Submit, Outcome::Rejected(_)) => traffic.rejected += count,
-                (Subject::Submit, Outcome::Retry(_)) => traffic.deferred += count,
-                (Subject::Submit, _) => {}
+                (RequestLabel::Status | RequestLabel::Coin, _) => traffic.look_ups += count,
+                (RequestLabel::Submit, OutcomeLabel::Rejected(_)) => traffic.rejected += count,
+                (RequestLabel::Submit, OutcomeLabel::Retry(_)) => traffic.deferred += count,
+                (RequestLabel::Submit, _) => {}
             }
         }
         traffic
@@ -42,14 +42,14 @@ impl Meters {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Subject {
+pub enum RequestLabel {
     Submit,
     Status,
     Coin,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Outcome {
+pub enum OutcomeLabel {
     Accepted,
     NotFound,
     Unspent,
@@ -58,13 +58,13 @@ pub enum Outcome {
     Retry(RetryReason),
 }
 
-impl Subject {
+impl RequestLabel {
     pub fn label(self) -> &'static str {
         ["submit", "status", "coin"][self as usize]
     }
 }
 
-impl Outcome {
+impl OutcomeLabel {
     /// The kind of answer, and its reason if it has one.
     pub fn labels(self) -> (&'static str, Option<&'static str>) {
         match self {
@@ -78,20 +78,26 @@ impl Outcome {
     }
 }
 
-fn classify(answer: &Answer) -> (Subject, Outcome) {
+fn classify(answer: &ClientResponse) -> (RequestLabel, OutcomeLabel) {
     match *answer {
-        Answer::Submit(Verdict::Accepted) => (Subject::Submit, Outcome::Accepted),
-        Answer::Submit(Verdict::Rejected(rejection)) => {
-            (Subject::Submit, Outcome::Rejected(rejection.reason))
+        ClientResponse::Submit(Verdict::Accepted) => (RequestLabel::Submit, OutcomeLabel::Accepted),
+        ClientResponse::Submit(Verdict::Rejected(rejection)) => {
+            (RequestLabel::Submit, OutcomeLabel::Rejected(rejection.reason))
         }
-        Answer::Submit(Verdict::Retry(retry)) => (Subject::Submit, Outcome::Retry(retry.reason)),
-        Answer::Status(Status::Accepted) => (Subject::Status, Outcome::Accepted),
-        Answer::Status(Status::NotFound) => (Subject::Status, Outcome::NotFound),
-        Answer::Status(Status::Unavailable(retry)) => (Subject::Status, Outcome::Retry(retry.reason)),
-        Answer::Coin(CoinStatus::Unspent(_)) => (Subject::Coin, Outcome::Unspent),
-        Answer::Coin(CoinStatus::Spent) => (Subject::Coin, Outcome::Spent),
-        Answer::Coin(CoinStatus::NotFound) => (Subject::Coin, Outcome::NotFound),
-        Answer::Coin(CoinStatus::Unavailable(retry)) => (Subject::Coin, Outcome::Retry(retry.reason)),
+        ClientResponse::Submit(Verdict::Retry(retry)) => {
+            (RequestLabel::Submit, OutcomeLabel::Retry(retry.reason))
+        }
+        ClientResponse::Status(PaymentStatus::Accepted) => (RequestLabel::Status, OutcomeLabel::Accepted),
+        ClientResponse::Status(PaymentStatus::NotFound) => (RequestLabel::Status, OutcomeLabel::NotFound),
+        ClientResponse::Status(PaymentStatus::Unavailable(retry)) => {
+            (RequestLabel::Status, OutcomeLabel::Retry(retry.reason))
+        }
+        ClientResponse::Coin(CoinStatus::Unspent(_)) => (RequestLabel::Coin, OutcomeLabel::Unspent),
+        ClientResponse::Coin(CoinStatus::Spent) => (RequestLabel::Coin, OutcomeLabel::Spent),
+        ClientResponse::Coin(CoinStatus::NotFound) => (RequestLabel::Coin, OutcomeLabel::NotFound),
+        ClientResponse::Coin(CoinStatus::Unavailable(retry)) => {
+            (RequestLabel::Coin, OutcomeLabel::Retry(retry.reason))
+        }
     }
 }
 
@@ -102,10 +108,10 @@ pub struct Histogram {
 }
 
 impl Histogram {
-    pub fn record(&mut self, time: Duration, questions: usize) {
+    pub fn record(&mut self, time: Duration, requests: usize) {
         let us = time.as_micros() as u64;
-        self.counts[BUCKETS_US.partition_point(|&bound| bound < us)] += questions as u64;
-        self.sum_us += us * questions as u64;
+        self.counts[BUCKETS_US.partition_point(|&bound| bound < us)] += requests as u64;
+        self.sum_us += us * requests as u64;
     }
 
     pub fn sum_s(&self) -> f64 {

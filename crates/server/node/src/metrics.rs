@@ -7,18 +7,18 @@ use std::time::{Duration, SystemTime};
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::{collector::Collector, registry::Registry};
-use tollgate_admin_api::{NodeStats, OldClaim};
+use tollgate_admin_api::{NodeStats, OldClaimReport};
 use tollgate_lane::{Phase, ReplicaStats};
 
-use crate::meters::Subject;
-use crate::node::{Node, Stage};
+use crate::meters::RequestLabel;
+use crate::node::{Node, NodeStage};
 use crate::process;
 
 pub struct Snapshot {
     node: Arc<Node>,
-    lanes: tollgate_lane::Stats,
-    mesh: tollgate_mesh::Stats,
-    disk: tollgate_storage::Stats,
+    lanes: tollgate_lane::LaneStats,
+    mesh: tollgate_mesh::MeshStats,
+    disk: tollgate_storage::StorageStats,
 }
 
 impl Snapshot {
@@ -30,14 +30,14 @@ impl Snapshot {
 
     pub fn stats(&self) -> NodeStats {
         let Self { node, mesh, disk, .. } = self;
-        let answers = node.meters.answers.lock().clone();
-        let verdicts = answers.into_iter().filter(|((subject, _), _)| *subject == Subject::Submit);
+        let responses = node.meters.responses.lock().clone();
+        let verdicts = responses.into_iter().filter(|((subject, _), _)| *subject == RequestLabel::Submit);
         let verdicts = verdicts.map(|((_, outcome), count)| {
             let (answer, reason) = outcome.labels();
             (reason.unwrap_or(answer).to_owned(), count)
         });
         let old_claims = self.lanes.replicas.iter().flat_map(|it| &it.old_claims);
-        let old_claims = old_claims.map(|it| OldClaim {
+        let old_claims = old_claims.map(|it| OldClaimReport {
             coin_prefix: it.coin,
             home_prefix: it.home,
             age_s: it.age.as_secs_f64(),
@@ -45,7 +45,7 @@ impl Snapshot {
         NodeStats {
             name: node.identity.certificate().name,
             id: node.id.0,
-            ready: node.stage() == Stage::Ready,
+            ready: node.stage() == NodeStage::Ready,
             uptime_s: node.started.elapsed().as_secs_f64(),
             cpu_s: process::cpu_time().as_secs_f64(),
             rss_bytes: process::resident_bytes(),
@@ -110,13 +110,13 @@ impl Snapshot {
 
     fn encode_questions(&self, page: &mut Page) -> fmt::Result {
         let Node { meters, admission, .. } = &*self.node;
-        let mut answers =
+        let mut responses =
             page.0.encode_descriptor("answers", "Answers to clients", None, MetricType::Counter)?;
-        for ((subject, outcome), count) in meters.answers.lock().clone() {
+        for ((subject, outcome), count) in meters.responses.lock().clone() {
             let (answer, reason) = outcome.labels();
             let labels =
                 [("question", subject.label()), ("answer", answer), ("reason", reason.unwrap_or(""))];
-            ConstCounter::new(count).encode(answers.encode_family(&labels)?)?;
+            ConstCounter::new(count).encode(responses.encode_family(&labels)?)?;
         }
 
         let help = "Time that questions spend in each stage";

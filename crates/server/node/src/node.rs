@@ -8,32 +8,34 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_directory::View;
-use tollgate_lane::Stats;
-use tollgate_mesh::{Handler, Mesh, Message};
+use tollgate_lane::LaneStats;
+use tollgate_mesh::{Handler, Mesh, MeshMessage};
 use tollgate_payment::{Ledger, Retry, RetryReason};
 use tollgate_pki::Identity;
 use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
 
 use crate::access::{ANYONE, Keyring};
-use crate::admission::{Admission, Asked};
-use crate::{config::Config, join, lanes::Lanes, meters::Meters, spent::SpentCoins, strain::Strained};
+use crate::admission::{Admission, TaggedRequest};
+use crate::{
+    backpressure::Backpressure, config::NodeConfig, join, lanes::Lanes, meters::Meters, spent::SpentCoins,
+};
 
 pub struct Node {
-    pub config: Config,
+    pub config: NodeConfig,
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub ledger: Ledger,
     /// The zero of the lanes' clock.
     pub started: Instant,
     pub memory_limit_bytes: u64,
-    pub stage: RwLock<Stage>,
+    pub stage: RwLock<NodeStage>,
     pub view: watch::Sender<Arc<View>>,
     pub identity: Identity,
     pub keyring: RwLock<Keyring>,
     pub admission: Admission,
     pub spent: RwLock<SpentCoins>,
-    pub strained: RwLock<Strained>,
+    pub backpressure: RwLock<Backpressure>,
     pub lanes: Lanes,
     pub mesh: Mesh,
     pub storage: Storage,
@@ -42,7 +44,7 @@ pub struct Node {
 
 /// Where a node is in its life. It only goes forward.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Stage {
+pub enum NodeStage {
     /// Its lanes are reading their replicas from disk.
     Loading,
     /// Its lanes are applying what they missed, and a payment would wait behind that at every step.
@@ -55,21 +57,21 @@ pub enum Stage {
 }
 
 impl Node {
-    pub fn stage(&self) -> Stage {
+    pub fn stage(&self) -> NodeStage {
         *self.stage.read()
     }
 
     /// Empty while the lanes are too busy loading to say.
-    pub async fn lane_stats(&self) -> Stats {
-        if self.stage() == Stage::Loading { Stats::default() } else { self.lanes.stats().await }
+    pub async fn lane_stats(&self) -> LaneStats {
+        if self.stage() == NodeStage::Loading { LaneStats::default() } else { self.lanes.stats().await }
     }
 
     fn why_not_now(&self) -> Option<RetryReason> {
         match self.stage() {
             _ if !self.config.role.validates() => Some(RetryReason::NotValidating),
-            Stage::Loading | Stage::CatchingUp => Some(RetryReason::NotValidating),
-            Stage::Waiting | Stage::Ready => None,
-            Stage::Stopping => Some(RetryReason::ShuttingDown),
+            NodeStage::Loading | NodeStage::CatchingUp => Some(RetryReason::NotValidating),
+            NodeStage::Waiting | NodeStage::Ready => None,
+            NodeStage::Stopping => Some(RetryReason::ShuttingDown),
         }
     }
 }
@@ -86,22 +88,22 @@ impl Service for Node {
         }
     }
 
-    fn ask(&self, caller: Caller, mut questions: Vec<Asked>, replier: Replier) {
+    fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
         if let Some(reason) = self.why_not_now() {
-            return self.admission.refuse(questions, Retry { reason, after_ms: 50 }, &replier);
+            return self.admission.refuse(requests, Retry { reason, after_ms: 50 }, &replier);
         }
-        let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| limit.charge(&questions));
+        let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| limit.charge(&requests));
         if let Some((allowed, retry)) = excess {
-            self.admission.refuse(questions.split_off(allowed), retry, &replier);
+            self.admission.refuse(requests.split_off(allowed), retry, &replier);
         }
-        if !questions.is_empty() {
-            self.admission.offer(Instant::now(), caller.client, questions, &replier);
+        if !requests.is_empty() {
+            self.admission.offer(Instant::now(), caller.client, requests, &replier);
         }
     }
 }
 
 impl Handler for Lanes {
-    fn deliver(&self, messages: std::vec::Drain<'_, Message>) {
+    fn deliver(&self, messages: std::vec::Drain<'_, MeshMessage>) {
         self.post_from_peers(messages);
     }
 

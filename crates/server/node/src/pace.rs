@@ -16,14 +16,14 @@ const QUIET_BYTES_PER_S: f64 = 2e6;
 const BUSY_BYTES_PER_S: f64 = 6e6;
 const WINDOW: Duration = Duration::from_millis(50);
 
-pub struct Pace {
+pub struct BatchPacer {
     longest_gap: Duration,
     since: Instant,
     bytes: u64,
     gap: Duration,
 }
 
-impl Pace {
+impl BatchPacer {
     pub fn new(now: Instant, lanes: usize) -> Self {
         let longest_gap = if lanes == 1 { LONGEST_GAP_ALONE } else { LONGEST_GAP };
         Self { longest_gap, since: now, bytes: 0, gap: Duration::ZERO }
@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn only_a_busy_thread_waits() {
         let start = Instant::now();
-        let mut pace = Pace::new(start, 4);
+        let mut pace = BatchPacer::new(start, 4);
         let mut gap =
             |windows, bytes| pace.next_round(start + windows * WINDOW, bytes) - (start + windows * WINDOW);
         assert_eq!(gap(1, 10_000), Duration::ZERO);

@@ -11,9 +11,9 @@ use governor::clock::{Clock, MonotonicClock};
 use governor::middleware::NoOpMiddleware;
 use governor::state::{InMemoryState, NotKeyed};
 use governor::{Quota, RateLimiter};
-use tollgate_payment::{Header, Kind, MAX_OUTPUTS, Question, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, Header, MAX_OUTPUTS, PaymentKind, Retry, RetryReason};
 
-use crate::admission::Asked;
+use crate::admission::TaggedRequest;
 
 /// For each coin that a payment adds to the ledger, on top of 1 for each input and output.
 const ADDED_COIN_COST: u32 = 8;
@@ -34,7 +34,7 @@ impl<C: Clock> RateLimit<C> {
     }
 
     /// Charges for the requests in order. If they cost too much: how many may pass, and the answer to the rest.
-    pub fn charge(&self, requests: &[Asked]) -> Option<(usize, Retry)> {
+    pub fn charge(&self, requests: &[TaggedRequest]) -> Option<(usize, Retry)> {
         let (allowed, refusal) = requests.iter().enumerate().find_map(|(position, (_, request))| {
             let outcome = self.bucket.check_n(cost(request)).expect("the bucket holds the highest cost");
             Some((position, outcome.err()?))
@@ -49,15 +49,15 @@ impl<C: Clock> RateLimit<C> {
 }
 
 /// It goes by the payment's header, so that nothing is decoded or hashed for a client that is over its limit.
-fn cost(request: &Question<Bytes>) -> NonZeroU32 {
+fn cost(request: &ClientRequest<Bytes>) -> NonZeroU32 {
     let cost = match request {
-        Question::Submit(bytes) => match Header::read(bytes) {
+        ClientRequest::Submit(bytes) => match Header::read(bytes) {
             // Only the issuer can add coins in this way.
-            Ok(Header { kind: Kind::Mint, outputs, .. }) => outputs.into(),
+            Ok(Header { kind: PaymentKind::Mint, outputs, .. }) => outputs.into(),
             Ok(Header { inputs, outputs, .. }) => transfer_cost(inputs.max(1).into(), outputs.into()),
             Err(_) => 1,
         },
-        Question::Status(_) | Question::Coin(_) => 1,
+        ClientRequest::Status(_) | ClientRequest::Coin(_) => 1,
     };
     NonZeroU32::new(cost).unwrap_or(NonZeroU32::MIN)
 }
@@ -74,10 +74,10 @@ mod tests {
     use super::*;
 
     /// Only its header and its length are right.
-    fn payment(kind: Kind, inputs: u16, outputs: u16) -> Asked {
+    fn payment(kind: PaymentKind, inputs: u16, outputs: u16) -> TaggedRequest {
         let mut bytes = [[1, kind as u8], [0, 0], inputs.to_be_bytes(), outputs.to_be_bytes()].concat();
         bytes.resize(16 + 74 * usize::from(inputs) + 40 * usize::from(outputs), 0);
-        (0, Question::Submit(bytes.into()))
+        (0, ClientRequest::Submit(bytes.into()))
     }
 
     fn limit(cost_per_s: u32) -> (RateLimit<FakeRelativeClock>, FakeRelativeClock) {
@@ -88,16 +88,16 @@ mod tests {
     #[test]
     fn a_request_costs_its_inputs_its_outputs_and_the_coins_that_it_adds() {
         for (request, expected) in [
-            ((0, Question::Status(PaymentId([0; 32]))), 1),
-            ((0, Question::Submit(Bytes::new())), 1),
-            (payment(Kind::Transfer, 2, 2), 4),
-            (payment(Kind::Transfer, 1, 2), 11),
-            (payment(Kind::Transfer, 2048, 1), 2049),
-            (payment(Kind::Transfer, 1, 2048), 18_425),
-            (payment(Kind::Transfer, 0, 2048), 18_425),
-            (payment(Kind::Transfer, 1, u16::MAX), 1),
-            (payment(Kind::Mint, 0, 2048), 2048),
-            (payment(Kind::Mint, 0, 0), 1),
+            ((0, ClientRequest::Status(PaymentId([0; 32]))), 1),
+            ((0, ClientRequest::Submit(Bytes::new())), 1),
+            (payment(PaymentKind::Transfer, 2, 2), 4),
+            (payment(PaymentKind::Transfer, 1, 2), 11),
+            (payment(PaymentKind::Transfer, 2048, 1), 2049),
+            (payment(PaymentKind::Transfer, 1, 2048), 18_425),
+            (payment(PaymentKind::Transfer, 0, 2048), 18_425),
+            (payment(PaymentKind::Transfer, 1, u16::MAX), 1),
+            (payment(PaymentKind::Mint, 0, 2048), 2048),
+            (payment(PaymentKind::Mint, 0, 0), 1),
         ] {
             assert_eq!(cost(&request.1).get(), expected);
         }
@@ -106,7 +106,7 @@ mod tests {
     #[test]
     fn what_fits_passes_in_order_and_the_bucket_refills_with_time() {
         let (limit, clock) = limit(40_000);
-        let batch = vec![payment(Kind::Transfer, 2, 2); 7000];
+        let batch = vec![payment(PaymentKind::Transfer, 2, 2); 7000];
         let charge = || limit.charge(&batch).map(|(allowed, retry)| (allowed, retry.after_ms));
         assert_eq!(charge(), None);
         assert_eq!(charge(), Some((3000, 400)));
@@ -117,7 +117,7 @@ mod tests {
     #[test]
     fn the_widest_payment_passes_any_limit_once_the_delay_is_over() {
         let (limit, clock) = limit(100);
-        let widest = [payment(Kind::Transfer, 1, 2048)];
+        let widest = [payment(PaymentKind::Transfer, 1, 2048)];
         assert_eq!(limit.charge(&widest), None);
         let (_, retry) = limit.charge(&widest).unwrap();
         assert_eq!(retry.after_ms, 184_250);

@@ -9,19 +9,21 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
 use tollgate_api::{ApiError, Scope, require};
-use tollgate_directory::{Alarm, ClusterStatus, Command, Credential, Refusal, Reply, Settings};
+use tollgate_directory::{
+    Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
+};
 use tollgate_lane::Phase;
 use tollgate_topology::NodeId;
 
 use crate::alarms::{names, own_alarms};
 use crate::metrics::Snapshot;
-use crate::node::{Node, Stage};
+use crate::node::{Node, NodeStage};
 use crate::{access, audit, coalesce, console};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type ThisNode = State<Arc<Node>>;
-type Body<T> = std::result::Result<Json<T>, JsonRejection>;
+type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
 type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
@@ -47,13 +49,13 @@ pub fn router(node: Arc<Node>) -> Router {
 
 async fn ready(node: ThisNode) -> Result<&'static str> {
     let why_not = match node.stage() {
-        Stage::Ready => return Ok("ready\n"),
-        Stage::Loading => "the node is reading its replicas from disk".into(),
-        Stage::CatchingUp | Stage::Waiting => match awaited(&node).await {
+        NodeStage::Ready => return Ok("ready\n"),
+        NodeStage::Loading => "the node is reading its replicas from disk".into(),
+        NodeStage::CatchingUp | NodeStage::Waiting => match awaited(&node).await {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
             None => "some of the node's replicas have yet to catch up".into(),
         },
-        Stage::Stopping => "the node is stopping".into(),
+        NodeStage::Stopping => "the node is stopping".into(),
     };
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
 }
@@ -68,8 +70,8 @@ async fn metrics(State(node): ThisNode) -> impl IntoResponse {
 }
 
 async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
-    match node.lanes.command(Command::Status).await {
-        Ok(Reply::Status(status)) => Ok(Json(*status)),
+    match node.lanes.command(DirectoryCommand::Status).await {
+        Ok(CommandReply::Status(status)) => Ok(Json(*status)),
         Ok(other) => unreachable!("{other:?} answers another command"),
         Err(_) => Err(directory_unavailable(explain_silence(&node).await)),
     }
@@ -104,27 +106,27 @@ async fn audit(node: ThisNode) -> Result<Json<Audit>> {
     Ok(Json(audit::audit(&node.lanes, status).await))
 }
 
-async fn configure(node: ThisNode, settings: Body<Settings>) -> Result {
-    order(&node, Command::Configure(read(settings)?)).await
+async fn configure(node: ThisNode, settings: JsonParam<Settings>) -> Result {
+    order(&node, DirectoryCommand::Configure(read(settings)?)).await
 }
 
 async fn drain(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, Command::Drain(find(&node, &param(name)?)?)).await
+    order(&node, DirectoryCommand::Drain(find(&node, &param(name)?)?)).await
 }
 
 async fn undrain(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, Command::Undrain(find(&node, &param(name)?)?)).await
+    order(&node, DirectoryCommand::Undrain(find(&node, &param(name)?)?)).await
 }
 
 async fn remove(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, Command::Remove(find(&node, &param(name)?)?)).await
+    order(&node, DirectoryCommand::Remove(find(&node, &param(name)?)?)).await
 }
 
-async fn vouch(node: ThisNode, vouch: Body<Vouch>) -> Result<Json<Vec<String>>> {
+async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
     let Vouch { node: name, seconds } = read(vouch)?;
     tracing::warn!(node = ?name, seconds, "an admin vouches for disks");
-    let command = Command::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds };
-    let Reply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
+    let command = DirectoryCommand::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds };
+    let CommandReply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
         unreachable!("that answers another command")
     };
     let view = node.view.borrow();
@@ -169,7 +171,7 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
     Json(node.view.borrow().credentials.iter().cloned().map(describe).collect())
 }
 
-async fn issue(node: ThisNode, wanted: Body<CredentialInfo>) -> Result<Json<Issued>> {
+async fn issue(node: ThisNode, wanted: JsonParam<CredentialInfo>) -> Result<Json<Issued>> {
     let CredentialInfo { name, scopes, expires_unix_s, rate_limit } = read(wanted)?;
     access::check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
     if scopes.is_empty() {
@@ -177,17 +179,17 @@ async fn issue(node: ThisNode, wanted: Body<CredentialInfo>) -> Result<Json<Issu
     }
     let token = access::new_token();
     let credential = Credential { expires_unix_s, rate_limit, ..Credential::new(&name, scopes, &token) };
-    order(&node, Command::Issue(credential)).await?;
+    order(&node, DirectoryCommand::Issue(credential)).await?;
     Ok(Json(Issued { name, token }))
 }
 
 async fn revoke(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, Command::Revoke(param(name)?)).await
+    order(&node, DirectoryCommand::Revoke(param(name)?)).await
 }
 
-async fn order(node: &Node, command: Command) -> Result {
+async fn order(node: &Node, command: DirectoryCommand) -> Result {
     match &command {
-        Command::Issue(credential) => {
+        DirectoryCommand::Issue(credential) => {
             tracing::info!(name = credential.name, "an admin asks for a credential")
         }
         command => tracing::info!(?command, "an admin gives a command"),
@@ -196,7 +198,7 @@ async fn order(node: &Node, command: Command) -> Result {
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn read<T>(body: Body<T>) -> Result<T> {
+fn read<T>(body: JsonParam<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 
@@ -209,10 +211,10 @@ fn find(node: &Node, name: &str) -> Result<NodeId> {
     node.view.borrow().find_node(name).map(|found| found.id).ok_or_else(unknown)
 }
 
-fn refused(refusal: Refusal) -> ApiError {
+fn refused(refusal: CommandError) -> ApiError {
     match refusal {
-        Refusal::Unavailable => directory_unavailable(refusal),
-        Refusal::UnknownNode(_) | Refusal::UnknownCredential(_) => {
+        CommandError::Unavailable => directory_unavailable(refusal),
+        CommandError::UnknownNode(_) | CommandError::UnknownCredential(_) => {
             ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
         }
         _ => ApiError::new(StatusCode::CONFLICT, "refused", refusal),

@@ -4,21 +4,23 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use tollgate_api::Tag;
-use tollgate_payment::{Answer, PaymentId, Question, Rejection, SignedPayment, Verdict, Verifier};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, PaymentId, Rejection, SignedPayment, Verdict, Verifier,
+};
 
-use crate::admission::{OVERLOADED, Part, Stream, cost};
-use crate::lanes::{Ask, Asks};
+use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
+use crate::lanes::{CheckedBatch, CheckedRequest};
 use crate::{node::Node, process, spent::SpentCoins};
 
-/// A [`Part`] on its way through the checks.
+/// A [`StreamBatch`] on its way through the checks.
 struct Checking {
-    stream: Arc<Stream>,
+    stream: Arc<AdmittedStream>,
     arrived: Instant,
     is_suspect: bool,
     is_flood: bool,
     gives_way: bool,
-    passed: Vec<(Tag, u64, Question<SignedPayment>)>,
-    refused: Vec<(Tag, Answer)>,
+    passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
+    refused: Vec<(Tag, ClientResponse)>,
     refused_cost: u64,
 }
 
@@ -30,15 +32,16 @@ pub fn serve(node: &Node) {
         let parts = node.admission.next_batch();
         let started = Instant::now();
         let mut waits = node.meters.queue.lock();
-        parts.iter().for_each(|part| waits.record(started - part.arrived, part.questions.len()));
+        parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
         drop(waits);
 
         let spent = node.spent.read();
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
         for flood in batch.iter_mut().filter(|part| part.gives_way) {
-            let (view, strained) = (node.view.borrow().clone(), node.strained.read());
-            flood.turn_away(|question| strained.is_needed_by(started, &view.shards, question));
+            let (view, backpressure) = (node.view.borrow().clone(), node.backpressure.read());
+            flood
+                .turn_away(|client_request| backpressure.is_needed_by(started, &view.shards, client_request));
         }
         verify(&mut verifier, &mut batch);
         deal(node, batch, started);
@@ -64,19 +67,19 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
     let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
-    let mut hands: Vec<Vec<Asks>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
+    let mut hands: Vec<Vec<CheckedBatch>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
     for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
         stream.answer(refused, refused_cost);
         let expected = passed.len().div_ceil(hands.len());
-        for (tag, cost, question) in passed {
-            let (home, question) = match question {
-                Question::Submit(signed) => (signed.id(), Question::Submit(signed.into_payment())),
-                Question::Status(id) => (id, Question::Status(id)),
-                Question::Coin(coin) => (coin.payment, Question::Coin(coin)),
+        for (tag, cost, client_request) in passed {
+            let (home, client_request) = match client_request {
+                ClientRequest::Submit(signed) => (signed.id(), ClientRequest::Submit(signed.into_payment())),
+                ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
+                ClientRequest::Coin(coin) => (coin.payment, ClientRequest::Coin(coin)),
             };
             let hand = &mut hands[lane_of(home)];
             if hand.last().is_none_or(|last| last.stream.number != stream.number) {
-                hand.push(Asks {
+                hand.push(CheckedBatch {
                     stream: stream.clone(),
                     is_flood,
                     arrived,
@@ -84,15 +87,22 @@ fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
                     asks: Vec::with_capacity(expected),
                 });
             }
-            hand.last_mut().expect("it was just made").asks.push(Ask { tag, cost, question });
+            hand.last_mut().expect("it was just made").asks.push(CheckedRequest {
+                tag,
+                cost,
+                client_request,
+            });
         }
     }
     hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand));
 }
 
 impl Checking {
-    fn decode(Part { stream, is_flood, gives_way, arrived, questions }: Part, spent: &SpentCoins) -> Self {
-        let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(questions.len()));
+    fn decode(
+        StreamBatch { stream, is_flood, gives_way, arrived, requests }: StreamBatch,
+        spent: &SpentCoins,
+    ) -> Self {
+        let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(requests.len()));
         let mut part = Self {
             stream,
             arrived,
@@ -103,12 +113,12 @@ impl Checking {
             refused: Vec::new(),
             refused_cost: 0,
         };
-        for (tag, question) in questions {
-            let cost = cost(&question);
-            match decode(question, spent) {
-                Ok(question) => part.passed.push((tag, cost, question)),
+        for (tag, client_request) in requests {
+            let cost = cost(&client_request);
+            match decode(client_request, spent) {
+                Ok(client_request) => part.passed.push((tag, cost, client_request)),
                 Err(rejection) => {
-                    part.refused.push((tag, Answer::Submit(Verdict::Rejected(rejection))));
+                    part.refused.push((tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
                     part.refused_cost += cost;
                 }
             }
@@ -116,30 +126,32 @@ impl Checking {
         part
     }
 
-    fn turn_away(&mut self, is_unwelcome: impl Fn(&Question<SignedPayment>) -> bool) {
-        for (tag, cost, question) in self.passed.extract_if(.., |(_, _, question)| is_unwelcome(question)) {
-            self.refused.push((tag, question.deferred(OVERLOADED)));
+    fn turn_away(&mut self, is_unwelcome: impl Fn(&ClientRequest<SignedPayment>) -> bool) {
+        for (tag, cost, client_request) in
+            self.passed.extract_if(.., |(_, _, client_request)| is_unwelcome(client_request))
+        {
+            self.refused.push((tag, client_request.deferred(OVERLOADED)));
             self.refused_cost += cost;
         }
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {
-        self.passed.iter().filter_map(|(_, _, question)| match question {
-            Question::Submit(payment) => Some(payment),
-            Question::Status(_) | Question::Coin(_) => None,
+        self.passed.iter().filter_map(|(_, _, client_request)| match client_request {
+            ClientRequest::Submit(payment) => Some(payment),
+            ClientRequest::Status(_) | ClientRequest::Coin(_) => None,
         })
     }
 
     fn drop_forgeries(&mut self, mut check: impl FnMut(&SignedPayment) -> Result<(), Rejection>) {
         let (mut genuine, mut forged) = (0, 0);
-        self.passed.retain(|(tag, cost, question)| {
-            let Question::Submit(payment) = question else { return true };
+        self.passed.retain(|(tag, cost, client_request)| {
+            let ClientRequest::Submit(payment) = client_request else { return true };
             let Err(rejection) = check(payment) else {
                 genuine += 1;
                 return true;
             };
             forged += 1;
-            self.refused.push((*tag, Answer::Submit(Verdict::Rejected(rejection))));
+            self.refused.push((*tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
             self.refused_cost += cost;
             false
         });
@@ -147,14 +159,17 @@ impl Checking {
     }
 }
 
-fn decode(question: Question<Bytes>, spent: &SpentCoins) -> Result<Question<SignedPayment>, Rejection> {
-    Ok(match question {
-        Question::Submit(bytes) => {
+fn decode(
+    client_request: ClientRequest<Bytes>,
+    spent: &SpentCoins,
+) -> Result<ClientRequest<SignedPayment>, Rejection> {
+    Ok(match client_request {
+        ClientRequest::Submit(bytes) => {
             let signed = SignedPayment::decode(bytes)?;
             spent.screen(signed.payment())?;
-            Question::Submit(signed)
+            ClientRequest::Submit(signed)
         }
-        Question::Status(id) => Question::Status(id),
-        Question::Coin(coin) => Question::Coin(coin),
+        ClientRequest::Status(id) => ClientRequest::Status(id),
+        ClientRequest::Coin(coin) => ClientRequest::Coin(coin),
     })
 }

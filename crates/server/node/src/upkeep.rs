@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tollgate_directory::{Memory, Standing, Traffic, View};
+use tollgate_directory::{MemoryUsage, NodeLifecycle, Traffic, View};
 use tollgate_pki::{Credentials, Identity};
 
 use crate::{DataDir, footprint::Footprint, node::Node, process};
@@ -55,11 +55,11 @@ async fn follow_view(node: Arc<Node>) {
 }
 
 fn adopt(node: &Node, view: &View) {
-    if view.node(node.id).is_some_and(|it| it.standing == Standing::Removed) {
+    if view.node(node.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
         process::die("it has been removed from the cluster");
     }
     // A replaced node's address is its successor's.
-    let members = view.nodes.iter().filter(|it| !it.standing.is_retired());
+    let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     trust(&node.identity, view);
     node.keyring.write().replace(&view.credentials);
@@ -112,7 +112,7 @@ async fn measure(node: Arc<Node>) {
     loop {
         let coins = node.lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
         let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
-        node.lanes.set_memory(Memory { used_bytes, limit_bytes: node.memory_limit_bytes });
+        node.lanes.set_memory(MemoryUsage { used_bytes, limit_bytes: node.memory_limit_bytes });
         sleep(MEASURE_EVERY).await;
     }
 }

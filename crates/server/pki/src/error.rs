@@ -22,7 +22,7 @@ pub enum Error {
 
 /// Why a peer that finished the TLS handshake is not welcome.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum PeerRejection {
     #[error("the peer showed no node certificate")]
     Missing,
     #[error("the certificate of {0} has expired")]

@@ -18,7 +18,7 @@ use rustls::{
 use tokio::sync::watch;
 use tollgate_topology::NodeId;
 
-use crate::{Certificate, Credentials, Error, Refusal, certificate::expiry, provider};
+use crate::{Certificate, Credentials, Error, PeerRejection, certificate::expiry, provider};
 
 /// Timers do not follow the wall clock, so a wait for an expiry looks at the clock this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
@@ -109,23 +109,23 @@ impl Identity {
     }
 
     /// The certificate that a peer proved in a finished handshake, unless it is revoked.
-    pub fn admit(&self, session: &CommonState) -> Result<Certificate, Refusal> {
+    pub fn admit(&self, session: &CommonState) -> Result<Certificate, PeerRejection> {
         let der = session.peer_certificates().and_then(<[_]>::first);
-        let peer = der.and_then(|der| Certificate::parse(der)).ok_or(Refusal::Missing)?;
+        let peer = der.and_then(|der| Certificate::parse(der)).ok_or(PeerRejection::Missing)?;
         self.time_left(&peer)?;
         Ok(peer)
     }
 
     /// Refuses an admitted peer that says it is `node`, if that ID is known to be another's.
-    pub fn check_id(&self, peer: &Certificate, node: NodeId) -> Result<(), Refusal> {
+    pub fn check_id(&self, peer: &Certificate, node: NodeId) -> Result<(), PeerRejection> {
         match self.peers.borrow().names.get(&node).filter(|name| **name != peer.name) {
-            Some(name) => Err(Refusal::Impostor { node, name: name.clone(), shown: peer.name.clone() }),
+            Some(name) => Err(PeerRejection::Impostor { node, name: name.clone(), shown: peer.name.clone() }),
             None => Ok(()),
         }
     }
 
     /// Waits until an admitted peer's certificate expires, is revoked, or proves not to be that of `node`.
-    pub async fn until_refused(&self, peer: &Certificate, node: NodeId) -> Refusal {
+    pub async fn until_refused(&self, peer: &Certificate, node: NodeId) -> PeerRejection {
         let mut peers = self.peers.subscribe();
         loop {
             match self.check_id(peer, node).and_then(|()| self.time_left(peer)) {
@@ -135,12 +135,12 @@ impl Identity {
         }
     }
 
-    fn time_left(&self, peer: &Certificate) -> Result<Duration, Refusal> {
+    fn time_left(&self, peer: &Certificate) -> Result<Duration, PeerRejection> {
         let revoked = &self.peers.borrow().revoked;
         if revoked.contains(&peer.name) || revoked.contains(&peer.serial) {
-            return Err(Refusal::Revoked(peer.name.clone()));
+            return Err(PeerRejection::Revoked(peer.name.clone()));
         }
-        peer.expires.duration_since(SystemTime::now()).map_err(|_| Refusal::Expired(peer.name.clone()))
+        peer.expires.duration_since(SystemTime::now()).map_err(|_| PeerRejection::Expired(peer.name.clone()))
     }
 }
 

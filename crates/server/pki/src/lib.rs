@@ -19,7 +19,7 @@ use std::sync::Arc;
 pub use authority::Authority;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
-pub use error::{Error, Refusal};
+pub use error::{Error, PeerRejection};
 pub use files::{
     API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private,
 };

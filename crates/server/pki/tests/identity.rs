@@ -14,7 +14,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Authority, Certificate,
-    Credentials, Identity, NODE_KEY_FILE, Refusal,
+    Credentials, Identity, NODE_KEY_FILE, PeerRejection,
 };
 use tollgate_topology::NodeId;
 
@@ -112,5 +112,5 @@ async fn an_admitted_peer_is_refused_once_its_certificate_expires() {
     let identity = Identity::new(&issue(&Authority::generate().unwrap(), "n1")).unwrap();
     let peer =
         Certificate { expires: SystemTime::now() + Duration::from_millis(20), ..identity.certificate() };
-    assert_eq!(identity.until_refused(&peer, NodeId(1)).await, Refusal::Expired("n1".into()));
+    assert_eq!(identity.until_refused(&peer, NodeId(1)).await, PeerRejection::Expired("n1".into()));
 }

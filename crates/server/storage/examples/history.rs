@@ -14,9 +14,9 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tollgate_multiraft::disk::{History, Record};
+use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::PaymentId;
-use tollgate_storage::{LaneDisk, Options, Storage};
+use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,7 +43,8 @@ struct Args {
 fn main() {
     let args = Args::parse();
     let dir = tempfile::tempdir_in(&args.dir).unwrap();
-    let storage = Storage::open(dir.path(), Options::default(), |failure| panic!("{failure}")).unwrap();
+    let storage =
+        Storage::open(dir.path(), StorageOptions::default(), |failure| panic!("{failure}")).unwrap();
     let rounds = args.rows / args.lanes / PERIODS / ROUND_ROWS;
     let gap = Duration::from_secs_f64((ROUND_ROWS * args.lanes) as f64 / args.rate as f64);
     let round_us = Mutex::new(Histogram::<u64>::new(3).unwrap());
@@ -91,12 +92,12 @@ fn main() {
 
 fn run_round(disk: &LaneDisk, lane: u64, first: u64, random: &mut SmallRng) {
     for serial in first..first + ROUND_ROWS {
-        disk.insert(id(lane, serial), Record { serial, outputs: 2 });
+        disk.insert(id(lane, serial), HistoryRecord { serial, outputs: 2 });
         if serial % 6 == 0 {
             assert_eq!(disk.get(&id(lane, serial | 1 << 40)), None);
             let oldest = if random.random_ratio(9, 10) { serial.saturating_sub(RECENT_ROWS) } else { 0 };
             let serial = random.random_range(oldest..=serial);
-            assert_eq!(disk.get(&id(lane, serial)), Some(Record { serial, outputs: 2 }));
+            assert_eq!(disk.get(&id(lane, serial)), Some(HistoryRecord { serial, outputs: 2 }));
         }
     }
 }

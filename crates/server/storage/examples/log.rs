@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
-use tollgate_multiraft::disk::{Disk, Done, Entry, Header, Job, LogWrite, Piece, Position};
-use tollgate_storage::{Options, Storage};
+use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskDone, DiskJob, Entry, LogWrite, Piece, Position};
+use tollgate_storage::{Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
 #[global_allocator]
@@ -43,7 +43,8 @@ struct Args {
 fn main() {
     let args = Args::parse();
     let dir = tempfile::tempdir_in(&args.dir).unwrap();
-    let open = || Storage::open(dir.path(), Options::default(), |failure| panic!("{failure}")).unwrap();
+    let open =
+        || Storage::open(dir.path(), StorageOptions::default(), |failure| panic!("{failure}")).unwrap();
 
     let storage = open();
     let wait_us: Histogram<u64> = on_each_lane(|lane| write(&storage, lane, &args)).into_iter().sum();
@@ -79,23 +80,27 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
         let (group, step) = (group(index / CHECKPOINT_JOBS), index % CHECKPOINT_JOBS);
         if step == 1 {
             let position = Position { term: 1, index };
-            let header =
-                Header { position, range: IdRange::ALL, membership: Membership::default(), open_split: None };
-            disk.submit(Job::BeginCheckpoint(group, header));
+            let header = CheckpointHeader {
+                position,
+                range: IdRange::ALL,
+                membership: Membership::default(),
+                open_split: None,
+            };
+            disk.submit(DiskJob::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {
-            disk.submit(Job::FinishCheckpoint { group, token: 0 });
+            disk.submit(DiskJob::FinishCheckpoint { group, token: 0 });
             writes.extend([
                 LogWrite::Truncate(group, index),
                 LogWrite::State(group, index.to_le_bytes().into()),
             ]);
         } else if step > 0 && step * args.checkpoint_mib % CHECKPOINT_JOBS < args.checkpoint_mib {
-            disk.submit(Job::WritePiece { group, piece: piece.clone(), token: 0 });
+            disk.submit(DiskJob::WritePiece { group, piece: piece.clone(), token: 0 });
         }
-        disk.submit(Job::Log { sequence: index, writes });
+        disk.submit(DiskJob::Log { sequence: index, writes });
         waiting.push_back((index, Instant::now()));
 
         while let Ok(done) = done.recv_deadline(start + GAP * index as u32) {
-            let Done::Logged { sequence } = done else { continue };
+            let DiskDone::Logged { sequence } = done else { continue };
             while let Some((_, since)) = waiting.pop_front_if(|(index, _)| *index <= sequence) {
                 wait_us += since.elapsed().as_micros() as u64;
             }

@@ -12,13 +12,13 @@ use crate::{
     failure::{Failure, FailureKind, Result},
 };
 
-pub struct Alarm {
+pub struct FailureReporter {
     dir: PathBuf,
     on_failure: Box<dyn Fn(Failure) + Send + Sync>,
     raised: Once,
 }
 
-impl Alarm {
+impl FailureReporter {
     pub fn new(dir: &Path, on_failure: impl Fn(Failure) + Send + Sync + 'static) -> Self {
         Self { dir: dir.to_owned(), on_failure: Box::new(on_failure), raised: Once::new() }
     }

@@ -16,7 +16,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tollgate_multiraft::disk::Header;
+use tollgate_multiraft::disk::CheckpointHeader;
 use tollgate_topology::GroupId;
 
 use crate::{
@@ -26,20 +26,20 @@ use crate::{
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Summary {
+struct CheckpointSummary {
     group: GroupId,
-    header: Header,
+    header: CheckpointHeader,
     pieces: Vec<Range<u64>>,
     history_edition: u64,
 }
 
-pub struct Checkpoint {
+pub struct CheckpointFile {
     file: SealedFile,
-    summary: Summary,
+    summary: CheckpointSummary,
 }
 
-impl Checkpoint {
-    pub fn header(&self) -> &Header {
+impl CheckpointFile {
+    pub fn header(&self) -> &CheckpointHeader {
         &self.summary.header
     }
 
@@ -53,12 +53,12 @@ impl Checkpoint {
 }
 
 /// A checkpoint that is being written. Dropping it discards it.
-pub struct Draft {
+pub struct CheckpointWriter {
     writer: Writer,
-    summary: Summary,
+    summary: CheckpointSummary,
 }
 
-impl Draft {
+impl CheckpointWriter {
     pub fn append(&mut self, piece: &[u8]) -> Result<()> {
         self.summary.pieces.push(self.writer.append(piece)?);
         Ok(())
@@ -69,7 +69,7 @@ impl Draft {
 pub struct Checkpoints {
     dir: PathBuf,
     list: PathBuf,
-    by_group: Mutex<HashMap<GroupId, Arc<Checkpoint>>>,
+    by_group: Mutex<HashMap<GroupId, Arc<CheckpointFile>>>,
 }
 
 impl Checkpoints {
@@ -86,11 +86,11 @@ impl Checkpoints {
                 fs::remove_file(&path).at(&path)?;
                 continue;
             };
-            let (file, summary) = SealedFile::open::<Summary>(&path, FORMAT_VERSION)?;
+            let (file, summary) = SealedFile::open::<CheckpointSummary>(&path, FORMAT_VERSION)?;
             if summary.group != group {
                 return Err(file.damage(&format!("it is the checkpoint of group {}", summary.group)));
             }
-            by_group.insert(group, Arc::new(Checkpoint { file, summary }));
+            by_group.insert(group, Arc::new(CheckpointFile { file, summary }));
         }
         let is_lost =
             |group| listed.as_ref().is_some_and(|it| it.contains(group)) && !by_group.contains_key(group);
@@ -112,7 +112,7 @@ impl Checkpoints {
         Writer::create(&self.list, FORMAT_VERSION)?.seal(&groups).map(drop)
     }
 
-    pub fn get(&self, group: GroupId) -> Option<Arc<Checkpoint>> {
+    pub fn get(&self, group: GroupId) -> Option<Arc<CheckpointFile>> {
         self.by_group.lock().get(&group).cloned()
     }
 
@@ -120,16 +120,23 @@ impl Checkpoints {
         self.by_group.lock().values().map(|it| it.summary.history_edition).max().unwrap_or(0)
     }
 
-    pub fn begin(&self, group: GroupId, header: Header) -> Result<Draft> {
+    pub fn begin(&self, group: GroupId, header: CheckpointHeader) -> Result<CheckpointWriter> {
         let writer = Writer::create(&path_of(&self.dir, group), FORMAT_VERSION)?;
-        Ok(Draft { writer, summary: Summary { group, header, pieces: Vec::new(), history_edition: 0 } })
+        Ok(CheckpointWriter {
+            writer,
+            summary: CheckpointSummary { group, header, pieces: Vec::new(), history_edition: 0 },
+        })
     }
 
     /// Returns the checkpoint that it replaced, which takes a while to drop.
-    pub fn finish(&self, draft: Draft, history_edition: u64) -> Result<Option<Arc<Checkpoint>>> {
-        let summary = Summary { history_edition, ..draft.summary };
+    pub fn finish(
+        &self,
+        draft: CheckpointWriter,
+        history_edition: u64,
+    ) -> Result<Option<Arc<CheckpointFile>>> {
+        let summary = CheckpointSummary { history_edition, ..draft.summary };
         let file = draft.writer.seal(&summary)?;
-        let replaced = self.by_group.lock().insert(summary.group, Arc::new(Checkpoint { file, summary }));
+        let replaced = self.by_group.lock().insert(summary.group, Arc::new(CheckpointFile { file, summary }));
         if replaced.is_none() {
             self.save_list()?;
         }

@@ -3,77 +3,77 @@
 use std::{collections::HashMap, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender};
-use tollgate_multiraft::disk::{Cursor, Done, Job, Piece};
+use tollgate_multiraft::disk::{Cursor, DiskDone, DiskJob, Piece};
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
 use crate::{
-    OnDone, Shared,
-    checkpoints::{Checkpoint, Draft},
+    OnDone, SharedStorage,
+    checkpoints::{CheckpointFile, CheckpointWriter},
     failure::Result,
     history::{Frozen, Row, lowest_id, merge},
 };
 
 const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
 
-pub enum Task {
+pub enum FileTask {
     /// Any job but [`Job::Log`]. The lane has taken the rows of a [`Piece::History`] already.
-    Job(Job, OnDone),
+    Job(DiskJob, OnDone),
     /// Writes the oldest of a lane's frozen buffers to disk.
     Flush(Arc<Frozen>),
 }
 
-pub fn serve(shared: Arc<Shared>, tasks: Receiver<Task>) -> Result<()> {
+pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
     let (history_changed, changes) = crossbeam_channel::bounded(1);
     let for_merger = shared.clone();
     let _merger = shared.alarm.spawn("history-merge", move || merge::serve(&for_merger, &changes));
     let mut files = Files { shared, history_changed, drafts: HashMap::new() };
     for task in tasks {
         match task {
-            Task::Job(job, on_done) => files.run(job, &*on_done)?,
-            Task::Flush(frozen) => frozen.flush_oldest(|rows| files.add_history(rows))?,
+            FileTask::Job(job, on_done) => files.run(job, &*on_done)?,
+            FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.add_history(rows))?,
         }
     }
     Ok(())
 }
 
 struct Files {
-    shared: Arc<Shared>,
+    shared: Arc<SharedStorage>,
     /// Wakes the merger, and ends it when dropped.
     history_changed: Sender<()>,
-    drafts: HashMap<GroupId, Draft>,
+    drafts: HashMap<GroupId, CheckpointWriter>,
 }
 
 impl Files {
-    fn run(&mut self, job: Job, on_done: &dyn Fn(Done)) -> Result<()> {
+    fn run(&mut self, job: DiskJob, on_done: &dyn Fn(DiskDone)) -> Result<()> {
         let checkpoints = &self.shared.checkpoints;
         match job {
-            Job::Log { .. } => unreachable!("the log has a queue of its own"),
-            Job::BeginCheckpoint(group, header) => {
+            DiskJob::Log { .. } => unreachable!("the log has a queue of its own"),
+            DiskJob::BeginCheckpoint(group, header) => {
                 self.drafts.remove(&group);
                 self.drafts.insert(group, checkpoints.begin(group, header)?);
             }
-            Job::WritePiece { group, piece, token } => {
+            DiskJob::WritePiece { group, piece, token } => {
                 if let Piece::State(bytes) = piece {
                     self.drafts.get_mut(&group).expect("a checkpoint was begun").append(&bytes)?;
                     self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
                 }
-                on_done(Done::PieceWritten { group, token });
+                on_done(DiskDone::PieceWritten { group, token });
             }
             // The lane queued its history ahead of this job, and that is synced by now.
-            Job::FinishCheckpoint { group, token } => {
+            DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
                 let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
-                on_done(Done::CheckpointFinished { group, token });
+                on_done(DiskDone::CheckpointFinished { group, token });
                 drop(replaced);
             }
-            Job::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
-            Job::DeleteCheckpoint(group) => checkpoints.delete(group)?,
-            Job::ForgetHistory(range) => {
+            DiskJob::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
+            DiskJob::DeleteCheckpoint(group) => checkpoints.delete(group)?,
+            DiskJob::ForgetHistory(range) => {
                 self.shared.history.forget(range)?;
                 self.wake_merger();
             }
-            Job::ReadPiece { group, index, cursor, token } => {
+            DiskJob::ReadPiece { group, index, cursor, token } => {
                 let checkpoint =
                     checkpoints.get(group).filter(|found| found.header().position.index == index);
                 let read = match (checkpoint, cursor) {
@@ -81,7 +81,7 @@ impl Files {
                     (Some(checkpoint), Cursor::History(from)) => Some(self.read_history(&checkpoint, from)?),
                     (None, _) => None,
                 };
-                on_done(Done::PieceRead { group, token, read });
+                on_done(DiskDone::PieceRead { group, token, read });
             }
         }
         Ok(())
@@ -99,7 +99,7 @@ impl Files {
         let _ = self.history_changed.try_send(());
     }
 
-    fn read_history(&self, checkpoint: &Checkpoint, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
+    fn read_history(&self, checkpoint: &CheckpointFile, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
         let rows = self.shared.history.scan(checkpoint.header().range, from, ROWS_PER_PIECE + 1)?;
         let next = rows.get(ROWS_PER_PIECE).map(|row| Cursor::History(row.id()));
         let rows = rows.iter().take(ROWS_PER_PIECE).map(|row| (row.id(), row.record()));
@@ -109,7 +109,7 @@ impl Files {
 
 fn read_state(
     group: GroupId,
-    checkpoint: &Checkpoint,
+    checkpoint: &CheckpointFile,
     number: u64,
 ) -> Result<Option<(Piece, Option<Cursor>)>> {
     if number >= checkpoint.piece_count() {

@@ -2,23 +2,23 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use tollgate_multiraft::disk::{Corrupt, Disk, Entry, History, Job, Piece, Record, Stored};
+use tollgate_multiraft::disk::{Corrupt, Disk, DiskJob, Entry, History, HistoryRecord, Piece, StoredGroup};
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
 use crate::{
-    OnDone, Shared, Storage,
+    OnDone, SharedStorage, Storage,
     failure::FailureKind,
-    files::Task,
+    files::FileTask,
     history::{Recent, Row, key},
     log::LogJob,
 };
 
 /// The [`Disk`] and [`History`] of one lane, made by [`Storage::lane`].
 #[derive(Clone)]
-pub struct LaneDisk(Rc<Lane>);
+pub struct LaneDisk(Rc<LaneStore>);
 
-struct Lane {
+struct LaneStore {
     index: usize,
     count: usize,
     on_done: OnDone,
@@ -29,14 +29,14 @@ struct Lane {
 impl LaneDisk {
     pub(crate) fn new(storage: Storage, index: usize, count: usize, on_done: OnDone) -> Self {
         let recent = RefCell::new(Recent::new(storage.0.shared.options.history_buffer_rows));
-        Self(Rc::new(Lane { index, count, on_done, recent, storage }))
+        Self(Rc::new(LaneStore { index, count, on_done, recent, storage }))
     }
 
-    fn shared(&self) -> &Shared {
+    fn shared(&self) -> &SharedStorage {
         &self.0.storage.0.shared
     }
 
-    fn queue(&self, task: Task) {
+    fn queue(&self, task: FileTask) {
         // The thread is gone only if it has raised the alarm, and then no job is ever done.
         let _ = self.0.storage.0.tasks.send(task);
     }
@@ -44,14 +44,14 @@ impl LaneDisk {
     /// Queues the rows inserted so far for the disk, ahead of later jobs.
     fn flush_history(&self) {
         if let Some(frozen) = self.0.recent.borrow_mut().freeze() {
-            self.queue(Task::Flush(frozen));
+            self.queue(FileTask::Flush(frozen));
         }
     }
 }
 
 impl Disk for LaneDisk {
-    fn stored(&self) -> Result<Vec<Stored>, Corrupt> {
-        let Shared { log, checkpoints, .. } = self.shared();
+    fn stored(&self) -> Result<Vec<StoredGroup>, Corrupt> {
+        let SharedStorage { log, checkpoints, .. } = self.shared();
         let mut stored = log.stored()?;
         stored.retain(|stored| usize::from(stored.group.lane_key()) % self.0.count == self.0.index);
         for stored in &mut stored {
@@ -61,7 +61,7 @@ impl Disk for LaneDisk {
     }
 
     fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt> {
-        let Shared { checkpoints, alarm, .. } = self.shared();
+        let SharedStorage { checkpoints, alarm, .. } = self.shared();
         let Some(checkpoint) = checkpoints.get(group) else { return Ok(()) };
         for number in 0..checkpoint.piece_count() {
             match checkpoint.piece(number) {
@@ -77,24 +77,24 @@ impl Disk for LaneDisk {
     }
 
     fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry> {
-        let Shared { log, alarm, .. } = self.shared();
+        let SharedStorage { log, alarm, .. } = self.shared();
         alarm.unwrap(log.entries(group, first..end, max_bytes))
     }
 
-    fn submit(&self, job: Job) {
+    fn submit(&self, job: DiskJob) {
         let on_done = self.0.on_done.clone();
         match job {
-            Job::Log { sequence, writes } => {
+            DiskJob::Log { sequence, writes } => {
                 let _ = self.0.storage.0.log_jobs.send(LogJob { sequence, writes, on_done });
                 return;
             }
-            Job::WritePiece { piece: Piece::History(ref rows), .. } => {
+            DiskJob::WritePiece { piece: Piece::History(ref rows), .. } => {
                 rows.iter().for_each(|&(payment, record)| self.insert(payment, record));
             }
-            Job::FinishCheckpoint { .. } | Job::ForgetHistory(_) => self.flush_history(),
+            DiskJob::FinishCheckpoint { .. } | DiskJob::ForgetHistory(_) => self.flush_history(),
             _ => {}
         }
-        self.queue(Task::Job(job, on_done));
+        self.queue(FileTask::Job(job, on_done));
     }
 
     fn has_torn_write(&self) -> bool {
@@ -103,15 +103,15 @@ impl Disk for LaneDisk {
 }
 
 impl History for LaneDisk {
-    fn get(&self, payment: &PaymentId) -> Option<Record> {
-        let Shared { history, alarm, .. } = self.shared();
+    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+        let SharedStorage { history, alarm, .. } = self.shared();
         let key = key(payment);
         // In the order in which a row travels, so that it cannot slip past.
         let row = self.0.recent.borrow_mut().get(key).or_else(|| alarm.unwrap(history.get(key)));
         row.map(|row| row.record())
     }
 
-    fn insert(&self, payment: PaymentId, record: Record) {
+    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         let full = self.0.recent.borrow_mut().insert(Row::new(&payment, record));
         if full {
             self.flush_history();

@@ -40,21 +40,21 @@ use std::{
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use tollgate_multiraft::disk::Done;
+use tollgate_multiraft::disk::DiskDone;
 
 use crate::{
-    alarm::{Alarm, Worker},
+    alarm::{FailureReporter, Worker},
     checkpoints::Checkpoints,
     failure::{At, Result},
-    files::Task,
+    files::FileTask,
     history::HistoryStore,
-    log::{Log, LogJob, LogWriter},
+    log::{LogJob, LogReader, LogWriter},
 };
 pub use crate::{
     dir::{mark_damaged, set_aside},
     failure::{Failure, FailureKind},
     lane::LaneDisk,
-    stats::Stats,
+    stats::StorageStats,
 };
 
 /// Raise it with any change to what is stored, the encoding of entries, states and pieces included.
@@ -69,18 +69,18 @@ const CHECKPOINTS: &str = "checkpoints";
 const CHECKPOINTED: &str = "checkpointed";
 const HISTORY: &str = "history";
 
-type OnDone = Arc<dyn Fn(Done) + Send + Sync>;
+type OnDone = Arc<dyn Fn(DiskDone) + Send + Sync>;
 
 /// Sizes. The defaults suit both an idle node and a busy one.
 #[derive(Debug, Clone)]
-pub struct Options {
+pub struct StorageOptions {
     /// The log is freed a file at a time.
     pub log_file_bytes: u64,
     /// The most rows of history that a lane gathers before they are written. Each takes under 50 bytes.
     pub history_buffer_rows: usize,
 }
 
-impl Default for Options {
+impl Default for StorageOptions {
     fn default() -> Self {
         Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000 }
     }
@@ -89,27 +89,27 @@ impl Default for Options {
 /// A node's open data directory. Clones share it. Once they and every [`LaneDisk`] are dropped, it finishes
 /// the jobs that wait, and closes.
 #[derive(Clone)]
-pub struct Storage(Arc<Open>);
+pub struct Storage(Arc<OpenStorage>);
 
 /// Dropped in this order: closing the queues ends the workers, and the lock outlasts them.
-struct Open {
+struct OpenStorage {
     /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
     log_jobs: Sender<LogJob>,
-    tasks: Sender<Task>,
+    tasks: Sender<FileTask>,
     _workers: [Worker; 2],
-    shared: Arc<Shared>,
+    shared: Arc<SharedStorage>,
     _lock: File,
 }
 
 /// What lanes and workers both use.
-struct Shared {
+struct SharedStorage {
     dir: PathBuf,
-    options: Options,
-    alarm: Arc<Alarm>,
-    log: Log,
+    options: StorageOptions,
+    alarm: Arc<FailureReporter>,
+    log: LogReader,
     checkpoints: Checkpoints,
     history: HistoryStore,
-    stats: Mutex<Stats>,
+    stats: Mutex<StorageStats>,
 }
 
 impl Storage {
@@ -119,12 +119,12 @@ impl Storage {
     /// end the process. If it returns, that thread unwinds: the read gives no result and the job is never done.
     pub fn open(
         dir: &Path,
-        options: Options,
+        options: StorageOptions,
         on_failure: impl Fn(Failure) + Send + Sync + 'static,
     ) -> Result<Self> {
         dir::create(dir)?;
         let lock = dir::lock(dir)?;
-        let alarm = Arc::new(Alarm::new(dir, on_failure));
+        let alarm = Arc::new(FailureReporter::new(dir, on_failure));
         let (shared, log_writer) =
             recover(dir, options, &alarm).inspect_err(|failure| alarm.note(failure))?;
         let shared = Arc::new(shared);
@@ -136,7 +136,7 @@ impl Storage {
             alarm.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
             alarm.spawn("files", move || files::serve(for_files, waiting_tasks)),
         ];
-        Ok(Self(Arc::new(Open { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
+        Ok(Self(Arc::new(OpenStorage { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
     }
 
     /// The handle of lane `index` out of `count`. Call it once, on that lane's thread. `on_done` must not block.
@@ -144,7 +144,7 @@ impl Storage {
         &self,
         index: usize,
         count: usize,
-        on_done: impl Fn(Done) + Send + Sync + 'static,
+        on_done: impl Fn(DiskDone) + Send + Sync + 'static,
     ) -> LaneDisk {
         LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
     }
@@ -166,9 +166,9 @@ impl Storage {
     }
 
     /// Lists the directory, so it is not for a lane's thread.
-    pub fn stats(&self) -> Stats {
-        let Shared { dir, history, .. } = &*self.0.shared;
-        Stats {
+    pub fn stats(&self) -> StorageStats {
+        let SharedStorage { dir, history, .. } = &*self.0.shared;
+        StorageStats {
             log_disk_bytes: dir::size_bytes(&dir.join(LOG)),
             checkpoint_disk_bytes: dir::size_bytes(&dir.join(CHECKPOINTS)),
             history_disk_bytes: dir::size_bytes(&dir.join(HISTORY)),
@@ -178,7 +178,7 @@ impl Storage {
     }
 
     /// Without the present sizes, which take a walk through the folders.
-    pub fn totals(&self) -> Stats {
+    pub fn totals(&self) -> StorageStats {
         *self.0.shared.stats.lock()
     }
 }
@@ -188,7 +188,11 @@ pub fn has_been_opened(dir: &Path) -> bool {
     dir.join(FORMAT).exists()
 }
 
-fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, LogWriter)> {
+fn recover(
+    dir: &Path,
+    options: StorageOptions,
+    alarm: &Arc<FailureReporter>,
+) -> Result<(SharedStorage, LogWriter)> {
     dir::check_unmarked(dir)?;
     // The format file is written first and gets its name last, so from then on whatever is missing has been lost.
     let (format, pending) = (dir.join(FORMAT), dir.join(PENDING_FORMAT));
@@ -200,7 +204,7 @@ fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, 
         small_file::save(&pending, FORMAT_VERSION, &[])?;
         [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
     }
-    let (log, log_writer) = Log::open(dir, options.log_file_bytes, is_new)?;
+    let (log, log_writer) = LogReader::open(dir, options.log_file_bytes, is_new)?;
     let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
     let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
     if is_new {
@@ -208,5 +212,8 @@ fn recover(dir: &Path, options: Options, alarm: &Arc<Alarm>) -> Result<(Shared, 
         dir::sync(dir)?;
     }
     let (dir, alarm) = (dir.to_owned(), alarm.clone());
-    Ok((Shared { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() }, log_writer))
+    Ok((
+        SharedStorage { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() },
+        log_writer,
+    ))
 }

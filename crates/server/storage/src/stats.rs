@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Totals since the start, and present sizes.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Stats {
+pub struct StorageStats {
     pub log_written_bytes: u64,
     /// Roughly what purging has copied out of old log files, besides.
     pub log_rewritten_bytes: u64,

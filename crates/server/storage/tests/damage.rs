@@ -10,7 +10,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, Job, LogWrite};
+use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
 use tollgate_storage::FailureKind;
 use tollgate_topology::IdRange;
 
@@ -73,20 +73,20 @@ fn damage_is_reported_or_loses_nothing() {
 #[test]
 fn a_damaged_checkpoint_is_not_loaded() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300), state(2, 300)]).unwrap();
     Damage::Flip { at: 500, bit: 0 }.apply(&files(&dir.path().join("checkpoints"))[0]);
 
     assert!(node.disk.load_checkpoint(shard(0), &mut |piece| assert_eq!(piece, [1; 300])).is_err());
     drop(node);
-    assert_eq!(Node::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
 }
 
 /// A backup of a running node can be like this, if its files are copied one after another.
 #[test]
 fn history_that_is_older_than_a_checkpoint_is_damage() {
     let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     node.host(shard(0));
     copy_dir(&dir.path().join("history"), backup.path());
     node.insert(&rows(0, 10));
@@ -94,23 +94,23 @@ fn history_that_is_older_than_a_checkpoint_is_damage() {
     drop(node);
 
     copy_dir(backup.path(), &dir.path().join("history"));
-    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+    assert_eq!(TestStorage::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
 }
 
 #[test]
 fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     for group in [shard(0), shard(1)] {
         node.host(group);
         node.checkpoint(group, header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
     }
-    node.disk.submit(Job::DeleteCheckpoint(shard(1)));
+    node.disk.submit(DiskJob::DeleteCheckpoint(shard(1)));
     drop(node);
-    drop(Node::open(dir.path()).unwrap());
+    drop(TestStorage::open(dir.path()).unwrap());
 
     Damage::Delete.apply(&files(&dir.path().join("checkpoints"))[0]);
-    assert_eq!(Node::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+    assert_eq!(TestStorage::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
 }
 
 /// An entry and the one that replaced it are both purged into the rewrite queue, which then loses its end.
@@ -120,7 +120,7 @@ fn a_replaced_entry_does_not_come_back() {
     let rewrite = dir.path().join("log/0000000000000001.rewrite");
     let (mut index, mut lengths) = (0, Vec::new());
     for term in [1, 2] {
-        let node = Node::open(dir.path()).unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
         node.host(busy);
         node.log(vec![LogWrite::State(idle, vec![1]), LogWrite::Append(idle, vec![entry(1, term, 50)])])
             .unwrap();
@@ -140,7 +140,7 @@ fn a_replaced_entry_does_not_come_back() {
     Damage::Cut { at: lengths[0] }.apply(&rewrite);
 
     on_new_thread(|| {
-        let node = Node::open(dir.path()).unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
         let read = panic::catch_unwind(AssertUnwindSafe(|| node.disk.entries(idle, 1, 2, 0)));
         assert_eq!(read.ok(), None);
         assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt);

@@ -11,23 +11,23 @@ mod harness;
 #[test]
 fn a_directory_in_use_is_neither_opened_nor_set_aside() {
     let dir = tempdir().unwrap();
-    let _node = Node::open(dir.path()).unwrap();
-    assert_eq!(Node::open(dir.path()).err().unwrap().kind, FailureKind::InUse);
+    let _node = TestStorage::open(dir.path()).unwrap();
+    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::InUse);
     assert_eq!(set_aside(dir.path()).unwrap_err().kind, FailureKind::InUse);
 }
 
 #[test]
 fn another_version_is_refused_but_not_condemned() {
     let dir = tempdir().unwrap();
-    Node::open(dir.path()).unwrap().host(shard(0));
+    TestStorage::open(dir.path()).unwrap().host(shard(0));
     let format = dir.path().join("format");
     let ours = fs::read(&format).unwrap();
 
     small_file::save(&format, 1_000, &[]).unwrap();
-    assert_eq!(Node::open(dir.path()).err().unwrap().kind, FailureKind::Version);
+    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Version);
 
     fs::write(&format, ours).unwrap();
-    assert_eq!(Node::open(dir.path()).unwrap().disk.stored().unwrap().len(), 1);
+    assert_eq!(TestStorage::open(dir.path()).unwrap().disk.stored().unwrap().len(), 1);
 }
 
 #[test]
@@ -36,15 +36,15 @@ fn a_damaged_directory_stays_shut_until_it_is_set_aside() {
     let identity = dir.path().join("identity");
     for _time in 0..2 {
         small_file::save(&identity, 1, b"n1").unwrap();
-        Node::open(dir.path()).unwrap().host(shard(0));
+        TestStorage::open(dir.path()).unwrap().host(shard(0));
         mark_damaged(dir.path(), "a bad sector").unwrap();
-        let failure = Node::open(dir.path()).err().unwrap();
+        let failure = TestStorage::open(dir.path()).err().unwrap();
         assert_eq!(failure.to_string(), "stored data is damaged: found earlier: a bad sector");
 
         let aside = set_aside(dir.path()).unwrap();
         assert_eq!(small_file::load(&aside.join("identity"), 1), Ok(Some(b"n1".into())));
         assert_eq!(small_file::load(&identity, 1), Ok(None));
-        assert_eq!(Node::open(dir.path()).unwrap().disk.stored().unwrap(), []);
+        assert_eq!(TestStorage::open(dir.path()).unwrap().disk.stored().unwrap(), []);
     }
 }
 

@@ -4,7 +4,7 @@ use std::{env, fs, path::Path, process::Command};
 
 use tempfile::tempdir;
 use tollgate_multiraft::disk::{Disk, LogWrite};
-use tollgate_storage::{Failure, FailureKind, Options};
+use tollgate_storage::{Failure, FailureKind, StorageOptions};
 use tollgate_topology::IdRange;
 
 use crate::harness::*;
@@ -27,7 +27,7 @@ fn a_full_disk_is_reported_and_loses_nothing_that_was_done() {
         assert!(child.status.success(), "{}", String::from_utf8_lossy(&child.stdout));
 
         let done: u64 = fs::read_to_string(dir.path().join("done")).unwrap().parse().unwrap();
-        let node = Node::open(dir.path()).unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
         let stored = node.disk.stored().unwrap().remove(0);
         assert!(done > 0 && stored.last_index >= Some(done));
         assert_eq!(stored.checkpoint, Some(header(done, IdRange::ALL)));
@@ -39,7 +39,7 @@ fn a_full_disk_is_reported_and_loses_nothing_that_was_done() {
 #[ignore = "the child process of the test above"]
 fn fill_until_full() {
     let (Ok(dir), Ok(part)) = (env::var("FILL_DIR"), env::var("FILL_PART")) else { return };
-    let node = Node::open_with(dir.as_ref(), Options::default()).unwrap();
+    let node = TestStorage::open_with(dir.as_ref(), StorageOptions::default()).unwrap();
     node.host(shard(0));
     let step = |step: u64| -> Result<(), Failure> {
         let scale = |name| if part == name { step } else { 1 };

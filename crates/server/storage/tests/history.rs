@@ -1,20 +1,20 @@
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, Job};
+use tollgate_multiraft::disk::{Disk, DiskJob};
 use tollgate_topology::IdRange;
 
 use crate::harness::*;
 
 mod harness;
 
-fn make_durable(node: &Node) {
+fn make_durable(node: &TestStorage) {
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(0, 1)]).unwrap();
 }
 
 #[test]
 fn a_row_is_readable_at_every_stage_and_durable_after_a_checkpoint() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let all = rows(0, 20_000);
     for end in (100..=all.len()).step_by(100) {
         node.insert(&all[end - 100..end]);
@@ -24,7 +24,7 @@ fn a_row_is_readable_at_every_stage_and_durable_after_a_checkpoint() {
     make_durable(&node);
     drop(node);
 
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     assert_eq!(node.count_held(&all), all.len());
     assert_eq!(node.count_held(&rows(1, 20_000)), 0);
 }
@@ -32,7 +32,7 @@ fn a_row_is_readable_at_every_stage_and_durable_after_a_checkpoint() {
 #[test]
 fn ids_that_differ_in_one_byte_are_told_apart() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let mut all = rows(0, 32 * 100);
     for (number, (id, _)) in all.iter_mut().enumerate() {
         id.0 = [0; 32];
@@ -49,7 +49,7 @@ fn forgetting_spares_other_ranges_and_later_rows() {
     let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
     let (mut kept, mut forgotten) = (Vec::new(), Vec::new());
     for life in 0..4 {
-        let node = Node::open(dir.path()).unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
         for step in 0..20 {
             // Some forgotten rows return, as they do when a shard moves back.
             let mut added = rows(life * 100 + step, 1_000);
@@ -60,7 +60,7 @@ fn forgetting_spares_other_ranges_and_later_rows() {
             let first = random.random();
             let range =
                 IdRange { first, last: first.saturating_add(random.random::<u32>() >> (step % 6 + 1)) };
-            node.disk.submit(Job::ForgetHistory(range));
+            node.disk.submit(DiskJob::ForgetHistory(range));
             forgotten.extend(kept.extract_if(.., |(id, _)| range.contains(id)));
         }
         make_durable(&node);
@@ -71,7 +71,7 @@ fn forgetting_spares_other_ranges_and_later_rows() {
 #[test]
 fn forgetting_an_empty_range_writes_nothing() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let empty = IdRange { first: 1 << 30, last: 1 << 31 };
     let mut all = rows(0, 20);
     all.retain(|(id, _)| !empty.contains(id));
@@ -80,7 +80,7 @@ fn forgetting_an_empty_range_writes_nothing() {
 
     let manifest = || std::fs::read(dir.path().join("history/manifest")).unwrap();
     let before = manifest();
-    node.disk.submit(Job::ForgetHistory(empty));
+    node.disk.submit(DiskJob::ForgetHistory(empty));
     make_durable(&node);
     assert_eq!(manifest(), before);
 }
@@ -88,17 +88,17 @@ fn forgetting_an_empty_range_writes_nothing() {
 #[test]
 fn runs_are_merged_and_forgotten_rows_freed() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let all = rows(0, 30_000);
     node.insert(&all);
     make_durable(&node);
     eventually("runs are merged", || files(&dir.path().join("history")).len() < 50);
 
-    node.disk.submit(Job::ForgetHistory(IdRange { first: 1 << 29, last: u32::MAX }));
+    node.disk.submit(DiskJob::ForgetHistory(IdRange { first: 1 << 29, last: u32::MAX }));
     eventually("most rows are freed", || node.storage.stats().history_disk_bytes < 30_000 * 40 / 4);
     assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 29).count());
 
-    node.disk.submit(Job::ForgetHistory(IdRange::ALL));
+    node.disk.submit(DiskJob::ForgetHistory(IdRange::ALL));
     eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
     assert_eq!(node.storage.stats().history_memory_bytes, 0);
 }

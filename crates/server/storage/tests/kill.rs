@@ -11,7 +11,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, Job};
+use tollgate_multiraft::disk::{Disk, DiskJob};
 use tollgate_topology::{GroupId, IdRange};
 
 use crate::harness::*;
@@ -23,8 +23,8 @@ const STEP_WRITES: usize = 20;
 const STEP_ROWS: u64 = 500;
 
 /// The same writes in parent and child.
-fn script(seed: u64) -> (Model, SmallRng) {
-    (Model([(GROUP, (vec![1], Vec::new()))].into()), SmallRng::seed_from_u64(seed))
+fn script(seed: u64) -> (ExpectedLog, SmallRng) {
+    (ExpectedLog([(GROUP, (vec![1], Vec::new()))].into()), SmallRng::seed_from_u64(seed))
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn a_kill_loses_nothing_that_was_done() {
         let done = awaited + steps.count();
 
         on_new_thread(|| {
-            let (node, (mut model, mut random)) = (Node::open(dir.path()).unwrap(), script(seed));
+            let (node, (mut model, mut random)) = (TestStorage::open(dir.path()).unwrap(), script(seed));
             let mut matches = (1..=(done + 1) * STEP_WRITES).map(|written| {
                 model.step(&mut random);
                 // Comparing with an older log than the disk's panics if it reads entries that were dropped since.
@@ -70,12 +70,13 @@ fn a_kill_loses_nothing_that_was_done() {
 #[ignore = "the child process of the test above"]
 fn write_until_killed() {
     let (Ok(dir), Ok(seed)) = (env::var("KILL_DIR"), env::var("KILL_SEED")) else { return };
-    let (node, (mut model, mut random)) = (Node::open(dir.as_ref()).unwrap(), script(seed.parse().unwrap()));
+    let (node, (mut model, mut random)) =
+        (TestStorage::open(dir.as_ref()).unwrap(), script(seed.parse().unwrap()));
     node.host(GROUP);
     for step in 1.. {
         node.insert(&rows(step, STEP_ROWS));
         for _ in 0..STEP_WRITES {
-            node.run(Job::Log { sequence: 0, writes: model.step(&mut random) }).unwrap();
+            node.run(DiskJob::Log { sequence: 0, writes: model.step(&mut random) }).unwrap();
         }
         node.checkpoint(GROUP, header(step, IdRange::ALL), &[state(step as u8, 1_000)]).unwrap();
         println!("step done");

@@ -3,7 +3,7 @@ use std::fs;
 use crossbeam_channel::unbounded;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, Done, Job, LogWrite};
+use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob, LogWrite};
 
 use crate::harness::*;
 
@@ -13,17 +13,17 @@ mod harness;
 fn random_writes_outlive_merging_purging_and_restarts() {
     for seed in 0..4 {
         let (dir, mut random, mut model) =
-            (tempdir().unwrap(), SmallRng::seed_from_u64(seed), Model::default());
+            (tempdir().unwrap(), SmallRng::seed_from_u64(seed), ExpectedLog::default());
         on_new_thread(|| {
             for _life in 0..10 {
-                let node = Node::open(dir.path()).unwrap();
+                let node = TestStorage::open(dir.path()).unwrap();
                 assert!(node.has_log(&model), "after a restart, seed {seed}");
                 for _burst in 0..random.random_range(0..60) {
                     let last = random.random_range(0..8);
                     for sequence in 0..=last {
-                        node.disk.submit(Job::Log { sequence, writes: model.step(&mut random) });
+                        node.disk.submit(DiskJob::Log { sequence, writes: model.step(&mut random) });
                     }
-                    while node.done.recv().unwrap() != (Done::Logged { sequence: last }) {}
+                    while node.done.recv().unwrap() != (DiskDone::Logged { sequence: last }) {}
                     assert!(node.has_log(&model), "seed {seed}");
                 }
             }
@@ -34,7 +34,7 @@ fn random_writes_outlive_merging_purging_and_restarts() {
 #[test]
 fn a_read_gives_at_least_one_entry_and_then_keeps_to_its_limit() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     node.log(vec![LogWrite::Append(shard(0), (1..=9).map(|index| entry(index, 1, 1000)).collect())]).unwrap();
 
     let count = |max_bytes| node.disk.entries(shard(0), 2, 8, max_bytes).len();
@@ -44,18 +44,18 @@ fn a_read_gives_at_least_one_entry_and_then_keeps_to_its_limit() {
 #[test]
 fn lanes_see_their_own_groups_and_hear_of_their_own_jobs() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let lanes = [0, 1].map(|index| {
         let (on_done, done) = unbounded();
         (node.storage.lane(index, 2, move |done| on_done.send(done).unwrap()), done)
     });
     for key in 0..4 {
         let writes = vec![LogWrite::State(shard(key), vec![key])];
-        lanes[usize::from(key) % 2].0.submit(Job::Log { sequence: key.into(), writes });
+        lanes[usize::from(key) % 2].0.submit(DiskJob::Log { sequence: key.into(), writes });
     }
 
     for (key, (disk, done)) in (0..).zip(lanes) {
-        let [first, last] = [key, key + 2].map(|key| Done::Logged { sequence: u64::from(key) });
+        let [first, last] = [key, key + 2].map(|key| DiskDone::Logged { sequence: u64::from(key) });
         done.iter().take_while(|done| *done != last).for_each(|done| assert_eq!(done, first));
         let groups: Vec<_> = disk.stored().unwrap().iter().map(|stored| stored.group).collect();
         assert_eq!(groups, [shard(key), shard(key + 2)]);
@@ -65,7 +65,7 @@ fn lanes_see_their_own_groups_and_hear_of_their_own_jobs() {
 #[test]
 fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
     let dir = tempdir().unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let (idle, busy) = (shard(0), shard(1));
     node.log(vec![LogWrite::Append(idle, vec![entry(1, 1, 50)])]).unwrap();
 
@@ -86,10 +86,11 @@ fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
 
 #[test]
 fn a_torn_write_is_dropped_whole() {
-    let (dir, mut random, mut model) = (tempdir().unwrap(), SmallRng::seed_from_u64(0), Model::default());
+    let (dir, mut random, mut model) =
+        (tempdir().unwrap(), SmallRng::seed_from_u64(0), ExpectedLog::default());
     let file = "log/0000000000000001.raftlog";
-    Node::open(dir.path()).unwrap().log(model.step(&mut random)).unwrap();
-    let node = Node::open(dir.path()).unwrap();
+    TestStorage::open(dir.path()).unwrap().log(model.step(&mut random)).unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
     let synced_before = fs::read(dir.path().join("synced")).unwrap();
     let written_before = node.storage.stats().log_written_bytes;
     node.log(vec![LogWrite::State(shard(20), vec![1]), LogWrite::Append(shard(21), vec![entry(1, 1, 200)])])
@@ -107,7 +108,9 @@ fn a_torn_write_is_dropped_whole() {
             let copy = tempdir().unwrap();
             copy_dir(dir.path(), copy.path());
             fs::write(copy.path().join(file), &torn).unwrap();
-            on_new_thread(|| assert!(torn == whole || Node::open(copy.path()).unwrap().has_log(&model)));
+            on_new_thread(|| {
+                assert!(torn == whole || TestStorage::open(copy.path()).unwrap().has_log(&model))
+            });
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use tempfile::{TempDir, tempdir};
 use tollgate_multiraft::disk::LogWrite;
-use tollgate_storage::{FailureKind, Options};
+use tollgate_storage::{FailureKind, StorageOptions};
 
 use crate::harness::*;
 
@@ -34,7 +34,7 @@ struct Log {
     dir: TempDir,
     bytes: Vec<u8>,
     /// Before the first entry and after each: the log's contents, its length, and the file `synced`.
-    stages: Vec<(Model, usize, Vec<u8>)>,
+    stages: Vec<(ExpectedLog, usize, Vec<u8>)>,
 }
 
 impl Log {
@@ -54,7 +54,7 @@ impl Log {
                 node.log(vec![LogWrite::Append(shard(0), entries[index - 1..].to_vec())]).unwrap();
             }
             let length = empty_bytes + node.storage.stats().log_written_bytes as usize;
-            let model = Model([(shard(0), (vec![1], entries.clone()))].into());
+            let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
             stages.push((model, length, fs::read(live.path().join("synced")).unwrap()));
         }
         copy_dir(live.path(), dir.path());
@@ -103,8 +103,8 @@ impl Log {
     }
 }
 
-fn open(dir: &Path) -> Result<Node, tollgate_storage::Failure> {
-    Node::open_with(dir, Options { log_file_bytes: 32 << 10, ..TINY })
+fn open(dir: &Path) -> Result<TestStorage, tollgate_storage::Failure> {
+    TestStorage::open_with(dir, StorageOptions { log_file_bytes: 32 << 10, ..TINY })
 }
 
 #[test]

@@ -9,11 +9,11 @@ use serde_json::json;
 use tollgate_client::ConnectArgs;
 use tollgate_payment::SecretKey;
 
-use crate::record::Entry;
-use crate::report::Report;
-use crate::scenarios::{Heat, Scenario};
-use crate::traffic::{Settings, Traffic};
-use crate::{check, scenarios, stage};
+use crate::record::RecordEntry;
+use crate::report::ScenarioReport;
+use crate::scenarios::{HotArgs, Scenario};
+use crate::traffic::{LoadArgs, RecordedLoad};
+use crate::{check, harness, scenarios};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
     #[command(flatten)]
-    pub(crate) load: Settings,
+    pub(crate) load: LoadArgs,
     /// How long to go on starting rounds of faults. A scenario always finishes its first [default: 20, and 30
     /// for hot coins and overload]
     #[arg(long)]
@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    pub(crate) heat: Heat,
+    pub(crate) heat: HotArgs,
 
     /// Instead of a scenario, load the cluster at --endpoints while somebody else causes the faults. This is
     /// its issuer's key: each run mints coins of its own, so several can share a cluster. Never use a ledger
@@ -83,7 +83,7 @@ pub fn server_binary(program: &Path) -> Result<PathBuf> {
 /// Fails if a promise was broken.
 pub async fn run(args: &Args) -> Result<()> {
     let mut reports = Vec::new();
-    let mut publish = |report: Report| {
+    let mut publish = |report: ScenarioReport| {
         println!("{}", if args.json { json!(report).to_string() } else { report.to_string() });
         reports.push(report);
     };
@@ -94,13 +94,13 @@ pub async fn run(args: &Args) -> Result<()> {
             }
             let is_chosen = |it: &&Scenario| name == it.name || name == "all" && !it.is_large;
             for scenario in scenarios::ALL.iter().filter(is_chosen) {
-                publish(stage::perform(scenario, args).await.context(scenario.name)?);
+                publish(harness::perform(scenario, args).await.context(scenario.name)?);
             }
         }
         None => publish(watch_outside_cluster(args).await?),
     }
 
-    let sum = |figure: fn(&Report) -> u64| reports.iter().map(figure).sum::<u64>();
+    let sum = |figure: fn(&ScenarioReport) -> u64| reports.iter().map(figure).sum::<u64>();
     let violations = sum(|report| report.judgement.violations);
     if args.json && reports.len() > 1 {
         let claims = reports.iter().map(|report| report.judgement.longest_claim_s);
@@ -117,7 +117,7 @@ pub async fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-async fn watch_outside_cluster(args: &Args) -> Result<Report> {
+async fn watch_outside_cluster(args: &Args) -> Result<ScenarioReport> {
     let (issuer, record) = args.issuer.as_ref().zip(args.record.as_ref()).expect("clap requires them");
     let text = std::fs::read_to_string(issuer).with_context(|| format!("reading {}", issuer.display()))?;
     let mut secret = [0; 32];
@@ -126,20 +126,20 @@ async fn watch_outside_cluster(args: &Args) -> Result<Report> {
     let (issuer, seed) = (SecretKey::from_seed(&secret), rand::random::<u32>().into());
 
     let (endpoints, threads) = (args.connect.endpoints()?, args.load.threads());
-    let mut traffic = Traffic::prepare(endpoints, issuer, &args.load, threads, seed, record).await?;
-    traffic.witness.record.write(&Entry::FaultsUnknown);
+    let mut traffic = RecordedLoad::prepare(endpoints, issuer, &args.load, threads, seed, record).await?;
+    traffic.recording_client.record.write(&RecordEntry::FaultsUnknown);
     let start_at = args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
     traffic.start(args.load.rate, start_at).await?;
     let seconds = args.seconds.unwrap_or(scenarios::USUAL_SECONDS);
     eprintln!("the load is running for {seconds} s");
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 
-    let Settings { rate, coins, .. } = args.load;
-    let mut report = Report { scenario: "outside", seed, rate, coins, ..Report::default() };
+    let LoadArgs { rate, coins, .. } = args.load;
+    let mut report = ScenarioReport { scenario: "outside", seed, rate, coins, ..ScenarioReport::default() };
     report.load(&traffic.stop().await?);
     eprintln!("asking the closing questions");
-    traffic.witness.close(rate).await;
-    traffic.witness.record.finish()?;
+    traffic.recording_client.close(rate).await;
+    traffic.recording_client.record.finish()?;
     drop(traffic);
     report.judgement = check::judge(std::slice::from_ref(record))?;
     Ok(report)

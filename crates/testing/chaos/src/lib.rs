@@ -7,12 +7,12 @@
 pub mod check;
 mod command;
 mod faults;
+mod harness;
 mod operator;
 pub mod record;
+mod recording_client;
 mod report;
 mod scenarios;
-mod stage;
 mod traffic;
-mod witness;
 
 pub use command::{Args, run, server_binary};

@@ -1,7 +1,7 @@
 //! The record: everything that one load machine sent and got back, as a plain file.
 //!
-//! A file is a magic line and then borsh [`Entry`]s in no particular order. Times are microseconds on that
-//! machine's monotonic clock, and mean nothing in any other file. IDs are cut to a [`Tag`], and keys and
+//! A file is a magic line and then borsh [`RecordEntry`]s in no particular order. Times are microseconds on that
+//! machine's monotonic clock, and mean nothing in any other file. IDs are cut to a [`ShortId`], and keys and
 //! amounts are left out: the cluster checks those against each other when the run ends by spending.
 
 use std::fmt;
@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_payment::{
-    Answer, CoinId, CoinStatus, Payment, PaymentId, Rejection, RetryReason, Status, Verdict,
+    ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, Rejection, RetryReason, Verdict,
 };
 use tollgate_topology::IdRange;
 
@@ -28,19 +28,19 @@ pub type Micros = u64;
 
 /// The front of a payment ID: its slot, and 64 bits of its digest.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Tag(pub [u8; 10]);
+pub struct ShortId(pub [u8; 10]);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Coin {
-    pub parent: Tag,
+pub struct ShortCoinId {
+    pub parent: ShortId,
     pub index: u16,
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Entry {
-    Exchange(Exchange),
+pub enum RecordEntry {
+    Exchange(RecordedExchange),
     /// A mint of starting coins, which was acked before any exchange.
-    Minted(Tag),
+    Minted(ShortId),
     /// Somebody else injected the faults, so only the cluster's answers tell when it had no majority.
     FaultsUnknown,
     Outage(Outage),
@@ -58,30 +58,30 @@ pub enum Entry {
     /// The run got to its end.
     End,
     /// This payment states a wrong amount for this input, on purpose.
-    Misstated(Tag, Coin),
+    Misstated(ShortId, ShortCoinId),
 }
 
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Exchange {
+pub struct RecordedExchange {
     /// No later than the question left.
     pub asked: Micros,
     /// No earlier than the reply came, or the client stopped waiting.
     pub answered: Micros,
     pub endpoint: u16,
-    pub question: Asked,
-    pub reply: Reply,
+    pub question: RecordedRequest,
+    pub reply: RecordedReply,
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Asked {
-    Submit { payment: Tag, inputs: Vec<Coin>, forged: bool },
-    Status(Tag),
-    Coin(Coin),
+pub enum RecordedRequest {
+    Submit { payment: ShortId, inputs: Vec<ShortCoinId>, forged: bool },
+    Status(ShortId),
+    Coin(ShortCoinId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Reply {
+pub enum RecordedReply {
     Accepted,
     Rejected(Rejection),
     NotFound,
@@ -110,63 +110,67 @@ impl Outage {
     }
 }
 
-impl Tag {
+impl ShortId {
     pub fn prefix(&self) -> u32 {
         u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
     }
 }
 
-impl From<PaymentId> for Tag {
+impl From<PaymentId> for ShortId {
     fn from(id: PaymentId) -> Self {
         Self(*id.0.first_chunk().expect("an ID is longer than its tag"))
     }
 }
 
-impl From<CoinId> for Coin {
+impl From<CoinId> for ShortCoinId {
     fn from(coin: CoinId) -> Self {
         Self { parent: coin.payment.into(), index: coin.index }
     }
 }
 
-impl Asked {
+impl RecordedRequest {
     pub fn submit(payment: &Payment, forged: bool) -> Self {
         let inputs = payment.inputs().map(|input| input.coin.into()).collect();
         Self::Submit { payment: payment.id().into(), inputs, forged }
     }
 }
 
-impl Reply {
+impl RecordedReply {
     /// Whether asking again is the only way to learn anything.
     pub fn is_open(self) -> bool {
         matches!(self, Self::NotNow(_) | Self::Lost)
     }
 }
 
-impl From<Option<Answer>> for Reply {
-    fn from(answer: Option<Answer>) -> Self {
+impl From<Option<ClientResponse>> for RecordedReply {
+    fn from(answer: Option<ClientResponse>) -> Self {
         match answer {
             None => Self::Lost,
-            Some(Answer::Submit(Verdict::Accepted) | Answer::Status(Status::Accepted)) => Self::Accepted,
-            Some(Answer::Submit(Verdict::Rejected(rejection))) => Self::Rejected(rejection),
-            Some(Answer::Status(Status::NotFound) | Answer::Coin(CoinStatus::NotFound)) => Self::NotFound,
-            Some(Answer::Coin(CoinStatus::Unspent(_))) => Self::Unspent,
-            Some(Answer::Coin(CoinStatus::Spent)) => Self::Spent,
             Some(
-                Answer::Submit(Verdict::Retry(retry))
-                | Answer::Status(Status::Unavailable(retry))
-                | Answer::Coin(CoinStatus::Unavailable(retry)),
+                ClientResponse::Submit(Verdict::Accepted) | ClientResponse::Status(PaymentStatus::Accepted),
+            ) => Self::Accepted,
+            Some(ClientResponse::Submit(Verdict::Rejected(rejection))) => Self::Rejected(rejection),
+            Some(
+                ClientResponse::Status(PaymentStatus::NotFound) | ClientResponse::Coin(CoinStatus::NotFound),
+            ) => Self::NotFound,
+            Some(ClientResponse::Coin(CoinStatus::Unspent(_))) => Self::Unspent,
+            Some(ClientResponse::Coin(CoinStatus::Spent)) => Self::Spent,
+            Some(
+                ClientResponse::Submit(Verdict::Retry(retry))
+                | ClientResponse::Status(PaymentStatus::Unavailable(retry))
+                | ClientResponse::Coin(CoinStatus::Unavailable(retry)),
             ) => Self::NotNow(retry.reason),
         }
     }
 }
 
-impl fmt::Debug for Tag {
+impl fmt::Debug for ShortId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(self.0))
     }
 }
 
-impl fmt::Debug for Coin {
+impl fmt::Debug for ShortCoinId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?}:{}", self.parent, self.index)
     }
@@ -195,12 +199,12 @@ impl Recorder {
         self.time(Instant::now())
     }
 
-    pub fn write(&self, entry: &Entry) {
+    pub fn write(&self, entry: &RecordEntry) {
         self.append(|file| entry.serialize(file));
     }
 
     /// Takes the lock once.
-    pub fn write_all(&self, entries: impl Iterator<Item = Entry>) {
+    pub fn write_all(&self, entries: impl Iterator<Item = RecordEntry>) {
         let mut bytes = Vec::new();
         entries.for_each(|entry| entry.serialize(&mut bytes).expect("a vector takes any bytes"));
         self.append(|file| file.write_all(&bytes));
@@ -214,7 +218,7 @@ impl Recorder {
     }
 
     pub fn finish(&self) -> Result<()> {
-        self.write(&Entry::End);
+        self.write(&RecordEntry::End);
         match &mut *self.file.lock() {
             Ok(file) => file.flush().context("writing the record"),
             Err(error) => anyhow::bail!("writing the record: {error}"),
@@ -223,14 +227,14 @@ impl Recorder {
 }
 
 /// Calls `each` with every entry of the record at `path`. A torn last entry is left out.
-pub fn read(path: &Path, mut each: impl FnMut(&Entry)) -> Result<()> {
+pub fn read(path: &Path, mut each: impl FnMut(&RecordEntry)) -> Result<()> {
     let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
     let mut file = BufReader::with_capacity(BUFFER_BYTES, file);
     let mut magic = [0; MAGIC.len()];
     let is_record = file.read_exact(&mut magic).is_ok() && magic == MAGIC;
     ensure!(is_record, "{} is not a record that this version can read", path.display());
     while !file.fill_buf()?.is_empty() {
-        match Entry::deserialize_reader(&mut file) {
+        match RecordEntry::deserialize_reader(&mut file) {
             Ok(entry) => each(&entry),
             Err(_) if file.fill_buf()?.is_empty() => break,
             Err(error) => return Err(error).with_context(|| format!("{} is damaged", path.display())),

@@ -10,7 +10,7 @@ use tollgate_bench::Tally;
 use crate::check::Judgement;
 
 #[derive(Debug, Default, Serialize)]
-pub struct Report {
+pub struct ScenarioReport {
     pub scenario: &'static str,
     pub seed: u64,
     pub rate: u64,
@@ -38,7 +38,7 @@ pub struct Bar {
     pub met: bool,
 }
 
-impl Report {
+impl ScenarioReport {
     pub fn figure(&mut self, name: &'static str, value: f64) {
         self.figures.insert(name, (value * 1e3).round() / 1e3);
     }
@@ -76,7 +76,7 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for ScenarioReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { scenario, seed, rate, faults, .. } = self;
         writeln!(f, "{scenario}, seed {seed}: {faults} faults at {rate} payments a second")?;

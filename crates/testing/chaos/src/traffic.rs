@@ -7,12 +7,14 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use tollgate_bench::bench::next_rate;
-use tollgate_bench::{Load, Observer, Part, Plan, ProgressBar, Run, Stock, Tally, Workload, mint_stock};
+use tollgate_bench::{
+    Load, Observer, Part, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
+};
 use tollgate_client::{Client, Endpoint};
-use tollgate_payment::{Question, SecretKey, SignedPayment};
+use tollgate_payment::{ClientRequest, SecretKey, SignedPayment};
 
-use crate::record::{Entry, Recorder, Reply};
-use crate::witness::Witness;
+use crate::record::{RecordEntry, RecordedReply, Recorder};
+use crate::recording_client::RecordingClient;
 
 const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
 /// The load runs until it is stopped.
@@ -23,7 +25,7 @@ const LONG_TRIAL_S: u64 = 10;
 const HELD_P99_MS: f64 = 100.0;
 
 #[derive(Debug, Clone, clap::Args)]
-pub struct Settings {
+pub struct LoadArgs {
     /// `retail`, `pairs` or a workload file
     #[arg(long, default_value = "retail")]
     pub workload: String,
@@ -35,27 +37,27 @@ pub struct Settings {
     pub coins: u64,
 }
 
-impl Settings {
+impl LoadArgs {
     pub fn threads(&self) -> usize {
         self.rate.div_ceil(PAYMENTS_PER_THREAD_PER_S) as usize
     }
 }
 
-pub struct Traffic {
-    pub witness: Arc<Witness>,
+pub struct RecordedLoad {
+    pub recording_client: Arc<RecordingClient>,
     pub endpoints: Vec<Endpoint>,
     /// The load is either resting or running.
     resting: Option<Load>,
-    running: Option<Run>,
+    running: Option<RunningLoad>,
     side_traffic: JoinSet<()>,
 }
 
-impl Traffic {
+impl RecordedLoad {
     /// Mints the coins that `seed` stands for, and begins the record.
     pub async fn prepare(
         endpoints: Vec<Endpoint>,
         issuer: SecretKey,
-        settings: &Settings,
+        settings: &LoadArgs,
         threads: usize,
         seed: u64,
         record: &Path,
@@ -64,10 +66,10 @@ impl Traffic {
         let ledger = Client::new(endpoints.clone())?.ledger().await?;
         let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
         mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
-        (0..stock.mints()).for_each(|mint| record.write(&Entry::Minted(stock.mint(mint).id().into())));
+        (0..stock.mints()).for_each(|mint| record.write(&RecordEntry::Minted(stock.mint(mint).id().into())));
         Ok(Self {
             resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
-            witness: Arc::new(Witness::new(record, &endpoints, stock, issuer)?),
+            recording_client: Arc::new(RecordingClient::new(record, &endpoints, stock, issuer)?),
             endpoints,
             running: None,
             side_traffic: JoinSet::new(),
@@ -75,7 +77,7 @@ impl Traffic {
     }
 
     /// The highest rate that holds for a moment, in a search that begins at `first`; or as much of it as the
-    /// cluster keeps up through checkpoints. Call it before [`Traffic::start`].
+    /// cluster keeps up through checkpoints. Call it before [`RecordedLoad::start`].
     pub async fn find_capacity(&mut self, first: u64) -> Result<u64> {
         let (mut tried, mut next) = (Vec::new(), Some(first));
         while let Some(rate) = next {
@@ -90,13 +92,15 @@ impl Traffic {
 
     /// The load checks these answers by itself, and the record takes them for mints.
     async fn try_rate(&mut self, rate: u64, seconds: u64) -> Result<Tally> {
-        let witness = self.witness.clone();
+        let recording_client = self.recording_client.clone();
         let observer: Observer = Arc::new(move |exchanges| {
-            witness.record.write_all(exchanges.iter().filter_map(|seen| {
-                let (Question::Submit(bytes), Reply::Accepted) = (seen.question, seen.answer.into()) else {
+            recording_client.record.write_all(exchanges.iter().filter_map(|seen| {
+                let (ClientRequest::Submit(bytes), RecordedReply::Accepted) =
+                    (seen.question, seen.answer.into())
+                else {
                     return None;
                 };
-                Some(Entry::Minted(
+                Some(RecordEntry::Minted(
                     SignedPayment::decode(bytes.clone()).expect("it was accepted").id().into(),
                 ))
             }));
@@ -105,7 +109,7 @@ impl Traffic {
         let plan = Plan { observer: Some(observer), ..Plan::new(rate, seconds) };
         let (load, tally) = load.run(&self.endpoints, plan).await?;
         self.resting = Some(load);
-        self.witness.heed(&tally);
+        self.recording_client.heed(&tally);
         Ok(tally)
     }
 
@@ -114,10 +118,10 @@ impl Traffic {
         Ok(self.resting.as_mut().context("the load is running")?.split_off(3))
     }
 
-    /// Sends `rate` payments a second until [`Traffic::stop`].
+    /// Sends `rate` payments a second until [`RecordedLoad::stop`].
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
-        let witness = self.witness.clone();
-        let observer: Observer = Arc::new(move |exchanges| witness.observe(exchanges));
+        let recording_client = self.recording_client.clone();
+        let observer: Observer = Arc::new(move |exchanges| recording_client.observe(exchanges));
         let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
         let load = self.resting.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;
@@ -126,14 +130,14 @@ impl Traffic {
 
         // The side traffic keeps in proportion to a light load, so that a small machine can bear it.
         let period = Duration::from_secs_f64((400.0 / rate as f64).clamp(0.02, 0.2));
-        self.side_traffic.spawn(self.witness.clone().probe_acks(period));
+        self.side_traffic.spawn(self.recording_client.clone().probe_acks(period));
         for _ in 0..DESERTERS {
-            self.side_traffic.spawn(self.witness.clone().desert(2 * period));
+            self.side_traffic.spawn(self.recording_client.clone().desert(2 * period));
         }
         Ok(())
     }
 
-    pub fn run(&self) -> Option<&Run> {
+    pub fn run(&self) -> Option<&RunningLoad> {
         self.running.as_ref()
     }
 
@@ -142,7 +146,7 @@ impl Traffic {
         let (load, tally) = self.running.take().context("the load is not running")?.stop().await?;
         self.resting = Some(load);
         self.side_traffic.shutdown().await;
-        self.witness.heed(&tally);
+        self.recording_client.heed(&tally);
         Ok(tally)
     }
 }

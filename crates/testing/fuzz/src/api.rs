@@ -11,8 +11,10 @@ use prost::Message;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
-use tollgate_payment::{Answer, CoinStatus, Ledger, Question, SignedPayment, Status, Verdict};
+use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, CoinStatus, Ledger, PaymentStatus, SignedPayment, Verdict,
+};
 use tollgate_proto::v1;
 use tollgate_topology::ClientId;
 
@@ -54,11 +56,11 @@ impl Service for EmptyLedger {
         Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
         let answer = |question| match question {
-            Question::Submit(_) => Answer::Submit(Verdict::Accepted),
-            Question::Status(_) => Answer::Status(Status::NotFound),
-            Question::Coin(_) => Answer::Coin(CoinStatus::NotFound),
+            ClientRequest::Submit(_) => ClientResponse::Submit(Verdict::Accepted),
+            ClientRequest::Status(_) => ClientResponse::Status(PaymentStatus::NotFound),
+            ClientRequest::Coin(_) => ClientResponse::Coin(CoinStatus::NotFound),
         };
         replier.send(questions.into_iter().map(|(tag, question)| (tag, answer(question))).collect());
     }
@@ -70,7 +72,7 @@ static CONNECTION: LazyLock<(Runtime, http2::SendRequest<Full<Bytes>>)> = LazyLo
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        tokio::spawn(Server::new(Arc::new(EmptyLedger)).serve(listener, std::future::pending()));
+        tokio::spawn(ApiServer::new(Arc::new(EmptyLedger)).serve(listener, std::future::pending()));
         let (sender, connection) =
             http2::handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();
         tokio::spawn(connection);
@@ -90,8 +92,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
             "outputs": [{ "owner": owner, "amount": amount }],
             "signatures": [hex::encode([1; 64])],
         }});
-        let questions =
-            [Question::Submit(signed.bytes().clone()), Question::Status(id), Question::Coin(input.coin)];
+        let questions = [
+            ClientRequest::Submit(signed.bytes().clone()),
+            ClientRequest::Status(id),
+            ClientRequest::Coin(input.coin),
+        ];
         let batch = v1::Questions::pack((0..).zip(questions)).next().unwrap().encode_to_vec();
         // In the order of `ROUTES`.
         let contents = [

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tollgate_payment::{
-    Amount, Backend, Draft, Input, Kind, Ledger, LedgerId, Output, Packer, PaymentId, Placement, SecretKey,
-    SignedPayment, Unpacker, Verifier,
+    Amount, Backend, Draft, Input, Ledger, LedgerId, Output, Packer, PaymentId, PaymentKind, Placement,
+    SecretKey, SignedPayment, Unpacker, Verifier,
 };
 
 fn key(number: u8) -> SecretKey {
@@ -49,7 +49,7 @@ pub fn check(data: &[u8]) {
 
     let taken: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
     let given: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
-    assert!(draft.kind == Kind::Mint || given <= taken, "only a mint makes money");
+    assert!(draft.kind == PaymentKind::Mint || given <= taken, "only a mint makes money");
     let coins = std::collections::HashSet::<_>::from_iter(draft.inputs.iter().map(|input| input.coin));
     assert_eq!(coins.len(), draft.inputs.len(), "a coin is spent twice");
 

@@ -5,26 +5,30 @@
 
 use std::hint::black_box;
 
-use tollgate_lane::Message;
-use tollgate_ledger::{Op, Request, Requester, Ticket, Waiting, Write};
-use tollgate_mesh::frame::{self, Header, Kind};
+use tollgate_lane::LaneMessage;
+use tollgate_ledger::{Op, Requester, ShardRequest, Ticket, Waiting, Write};
+use tollgate_mesh::frame::{self, FrameHeader, FrameKind};
 use tollgate_topology::{ClientId, GroupId, NodeId};
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let commit = |signed: tollgate_payment::SignedPayment| {
         let write =
             Write::Commit { payment: signed.into_payment(), ticket: Ticket::default(), claimed: vec![0] };
-        Request { call: 1, client: ClientId(1), waiting: Waiting::default(), op: Op::Write(write) }
+        ShardRequest { call: 1, client: ClientId(1), waiting: Waiting::default(), op: Op::Write(write) }
     };
     let (group, from) =
         (GroupId::shard(0, 0), Requester { node: NodeId(1), lane: 0, validator: 1, via: None });
     let requests = crate::payment::examples().into_iter().map(commit).collect();
-    let seed = |message: Message| {
+    let seed = |message: LaneMessage| {
         let (mut frame, payload) = (Vec::new(), borsh::to_vec(&message).unwrap());
-        Header::signal(Kind::Urgent, NodeId(1), NodeId(2)).append(&mut frame, |bytes| bytes.extend(&payload));
+        FrameHeader::signal(FrameKind::Urgent, NodeId(1), NodeId(2))
+            .append(&mut frame, |bytes| bytes.extend(&payload));
         [frame, payload]
     };
-    [Message::Requests { group, from, requests }, Message::Full(group)].into_iter().flat_map(seed).collect()
+    [LaneMessage::Requests { group, from, requests }, LaneMessage::Full(group)]
+        .into_iter()
+        .flat_map(seed)
+        .collect()
 }
 
 pub fn check(data: &[u8]) {
@@ -42,11 +46,11 @@ pub fn check(data: &[u8]) {
 }
 
 fn check_payload(payload: &[u8]) {
-    let Ok(message) = <Message as borsh::BorshDeserialize>::deserialize(&mut &*payload) else { return };
+    let Ok(message) = <LaneMessage as borsh::BorshDeserialize>::deserialize(&mut &*payload) else { return };
     black_box((message.lane_key(), message.is_urgent(), message.may_relay()));
-    if let Message::Requests { requests, .. } = &message {
+    if let LaneMessage::Requests { requests, .. } = &message {
         black_box(Vec::from_iter(requests.iter().map(|it| (it.op.prefix(), it.op.size_bytes()))));
     }
-    let again: Message = borsh::from_slice(&borsh::to_vec(&message).unwrap()).unwrap();
+    let again: LaneMessage = borsh::from_slice(&borsh::to_vec(&message).unwrap()).unwrap();
     assert_eq!(again, message);
 }

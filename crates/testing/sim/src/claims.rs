@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use tollgate_lane::{Phase, ReplicaStats};
-use tollgate_multiraft::Status;
+use tollgate_multiraft::ReplicaStatus;
 use tollgate_topology::{GroupId, IdRange, NodeId};
 
-use crate::agenda::Time;
-use crate::chronicle::Group;
+use crate::event_queue::Time;
+use crate::raft_checker::GroupRecord;
 use crate::script::{LOOK_EVERY, Unmet};
 use crate::server::Server;
 use crate::world::World;
@@ -22,11 +22,11 @@ const MAJORITIES_RETURN_WITHIN: Duration = Duration::from_secs(30);
 impl World {
     /// Besides, every shard must have a leader and every call an answer, 10 s after the last majority is back.
     pub fn wait_for_claims_to_end(&mut self) -> Option<()> {
-        let calm = self.agenda.now();
+        let calm = self.event_queue.now();
         // Each time that a range was seen without a majority, in order. The storm counts as one.
         let mut outages = vec![(IdRange::ALL, calm)];
         while let Err(unmet) = self.no_claims() {
-            let now = self.agenda.now();
+            let now = self.event_queue.now();
             let stalled = self.shards().filter(|&(id, group)| !self.has_a_majority(id, group));
             outages.extend(stalled.map(|(_, group)| (group.range, now)));
             self.judge_claims(&outages);
@@ -47,16 +47,20 @@ impl World {
 
     fn judge_claims(&self, outages: &[(IdRange, Time)]) {
         for (id, group) in self.shards() {
-            let is_current = |status: Status| status.group == id && status.applied == group.applied;
+            let is_current = |status: ReplicaStatus| status.group == id && status.applied == group.applied;
             let mut lanes = self.servers.iter().flat_map(Server::lanes);
-            let book = lanes.find(|lane| lane.statuses().any(is_current)).and_then(|lane| lane.book(id));
-            let overdue = book.iter().flat_map(|book| book.claims()).filter(|(coin, holder)| {
-                let is_needed = |range: &IdRange| range.contains(&coin.payment) || range.contains(holder);
-                let (_, since) =
-                    outages.iter().rfind(|(range, _)| is_needed(range)).expect("the storm is one");
-                self.agenda.now() >= *since + CLAIMS_END_WITHIN
-                    && !self.shards().any(|(id, it)| is_needed(&it.range) && self.has_lost_its_majority(id))
-            });
+            let shard_state =
+                lanes.find(|lane| lane.statuses().any(is_current)).and_then(|lane| lane.state(id));
+            let overdue =
+                shard_state.iter().flat_map(|shard_state| shard_state.claims()).filter(|(coin, holder)| {
+                    let is_needed = |range: &IdRange| range.contains(&coin.payment) || range.contains(holder);
+                    let (_, since) =
+                        outages.iter().rfind(|(range, _)| is_needed(range)).expect("the storm is one");
+                    self.event_queue.now() >= *since + CLAIMS_END_WITHIN
+                        && !self
+                            .shards()
+                            .any(|(id, it)| is_needed(&it.range) && self.has_lost_its_majority(id))
+                });
             if let Some((coin, holder)) = overdue.min() {
                 self.fail(&format!(
                     "after {CLAIMS_END_WITHIN:?} with both majorities, {holder} holds {coin}"
@@ -65,8 +69,8 @@ impl World {
         }
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = (GroupId, &Group)> {
-        self.chronicle
+    pub fn shards(&self) -> impl Iterator<Item = (GroupId, &GroupRecord)> {
+        self.raft_checker
             .groups
             .iter()
             .map(|(id, group)| (*id, group))
@@ -75,13 +79,14 @@ impl World {
 
     /// A voter is away if it is gone, or waits for one that is and cannot be vouched for yet. Any other wait,
     /// for an election or for a vouch to take effect, is the system's own and comes out of its time.
-    fn has_a_majority(&self, id: GroupId, group: &Group) -> bool {
+    fn has_a_majority(&self, id: GroupId, group: &GroupRecord) -> bool {
         let is_gone = |node| self.server_of(node).is_none();
         let waits_for_the_dead = |node| {
             matches!(self.phase_on(node, id), Some(Phase::Rejoining { waiting_for })
                 if waiting_for.iter().copied().any(is_gone))
         };
-        let is_away = |node| is_gone(node) || (!self.chronicle.is_current(node) && waits_for_the_dead(node));
+        let is_away =
+            |node| is_gone(node) || (!self.raft_checker.is_current(node) && waits_for_the_dead(node));
         group.membership.has_quorum(|node| !is_away(node))
             || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
     }
@@ -89,7 +94,7 @@ impl World {
     /// Of the node's replica of the shard, or else of the one there that has yet to split it off.
     fn phase_on(&self, node: NodeId, id: GroupId) -> Option<Phase> {
         let here = || self.replicas().filter(|(on, _)| *on == node).map(|(_, it)| it.status);
-        let is_ancestor = |status: &Status| {
+        let is_ancestor = |status: &ReplicaStatus| {
             let covers = status.route.as_ref().is_some_and(|route| route.range.contains_prefix(id.first()));
             covers && status.group != GroupId::DIRECTORY
         };

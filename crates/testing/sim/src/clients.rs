@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_payment::{Answer, CoinStatus, Payment, Question, RetryReason, Status, Verdict};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, CoinStatus, Payment, PaymentStatus, RetryReason, Verdict,
+};
 
-use crate::books::Moment;
-use crate::server::Input;
+use crate::ledger_checker::AcceptedCount;
+use crate::server::SimInput;
 use crate::workload::Planned;
 use crate::world::{Event, World};
 
@@ -18,93 +20,98 @@ pub struct Clients {
     /// While it is set, nobody asks anything: clients become dormant instead.
     pub hushed: bool,
     /// Also those who were told to retry a payment whose parent has not come, and may never.
-    pub dormant: Vec<Question<Payment>>,
-    pub calls: BTreeMap<u64, Call>,
+    pub dormant: Vec<ClientRequest<Payment>>,
+    pub calls: BTreeMap<u64, OpenCall>,
     /// How many answers have blamed a missing majority.
     pub told_no_majority: u64,
     last_tag: u64,
 }
 
 #[derive(Debug)]
-pub struct Call {
-    question: Question<Payment>,
+pub struct OpenCall {
+    client_request: ClientRequest<Payment>,
     server: usize,
-    asked: Moment,
+    asked: AcceptedCount,
 }
 
 impl World {
     pub fn engage(&mut self, plan: Vec<Planned>) {
-        for (delay, question) in plan {
+        for (delay, client_request) in plan {
             self.clients.busy += 1;
-            self.agenda.plan(delay, Event::Ask(question));
+            self.event_queue.plan(delay, Event::Ask(client_request));
         }
     }
 
     /// Has the dormant clients ask again, but for those whose parents have not come.
     pub fn wake_clients(&mut self) {
         self.clients.hushed = false;
-        let is_orphan =
-            |question: &Question<_>| matches!(question, Question::Submit(it) if self.books.is_orphan(it));
-        let woken = self.clients.dormant.extract_if(.., |question| !is_orphan(question));
-        let plan = woken.map(|question| (self.dice.up_to(Duration::from_millis(100)), question)).collect();
+        let is_orphan = |client_request: &ClientRequest<_>| matches!(client_request, ClientRequest::Submit(it) if self.ledger_checker.is_orphan(it));
+        let woken = self.clients.dormant.extract_if(.., |client_request| !is_orphan(client_request));
+        let plan = woken
+            .map(|client_request| (self.rng.up_to(Duration::from_millis(100)), client_request))
+            .collect();
         self.engage(plan);
     }
 
-    pub fn ask(&mut self, question: Question<Payment>) {
+    pub fn ask(&mut self, client_request: ClientRequest<Payment>) {
         self.clients.busy -= 1;
         if self.clients.hushed {
-            return self.clients.dormant.push(question);
+            return self.clients.dormant.push(client_request);
         }
         match self.any_running() {
-            Some(server) => _ = self.call(server, question),
-            None => self.ask_again(question, Duration::ZERO),
+            Some(server) => _ = self.call(server, client_request),
+            None => self.ask_again(client_request, Duration::ZERO),
         }
     }
 
     /// Returns the key of the call.
-    pub fn call(&mut self, server: usize, question: Question<Payment>) -> u64 {
-        if let Question::Submit(payment) = &question {
-            self.books.note_submission(payment);
+    pub fn call(&mut self, server: usize, client_request: ClientRequest<Payment>) -> u64 {
+        if let ClientRequest::Submit(payment) = &client_request {
+            self.ledger_checker.note_submission(payment);
         }
         self.clients.last_tag += 1;
-        let (tag, lane_key) = (self.clients.last_tag, self.dice.bits() as u8);
-        tracing::debug!(tag, node = ?self.servers[server].node, ?question, "asking");
+        let (tag, lane_key) = (self.clients.last_tag, self.rng.bits() as u8);
+        tracing::debug!(tag, node = ?self.servers[server].node, ?client_request, "asking");
         self.clients.busy += 1;
-        self.clients
-            .calls
-            .insert(tag, Call { question: question.clone(), server, asked: self.books.moment() });
-        self.feed(server, lane_key, Input::Question(tag, question));
+        self.clients.calls.insert(
+            tag,
+            OpenCall { client_request: client_request.clone(), server, asked: self.ledger_checker.moment() },
+        );
+        self.feed(server, lane_key, SimInput::Question(tag, client_request));
         tag
     }
 
-    pub fn answered(&mut self, tag: u64, answer: Answer) {
-        let Call { question, asked, .. } =
+    pub fn answered(&mut self, tag: u64, answer: ClientResponse) {
+        let OpenCall { client_request, asked, .. } =
             self.clients.calls.remove(&tag).expect("a question gets one answer");
         self.clients.busy -= 1;
-        tracing::debug!(tag, ?question, ?answer, "answered");
-        assert!(self.books.allow(&question, asked, answer), "{answer:?} is a wrong answer to {question:?}");
+        tracing::debug!(tag, ?client_request, ?answer, "answered");
+        assert!(
+            self.ledger_checker.allow(&client_request, asked, answer),
+            "{answer:?} is a wrong answer to {client_request:?}"
+        );
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
         self.clients.told_no_majority +=
             u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
 
-        match (answer, &question) {
-            (Answer::Submit(Verdict::Accepted), Question::Submit(payment)) if self.is_stormy => {
+        match (answer, &client_request) {
+            (ClientResponse::Submit(Verdict::Accepted), ClientRequest::Submit(payment)) if self.is_stormy => {
                 let plan = self.workload.acknowledged(payment);
                 self.engage(plan);
             }
             // An orphan must be told why it waits, unless a full parking turns it away.
-            (Answer::Submit(Verdict::Retry(retry)), Question::Submit(payment))
+            (ClientResponse::Submit(Verdict::Retry(retry)), ClientRequest::Submit(payment))
                 if matches!(retry.reason, RetryReason::ParentUnseen | RetryReason::Overloaded)
-                    && self.books.is_orphan(payment) =>
+                    && self.ledger_checker.is_orphan(payment) =>
             {
-                self.clients.dormant.push(question);
+                self.clients.dormant.push(client_request);
             }
             (
-                Answer::Submit(Verdict::Retry(retry))
-                | Answer::Status(Status::Unavailable(retry))
-                | Answer::Coin(CoinStatus::Unavailable(retry)),
+                ClientResponse::Submit(Verdict::Retry(retry))
+                | ClientResponse::Status(PaymentStatus::Unavailable(retry))
+                | ClientResponse::Coin(CoinStatus::Unavailable(retry)),
                 _,
-            ) => self.ask_again(question, retry.after()),
+            ) => self.ask_again(client_request, retry.after()),
             _ => {}
         }
     }
@@ -113,16 +120,16 @@ impl World {
     pub fn hang_up(&mut self, server: usize) {
         let failed: Vec<_> = self.clients.calls.extract_if(.., |_, call| call.server == server).collect();
         self.clients.busy -= failed.len();
-        failed.into_iter().for_each(|(_, call)| self.ask_again(call.question, Duration::ZERO));
+        failed.into_iter().for_each(|(_, call)| self.ask_again(call.client_request, Duration::ZERO));
     }
 
-    fn ask_again(&mut self, question: Question<Payment>, after: Duration) {
+    fn ask_again(&mut self, client_request: ClientRequest<Payment>, after: Duration) {
         if !self.is_stormy {
-            let backoff = self.dice.up_to(after);
-            self.engage(vec![(after + backoff, question)]);
-        } else if !self.dice.chance(self.mix.quitter_share) {
-            let backoff = self.dice.up_to(LONGEST_BACKOFF);
-            self.engage(vec![(after + backoff, question)]);
+            let backoff = self.rng.up_to(after);
+            self.engage(vec![(after + backoff, client_request)]);
+        } else if !self.rng.chance(self.mix.quitter_share) {
+            let backoff = self.rng.up_to(LONGEST_BACKOFF);
+            self.engage(vec![(after + backoff, client_request)]);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_topology::Now;
 
-use crate::agenda::Time;
+use crate::event_queue::Time;
 
 pub struct Clock {
     set_at: Time,

@@ -8,11 +8,11 @@ impl World {
     /// The server must have just crashed.
     pub fn damage_log(&mut self, server: usize) {
         let (node, drive) = (self.servers[server].node.expect("it ran"), self.servers[server].drive.clone());
-        let was_current = self.chronicle.is_current(node);
-        if self.dice.chance(0.25) || !self.chronicle.try_to_forget(node) {
+        let was_current = self.raft_checker.is_current(node);
+        if self.rng.chance(0.25) || !self.raft_checker.try_to_forget(node) {
             reached("fault: an unsynced write torn");
             drive.borrow_mut().set_torn_write(true);
-        } else if self.dice.chance(0.2) {
+        } else if self.rng.chance(0.2) {
             reached("fault: a log proved damaged");
             self.lose_disk(server, false);
         } else {

@@ -11,39 +11,40 @@ use std::{
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{
-    Corrupt, Cursor, Disk, Done, Entry, Header, History, Job, LogWrite, Piece, Position, Record, Stored,
+    CheckpointHeader, Corrupt, Cursor, Disk, DiskDone, DiskJob, Entry, History, HistoryRecord, LogWrite,
+    Piece, Position, StoredGroup,
 };
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
 const ROWS_PER_PIECE: usize = 24;
 
 /// What a power cut leaves. A copy is a backup, to roll the disk back to.
 #[derive(Clone, Default)]
-pub struct Image {
-    logs: BTreeMap<GroupId, Log>,
-    checkpoints: BTreeMap<GroupId, Checkpoint>,
-    history: BTreeMap<PaymentId, Record>,
+pub struct DiskImage {
+    logs: BTreeMap<GroupId, SimLog>,
+    checkpoints: BTreeMap<GroupId, SimCheckpoint>,
+    history: BTreeMap<PaymentId, HistoryRecord>,
     has_torn_write: bool,
 }
 
-impl Image {
-    pub fn headers(&self) -> impl Iterator<Item = (GroupId, &Header)> {
+impl DiskImage {
+    pub fn headers(&self) -> impl Iterator<Item = (GroupId, &CheckpointHeader)> {
         self.checkpoints.iter().map(|(group, checkpoint)| (*group, &checkpoint.header))
     }
 }
 
 #[derive(Clone, Default)]
-struct Log {
+struct SimLog {
     state: Option<Vec<u8>>,
     entries: BTreeMap<u64, Entry>,
 }
 
 #[derive(Clone)]
-struct Checkpoint {
-    header: Header,
+struct SimCheckpoint {
+    header: CheckpointHeader,
     pieces: Vec<Bytes>,
 }
 
@@ -51,44 +52,44 @@ struct Checkpoint {
 struct Undo {
     group: GroupId,
     first: u64,
-    old: Log,
+    old: SimLog,
 }
 
 /// Each lane has one queue of either kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Queue {
+pub enum DiskQueue {
     Log,
     Bulk,
 }
 
 /// What the simulator and its checks learn by watching a disk.
-pub enum Sighting {
+pub enum DiskObservation {
     /// A job of this name was submitted, and waits to be worked.
     Submitted {
         lane: usize,
-        queue: Queue,
+        queue: DiskQueue,
         job: &'static str,
     },
     Synced(GroupId, Position),
     /// A replica applied the entry that accepts this payment.
-    Recorded(PaymentId, Record),
+    Recorded(PaymentId, HistoryRecord),
 }
 
 #[derive(Default)]
 pub struct Drive {
-    image: Image,
-    unsynced_history: BTreeMap<PaymentId, Record>,
-    unfinished: BTreeMap<GroupId, (Checkpoint, Option<PaymentId>)>,
-    queues: BTreeMap<(usize, Queue), VecDeque<Job>>,
+    image: DiskImage,
+    unsynced_history: BTreeMap<PaymentId, HistoryRecord>,
+    unfinished: BTreeMap<GroupId, (SimCheckpoint, Option<PaymentId>)>,
+    queues: BTreeMap<(usize, DiskQueue), VecDeque<DiskJob>>,
     /// For the last log job that wrote anything.
     undo: Vec<Undo>,
     /// It has lost a write to damage, and the operator has no reason to think it old.
     pub seems_current: bool,
-    pub sightings: Vec<Sighting>,
+    pub sightings: Vec<DiskObservation>,
 }
 
 impl Drive {
-    pub fn backup(&self) -> Image {
+    pub fn backup(&self) -> DiskImage {
         self.image.clone()
     }
 
@@ -101,20 +102,20 @@ impl Drive {
         self.image.history.keys().chain(self.unsynced_history.keys())
     }
 
-    pub fn restore(&mut self, image: Image) {
+    pub fn restore(&mut self, image: DiskImage) {
         *self = Self { image, ..Self::default() };
     }
 
-    pub fn crash(&mut self, dice: &mut Dice) {
+    pub fn crash(&mut self, rng: &mut SimRng) {
         for (_, jobs) in std::mem::take(&mut self.queues) {
-            let survivors = if dice.chance(0.5) { 0 } else { dice.number(0..=jobs.len()) };
+            let survivors = if rng.chance(0.5) { 0 } else { rng.number(0..=jobs.len()) };
             for job in jobs.into_iter().take(survivors) {
                 self.perform(job);
             }
         }
-        let share = dice.pick(&[0.0, 0.5, 1.0]);
+        let share = rng.pick(&[0.0, 0.5, 1.0]);
         let rows = std::mem::take(&mut self.unsynced_history);
-        self.image.history.extend(rows.into_iter().filter(|_| dice.chance(share)));
+        self.image.history.extend(rows.into_iter().filter(|_| rng.chance(share)));
         self.unfinished.clear();
     }
 
@@ -128,7 +129,7 @@ impl Drive {
     }
 
     pub fn is_log_synced(&self) -> bool {
-        self.queues.iter().all(|((_, queue), jobs)| *queue != Queue::Log || jobs.is_empty())
+        self.queues.iter().all(|((_, queue), jobs)| *queue != DiskQueue::Log || jobs.is_empty())
     }
 
     /// Takes back the last log job, though it was synced.
@@ -142,41 +143,45 @@ impl Drive {
     }
 
     /// Performs the oldest job of a queue.
-    pub fn work(&mut self, lane: usize, queue: Queue) -> Option<Done> {
+    pub fn work(&mut self, lane: usize, queue: DiskQueue) -> Option<DiskDone> {
         let job = self.queues.get_mut(&(lane, queue))?.pop_front()?;
         self.perform(job)
     }
 
-    fn perform(&mut self, job: Job) -> Option<Done> {
+    fn perform(&mut self, job: DiskJob) -> Option<DiskDone> {
         match job {
-            Job::Log { sequence, writes } => {
+            DiskJob::Log { sequence, writes } => {
                 if !writes.is_empty() {
                     self.undo.clear();
                 }
                 writes.into_iter().for_each(|write| self.write(write));
-                return Some(Done::Logged { sequence });
+                return Some(DiskDone::Logged { sequence });
             }
-            Job::BeginCheckpoint(group, header) => {
-                self.unfinished.insert(group, (Checkpoint { header, pieces: Vec::new() }, None));
+            DiskJob::BeginCheckpoint(group, header) => {
+                self.unfinished.insert(group, (SimCheckpoint { header, pieces: Vec::new() }, None));
             }
-            Job::WritePiece { group, piece, token } => {
+            DiskJob::WritePiece { group, piece, token } => {
                 self.write_piece(group, piece);
-                return Some(Done::PieceWritten { group, token });
+                return Some(DiskDone::PieceWritten { group, token });
             }
-            Job::FinishCheckpoint { group, token } => {
+            DiskJob::FinishCheckpoint { group, token } => {
                 let (checkpoint, _) = self.unfinished.remove(&group).expect("the checkpoint was begun");
                 self.image.history.extend(std::mem::take(&mut self.unsynced_history));
                 self.image.checkpoints.insert(group, checkpoint);
-                return Some(Done::CheckpointFinished { group, token });
+                return Some(DiskDone::CheckpointFinished { group, token });
             }
-            Job::AbandonCheckpoint(group) => drop(self.unfinished.remove(&group)),
-            Job::DeleteCheckpoint(group) => drop(self.image.checkpoints.remove(&group)),
-            Job::ForgetHistory(range) => {
+            DiskJob::AbandonCheckpoint(group) => drop(self.unfinished.remove(&group)),
+            DiskJob::DeleteCheckpoint(group) => drop(self.image.checkpoints.remove(&group)),
+            DiskJob::ForgetHistory(range) => {
                 self.image.history.retain(|id, _| !range.contains(id));
                 self.unsynced_history.retain(|id, _| !range.contains(id));
             }
-            Job::ReadPiece { group, index, cursor, token } => {
-                return Some(Done::PieceRead { group, token, read: self.read_piece(group, index, cursor) });
+            DiskJob::ReadPiece { group, index, cursor, token } => {
+                return Some(DiskDone::PieceRead {
+                    group,
+                    token,
+                    read: self.read_piece(group, index, cursor),
+                });
             }
         }
         None
@@ -189,7 +194,7 @@ impl Drive {
             LogWrite::State(group, _) => (*group, u64::MAX),
             LogWrite::Truncate(group, _) | LogWrite::Clear(group) => (*group, 0),
         };
-        let old = logs.get(&group).map(|log| Log {
+        let old = logs.get(&group).map(|log| SimLog {
             state: log.state.clone(),
             entries: log.entries.range(first..).map(|(index, entry)| (*index, entry.clone())).collect(),
         });
@@ -202,8 +207,10 @@ impl Drive {
                 assert!(last.is_none_or(|last| first <= last + 1), "{group}: a gap after {last:?}");
                 log.split_off(&first);
                 for entry in entries {
-                    self.sightings
-                        .push(Sighting::Synced(group, Position { term: entry.term, index: entry.index }));
+                    self.sightings.push(DiskObservation::Synced(
+                        group,
+                        Position { term: entry.term, index: entry.index },
+                    ));
                     log.insert(entry.index, entry);
                 }
             }
@@ -231,7 +238,7 @@ impl Drive {
     }
 
     fn read_piece(&self, group: GroupId, index: u64, cursor: Cursor) -> Option<(Piece, Option<Cursor>)> {
-        let Checkpoint { header, pieces } =
+        let SimCheckpoint { header, pieces } =
             self.image.checkpoints.get(&group).filter(|saved| saved.header.position.index == index)?;
         Some(match cursor {
             Cursor::State(number) => {
@@ -258,19 +265,19 @@ impl Drive {
 
 /// One lane's handle on a drive.
 #[derive(Clone)]
-pub struct LaneDisk {
+pub struct SimDisk {
     pub drive: Rc<RefCell<Drive>>,
     pub lane: usize,
     pub lanes: usize,
 }
 
-impl Disk for LaneDisk {
-    fn stored(&self) -> Result<Vec<Stored>, Corrupt> {
+impl Disk for SimDisk {
+    fn stored(&self) -> Result<Vec<StoredGroup>, Corrupt> {
         let image = &self.drive.borrow().image;
         let ours =
             image.logs.iter().filter(|(group, _)| usize::from(group.lane_key()) % self.lanes == self.lane);
         let stored = ours.filter_map(|(&group, log)| {
-            Some(Stored {
+            Some(StoredGroup {
                 group,
                 state: log.state.clone()?,
                 last_index: log.entries.keys().next_back().copied(),
@@ -300,10 +307,10 @@ impl Disk for LaneDisk {
         entries
     }
 
-    fn submit(&self, job: Job) {
-        let queue = if matches!(job, Job::Log { .. }) { Queue::Log } else { Queue::Bulk };
+    fn submit(&self, job: DiskJob) {
+        let queue = if matches!(job, DiskJob::Log { .. }) { DiskQueue::Log } else { DiskQueue::Bulk };
         let drive = &mut *self.drive.borrow_mut();
-        drive.sightings.push(Sighting::Submitted { lane: self.lane, queue, job: name(&job) });
+        drive.sightings.push(DiskObservation::Submitted { lane: self.lane, queue, job: name(&job) });
         drive.queues.entry((self.lane, queue)).or_default().push_back(job);
     }
 
@@ -312,34 +319,34 @@ impl Disk for LaneDisk {
     }
 }
 
-impl History for LaneDisk {
-    fn get(&self, payment: &PaymentId) -> Option<Record> {
+impl History for SimDisk {
+    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
         let drive = self.drive.borrow();
         drive.unsynced_history.get(payment).or_else(|| drive.image.history.get(payment)).copied()
     }
 
-    fn insert(&self, payment: PaymentId, record: Record) {
+    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         let drive = &mut *self.drive.borrow_mut();
-        drive.sightings.push(Sighting::Recorded(payment, record));
+        drive.sightings.push(DiskObservation::Recorded(payment, record));
         drive.unsynced_history.insert(payment, record);
     }
 }
 
-fn name(job: &Job) -> &'static str {
+fn name(job: &DiskJob) -> &'static str {
     match job {
-        Job::Log { writes, .. } => match writes.first() {
+        DiskJob::Log { writes, .. } => match writes.first() {
             Some(LogWrite::Clear(_)) => "clear a log",
             Some(LogWrite::Truncate(..)) => "truncate a log",
             Some(LogWrite::State(..)) => "save a state",
             Some(LogWrite::Append(..)) | None => "append to a log",
         },
-        Job::BeginCheckpoint(..) => "begin a checkpoint",
-        Job::WritePiece { piece: Piece::State(_), .. } => "write state",
-        Job::WritePiece { piece: Piece::History(_), .. } => "write history",
-        Job::FinishCheckpoint { .. } => "finish a checkpoint",
-        Job::AbandonCheckpoint(_) => "abandon a checkpoint",
-        Job::DeleteCheckpoint(_) => "delete a checkpoint",
-        Job::ForgetHistory(_) => "forget history",
-        Job::ReadPiece { .. } => "read a piece",
+        DiskJob::BeginCheckpoint(..) => "begin a checkpoint",
+        DiskJob::WritePiece { piece: Piece::State(_), .. } => "write state",
+        DiskJob::WritePiece { piece: Piece::History(_), .. } => "write history",
+        DiskJob::FinishCheckpoint { .. } => "finish a checkpoint",
+        DiskJob::AbandonCheckpoint(_) => "abandon a checkpoint",
+        DiskJob::DeleteCheckpoint(_) => "delete a checkpoint",
+        DiskJob::ForgetHistory(_) => "forget history",
+        DiskJob::ReadPiece { .. } => "read a piece",
     }
 }

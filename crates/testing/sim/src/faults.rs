@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use tollgate_directory::Memory;
+use tollgate_directory::MemoryUsage;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::ambush::Ambush;
 use crate::clock::Clock;
-use crate::disk::Image;
+use crate::disk::DiskImage;
 use crate::network::Cut;
-use crate::server::Input;
+use crate::rollback_fault::RollbackFault;
+use crate::server::SimInput;
 use crate::world::{Event, World};
 
 /// While this many faults lie in wait, further ones strike at once.
@@ -79,11 +79,11 @@ impl Fault {
 
 /// The next part of a fault, or its end.
 #[derive(Debug)]
-pub enum Sequel {
+pub enum FaultStep {
     Start(usize),
     /// The end of a graceful stop.
     Restart(usize),
-    Spring(Ambush),
+    Spring(RollbackFault),
     WakeTwin(usize),
     Cut(Cut, Duration),
     Resume(usize),
@@ -94,8 +94,8 @@ pub enum Sequel {
 impl World {
     /// Strikes now, or lies in wait for a step of the protocol.
     pub fn next_fault(&mut self) {
-        let fault = self.dice.pick(&self.mix.faults);
-        if self.aimed.len() < MOST_AIMED && self.dice.chance(self.mix.aimed_share) {
+        let fault = self.rng.pick(&self.mix.faults);
+        if self.aimed.len() < MOST_AIMED && self.rng.chance(self.mix.aimed_share) {
             self.aimed.push(fault);
         } else if let Some(victim) = self.any_running() {
             self.strike(fault, victim);
@@ -109,7 +109,7 @@ impl World {
         for step in self.steps.drain(..).chain(marks.keys().copied()) {
             let taken = self.steps_taken.entry(step).or_default();
             *taken += marks.get(step).unwrap_or(&1);
-            if !self.aimed.is_empty() && self.dice.chance(0.25 / *taken as f64) {
+            if !self.aimed.is_empty() && self.rng.chance(0.25 / *taken as f64) {
                 hit = Some(step);
             }
         }
@@ -126,27 +126,27 @@ impl World {
         let node = self.servers[victim].node.expect("it runs");
         tracing::info!(?fault, %node, "striking");
         self.faults += 1;
-        let time = self.agenda.now();
+        let time = self.event_queue.now();
         let outage = self.outage();
         let process = self.servers[victim].process.as_mut().expect("it runs");
         match fault {
             Fault::Crash => self.crash_for(victim, outage),
             Fault::Blackout => {
-                let share = self.dice.pick(&[0.5, 1.0]);
+                let share = self.rng.pick(&[0.5, 1.0]);
                 for server in 0..self.servers.len() {
-                    if server == victim || self.dice.chance(share) {
-                        let outage = self.dice.up_to(outage);
+                    if server == victim || self.rng.chance(share) {
+                        let outage = self.rng.up_to(outage);
                         self.crash_for(server, outage);
                     }
                 }
             }
             Fault::Rollback => {
                 let (backups, reach) =
-                    (self.servers[victim].backups.len(), self.dice.pick(&[1, 4, usize::MAX]));
-                let backup = self.dice.number(backups.saturating_sub(reach)..=backups - 1);
+                    (self.servers[victim].backups.len(), self.rng.pick(&[1, 4, usize::MAX]));
+                let backup = self.rng.number(backups.saturating_sub(reach)..=backups - 1);
                 self.roll_back(victim, backup, outage);
             }
-            Fault::Ambush => _ = self.lay_ambush(victim),
+            Fault::Ambush => _ = self.plan_rollback_fault(victim),
             Fault::DamagedLog => {
                 self.crash_for(victim, outage);
                 self.damage_log(victim);
@@ -154,70 +154,69 @@ impl World {
             Fault::Twin => self.replace_by_stand_in(victim, outage),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
-                if self.chronicle.try_to_forget(node) {
+                if self.raft_checker.try_to_forget(node) {
                     self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
             Fault::ZoneLoss => _ = self.prepare_zone_loss(),
             Fault::Restart => {
-                self.feed_all(victim, || Input::HandOver);
-                self.later(outage, Sequel::Restart(victim));
+                self.feed_all(victim, || SimInput::HandOver);
+                self.later(outage, FaultStep::Restart(victim));
             }
             Fault::Pause => {
                 process.backlog.get_or_insert_default();
-                self.later(outage, Sequel::Resume(victim));
+                self.later(outage, FaultStep::Resume(victim));
             }
             Fault::Isolation => self.separate(vec![node], outage),
             Fault::Partition => {
-                let inside = self
-                    .nodes()
-                    .into_iter()
-                    .filter(|&other| other == node || self.dice.chance(0.3))
-                    .collect();
+                let inside =
+                    self.nodes().into_iter().filter(|&other| other == node || self.rng.chance(0.3)).collect();
                 self.separate(inside, outage);
             }
             Fault::BrokenLink => {
-                let mut ends = [vec![node], vec![self.dice.pick(&self.nodes())]];
-                self.dice.shuffle(&mut ends);
+                let mut ends = [vec![node], vec![self.rng.pick(&self.nodes())]];
+                self.rng.shuffle(&mut ends);
                 let [from, to] = ends;
                 self.cut(Cut { from, to, only: None }, outage);
             }
             Fault::SilencedGroup => {
-                let shard = self.any_group().filter(|_| self.dice.chance(0.5));
+                let shard = self.any_group().filter(|_| self.rng.chance(0.5));
                 self.cut(self.silence(shard.unwrap_or(GroupId::DIRECTORY)), outage);
             }
             Fault::StalledDisk => {
-                let queue = self.dice.number(0..=1);
+                let queue = self.rng.number(0..=1);
                 for until in process.threads.iter_mut().map(|thread| &mut thread.disk_busy_until[queue]) {
                     *until = (*until).max(self.mix.storm.min(time + outage));
                 }
             }
             Fault::FullMemory => {
-                self.feed_all(victim, || Input::Memory(Memory { used_bytes: 1 << 30, limit_bytes: 1 << 30 }));
-                self.later(outage, Sequel::FreeMemory(victim));
+                self.feed_all(victim, || {
+                    SimInput::Memory(MemoryUsage { used_bytes: 1 << 30, limit_bytes: 1 << 30 })
+                });
+                self.later(outage, FaultStep::FreeMemory(victim));
             }
             Fault::ClockLeap => {
-                process.clock.leap(self.dice.millis(100.0..=100_000.0));
-                self.feed_all(victim, || Input::Nudge);
+                process.clock.leap(self.rng.millis(100.0..=100_000.0));
+                self.feed_all(victim, || SimInput::Nudge);
             }
-            Fault::ClockPace => process.clock.set_pace(time, self.dice.pick(&[10, 50, 200, 500])),
+            Fault::ClockPace => process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, 500])),
         }
     }
 
     pub fn outage(&mut self) -> Duration {
-        if self.dice.chance(0.3) { self.dice.millis(1.0..=200.0) } else { self.dice.up_to(self.mix.outage) }
+        if self.rng.chance(0.3) { self.rng.millis(1.0..=200.0) } else { self.rng.up_to(self.mix.outage) }
     }
 
     pub fn crash_for(&mut self, server: usize, outage: Duration) {
         self.crash(server);
-        self.later(outage, Sequel::Start(server));
+        self.later(outage, FaultStep::Start(server));
     }
 
     /// Returns false if it was only a crash, because the victim's groups could not bear more.
     pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) -> bool {
         self.crash_for(victim, outage);
         let server = &mut self.servers[victim];
-        if !server.node.is_some_and(|node| self.chronicle.try_to_forget(node)) {
+        if !server.node.is_some_and(|node| self.raft_checker.try_to_forget(node)) {
             return false;
         }
         reached("fault: a disk rolled back");
@@ -225,7 +224,7 @@ impl World {
         tracing::info!(node = ?server.node, backup, "rolled back");
         let (image, view) = server.backups[backup].clone();
         for (id, header) in image.headers() {
-            let group = &self.chronicle.groups[&id];
+            let group = &self.raft_checker.groups[&id];
             if header.range != group.range {
                 reached("fault: rolled back to before a split");
             } else if header.membership != group.membership {
@@ -242,7 +241,7 @@ impl World {
         let server = &mut self.servers[victim];
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");
-        server.drive.borrow_mut().restore(Image::default());
+        server.drive.borrow_mut().restore(DiskImage::default());
         server.backups.clear();
         server.destroyed = server.node.take().filter(|_| for_good);
         if for_good {
@@ -267,36 +266,38 @@ impl World {
 
     fn separate(&mut self, inside: Vec<NodeId>, outage: Duration) {
         let mut cuts = self.around(inside, None);
-        self.dice.shuffle(&mut cuts);
-        let ways = self.dice.number(1..=2);
+        self.rng.shuffle(&mut cuts);
+        let ways = self.rng.number(1..=2);
         cuts.into_iter().take(ways).for_each(|cut| self.cut(cut, outage));
     }
 
     pub fn cut(&mut self, cut: Cut, outage: Duration) {
         tracing::info!(?cut, ?outage);
         self.cuts.push(cut.clone());
-        self.later(outage, Sequel::Mend(cut));
+        self.later(outage, FaultStep::Mend(cut));
     }
 
     /// No fault outlasts it.
     pub fn rest_of_storm(&self) -> Duration {
-        self.mix.storm.saturating_sub(self.agenda.now())
+        self.mix.storm.saturating_sub(self.event_queue.now())
     }
 
-    pub fn later(&mut self, after: Duration, sequel: Sequel) {
-        self.agenda.plan(after.min(self.rest_of_storm()), Event::Sequel(sequel));
+    pub fn later(&mut self, after: Duration, fault_step: FaultStep) {
+        self.event_queue.plan(after.min(self.rest_of_storm()), Event::Sequel(fault_step));
     }
 
-    pub fn follow_up(&mut self, sequel: Sequel) {
-        match sequel {
-            Sequel::Start(server) => self.start(server),
-            Sequel::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
-            Sequel::Spring(ambush) => _ = self.spring(ambush),
-            Sequel::WakeTwin(server) => _ = self.wake_twin(server),
-            Sequel::Cut(cut, outage) => self.cut(cut, outage),
-            Sequel::Resume(server) => self.resume(server),
-            Sequel::FreeMemory(server) => self.feed_all(server, || Input::Memory(Memory::default())),
-            Sequel::Mend(mended) => _ = self.cuts.extract_if(.., |cut| *cut == mended).next(),
+    pub fn follow_up(&mut self, fault_step: FaultStep) {
+        match fault_step {
+            FaultStep::Start(server) => self.start(server),
+            FaultStep::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
+            FaultStep::Spring(rollback_fault) => _ = self.spring(rollback_fault),
+            FaultStep::WakeTwin(server) => _ = self.wake_twin(server),
+            FaultStep::Cut(cut, outage) => self.cut(cut, outage),
+            FaultStep::Resume(server) => self.resume(server),
+            FaultStep::FreeMemory(server) => {
+                self.feed_all(server, || SimInput::Memory(MemoryUsage::default()))
+            }
+            FaultStep::Mend(mended) => _ = self.cuts.extract_if(.., |cut| *cut == mended).next(),
         }
     }
 
@@ -305,11 +306,11 @@ impl World {
         tracing::info!("the storm is over");
         self.is_stormy = false;
         self.aimed.clear();
-        self.mix.weather.clear_up();
+        self.mix.conditions.clear_up();
         for server in 0..self.servers.len() {
             self.end_twin(server);
             if let Some(process) = &mut self.servers[server].process {
-                process.clock.set_pace(self.agenda.now(), Clock::TRUE_PACE);
+                process.clock.set_pace(self.event_queue.now(), Clock::TRUE_PACE);
             }
             self.start(server);
             self.resume(server);

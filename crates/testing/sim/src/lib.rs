@@ -11,22 +11,22 @@
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
-mod agenda;
-mod ambush;
 mod attacks;
-mod books;
-mod chronicle;
 mod claims;
 mod clients;
 mod clock;
 mod damage;
-mod dice;
 mod disk;
+mod event_queue;
 mod faults;
+mod ledger_checker;
 mod mix;
 mod network;
 mod operator;
+mod raft_checker;
 mod report;
+mod rng;
+mod rollback_fault;
 mod script;
 mod server;
 mod starvation;
@@ -36,4 +36,4 @@ mod world;
 mod zone_loss;
 
 pub use attacks::Attack;
-pub use report::{Report, Violation, run, run_all, run_attack};
+pub use report::{SimReport, Violation, run, run_all, run_attack};

@@ -5,7 +5,7 @@ use std::{ops::Range, process::ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
-use tollgate_sim::{Attack, Report, run, run_all, run_attack};
+use tollgate_sim::{Attack, SimReport, run, run_all, run_attack};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -75,7 +75,7 @@ fn main() -> anyhow::Result<ExitCode> {
     if args.reached {
         report.reached.iter().for_each(|(branch, count)| println!("{count:>12}  {branch}"));
     }
-    let Report { seeds, accepted, faults, violations, lost_majorities, simulated_s, .. } = report;
+    let SimReport { seeds, accepted, faults, violations, lost_majorities, simulated_s, .. } = report;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use tollgate_directory::Settings;
-use tollgate_lane::{LedgerTuning, ReplicaTuning, Tuning};
+use tollgate_lane::{LaneTuning, LedgerTuning, ReplicaTuning};
 
-use crate::{dice::Dice, faults::Fault, network::Weather, operator::Change};
+use crate::{faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng};
 
 #[derive(Debug)]
 pub struct Mix {
@@ -18,8 +18,8 @@ pub struct Mix {
     /// Each start of a node draws its number of lanes, up to this.
     pub most_lanes: usize,
     pub settings: Settings,
-    pub tuning: Tuning,
-    pub weather: Weather,
+    pub tuning: LaneTuning,
+    pub conditions: NetworkConditions,
     /// Events that arrive within this time of each other may share a poll.
     pub poll_lag: Duration,
     pub log_delay: Duration,
@@ -35,7 +35,7 @@ pub struct Mix {
     /// The longest that one fault lasts.
     pub outage: Duration,
     pub faults: Vec<Fault>,
-    pub changes: Vec<Change>,
+    pub changes: Vec<OperatorAction>,
     /// The share of faults that wait for some step of the protocol, and strike whoever takes it.
     pub aimed_share: f64,
     /// The directory has no majority from the end of the storm until every payment is decided.
@@ -45,62 +45,62 @@ pub struct Mix {
 }
 
 impl Mix {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let replication = dice.pick(&[3, 3, 3, 5]);
+    pub fn draw(rng: &mut SimRng) -> Self {
+        let replication = rng.pick(&[3, 3, 3, 5]);
         Self {
             replication,
-            founders: usize::from(replication) + dice.number(0..=3),
-            zones: dice.pick(&[1, replication.into()]),
-            most_lanes: dice.pick(&[1, 1, 2, 3]),
+            founders: usize::from(replication) + rng.number(0..=3),
+            zones: rng.pick(&[1, replication.into()]),
+            most_lanes: rng.pick(&[1, 1, 2, 3]),
             settings: Settings {
-                balancing: dice.chance(0.7),
-                split_coins: dice.pick(&[150, 400, 100_000]),
-                grace_s: dice.pick(&[2, 4, 8]),
-                moves_per_node: dice.pick(&[1, 2]),
-                replicas_per_node: Some(dice.pick(&[1, 2, 3])),
+                balancing: rng.chance(0.7),
+                split_coins: rng.pick(&[150, 400, 100_000]),
+                grace_s: rng.pick(&[2, 4, 8]),
+                moves_per_node: rng.pick(&[1, 2]),
+                replicas_per_node: Some(rng.pick(&[1, 2, 3])),
             },
-            tuning: draw_tuning(dice),
-            weather: Weather::draw(dice),
-            poll_lag: dice.millis(0.02..=2.0),
-            log_delay: dice.millis(0.1..=30.0),
-            bulk_delay: dice.millis(0.1..=30.0),
-            skew: dice.pick(&[0, 1, 3600]) * Duration::from_secs(1),
-            storm: dice.millis(8_000.0..=24_000.0),
-            episode_gap: dice.millis(40.0..=200.0),
-            fault_gap: dice.millis(400.0..=4_000.0),
-            change_gap: dice.millis(500.0..=4_000.0),
-            outage: dice.millis(500.0..=8_000.0),
-            faults: dice.menu(Fault::ALL),
-            changes: dice.menu(Change::ALL),
-            aimed_share: dice.pick(&[0.1, 0.5, 0.9]),
-            headless: dice.chance(0.25),
-            quitter_share: dice.pick(&[0.0, 0.1, 0.5]),
+            tuning: draw_tuning(rng),
+            conditions: NetworkConditions::draw(rng),
+            poll_lag: rng.millis(0.02..=2.0),
+            log_delay: rng.millis(0.1..=30.0),
+            bulk_delay: rng.millis(0.1..=30.0),
+            skew: rng.pick(&[0, 1, 3600]) * Duration::from_secs(1),
+            storm: rng.millis(8_000.0..=24_000.0),
+            episode_gap: rng.millis(40.0..=200.0),
+            fault_gap: rng.millis(400.0..=4_000.0),
+            change_gap: rng.millis(500.0..=4_000.0),
+            outage: rng.millis(500.0..=8_000.0),
+            faults: rng.menu(Fault::ALL),
+            changes: rng.menu(OperatorAction::ALL),
+            aimed_share: rng.pick(&[0.1, 0.5, 0.9]),
+            headless: rng.chance(0.25),
+            quitter_share: rng.pick(&[0.0, 0.1, 0.5]),
         }
     }
 }
 
-fn draw_tuning(dice: &mut Dice) -> Tuning {
+fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
     let replica = ReplicaTuning {
-        proposal_gap: dice.millis(0.1..=10.0),
-        max_uncommitted_entries: dice.pick(&[1, 4, 16]),
-        log_cache_bytes: dice.pick(&[0, 2_000, 1 << 20]),
-        min_checkpoint_log_bytes: dice.pick(&[1_000, 4_000, 16_000, 1 << 20]),
-        log_to_state_ratio: dice.pick(&[0.0, 0.5]),
-        piece_bytes: dice.pick(&[500, 2_000, 1 << 20]),
-        checkpoint_bytes_per_s: dice.pick(&[20_000, 1 << 20]),
-        snapshot_bytes_per_s: dice.pick(&[50_000, 1 << 20]),
+        proposal_gap: rng.millis(0.1..=10.0),
+        max_uncommitted_entries: rng.pick(&[1, 4, 16]),
+        log_cache_bytes: rng.pick(&[0, 2_000, 1 << 20]),
+        min_checkpoint_log_bytes: rng.pick(&[1_000, 4_000, 16_000, 1 << 20]),
+        log_to_state_ratio: rng.pick(&[0.0, 0.5]),
+        piece_bytes: rng.pick(&[500, 2_000, 1 << 20]),
+        checkpoint_bytes_per_s: rng.pick(&[20_000, 1 << 20]),
+        snapshot_bytes_per_s: rng.pick(&[50_000, 1 << 20]),
         ..ReplicaTuning::default()
     };
     let shipped = LedgerTuning::default();
     let ledger = LedgerTuning {
         // An impatient resolver races live validators, which a patient one seldom gets to do.
-        resolve_after: dice.pick(&[shipped.resolve_after, shipped.resolve_after, Duration::from_millis(250)]),
-        floor_interval: dice.millis(50.0..=10_000.0),
-        max_entry_bytes: dice.pick(&[300, 1 << 20, 1 << 20]),
-        max_queued_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
-        max_parked_bytes: dice.pick(&[4_000, 1 << 20, 1 << 20]),
-        remembered_spenders: dice.pick(&[1, 64]),
+        resolve_after: rng.pick(&[shipped.resolve_after, shipped.resolve_after, Duration::from_millis(250)]),
+        floor_interval: rng.millis(50.0..=10_000.0),
+        max_entry_bytes: rng.pick(&[300, 1 << 20, 1 << 20]),
+        max_queued_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),
+        max_parked_bytes: rng.pick(&[4_000, 1 << 20, 1 << 20]),
+        remembered_spenders: rng.pick(&[1, 64]),
         ..shipped
     };
-    Tuning { replica, ledger, ..Tuning::default() }
+    LaneTuning { replica, ledger, ..LaneTuning::default() }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tollgate_lane::Message;
+use tollgate_lane::LaneMessage;
 use tollgate_ledger::{Op, Write};
 use tollgate_mesh::Grid;
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::dice::Dice;
-use crate::server::Input;
+use crate::rng::SimRng;
+use crate::server::SimInput;
 use crate::world::{Event, World};
 
 /// The share of messages that go through their encoding. The rest are spared it for speed.
@@ -16,7 +16,7 @@ const ENCODED_SHARE: f64 = 0.03;
 
 /// What happens to messages while no fault is aimed at them.
 #[derive(Debug, Clone, Copy)]
-pub struct Weather {
+pub struct NetworkConditions {
     latency: Duration,
     /// Added at random, so that messages overtake each other.
     jitter: Duration,
@@ -27,22 +27,22 @@ pub struct Weather {
     relayed: bool,
 }
 
-impl Weather {
-    pub fn draw(dice: &mut Dice) -> Self {
+impl NetworkConditions {
+    pub fn draw(rng: &mut SimRng) -> Self {
         Self {
-            latency: dice.millis(0.05..=5.0),
-            jitter: dice.millis(0.01..=20.0),
-            lost_share: dice.pick(&[0.0, 0.0, 0.002, 0.02, 0.1]),
-            copied_share: dice.pick(&[0.0, 0.01, 0.1]),
-            late_share: dice.pick(&[0.0, 0.002, 0.02, 0.05]),
-            relayed: dice.chance(0.3),
+            latency: rng.millis(0.05..=5.0),
+            jitter: rng.millis(0.01..=20.0),
+            lost_share: rng.pick(&[0.0, 0.0, 0.002, 0.02, 0.1]),
+            copied_share: rng.pick(&[0.0, 0.01, 0.1]),
+            late_share: rng.pick(&[0.0, 0.002, 0.02, 0.05]),
+            relayed: rng.chance(0.3),
         }
     }
 
-    pub fn fair(dice: &mut Dice) -> Self {
-        let mut weather = Self { jitter: dice.millis(0.01..=1.0), relayed: false, ..Self::draw(dice) };
-        weather.clear_up();
-        weather
+    pub fn fair(rng: &mut SimRng) -> Self {
+        let mut conditions = Self { jitter: rng.millis(0.01..=1.0), relayed: false, ..Self::draw(rng) };
+        conditions.clear_up();
+        conditions
     }
 
     pub fn clear_up(&mut self) {
@@ -60,8 +60,8 @@ pub struct Cut {
 }
 
 impl Cut {
-    fn lies_in_the_way(&self, sender: NodeId, receiver: NodeId, message: &Message) -> bool {
-        let group = if let Message::Replica(message) = message { Some(message.group()) } else { None };
+    fn lies_in_the_way(&self, sender: NodeId, receiver: NodeId, message: &LaneMessage) -> bool {
+        let group = if let LaneMessage::Replica(message) = message { Some(message.group()) } else { None };
         self.from.contains(&sender)
             && self.to.contains(&receiver)
             && (self.only.is_none() || self.only == group)
@@ -80,18 +80,19 @@ pub struct Packet {
     to: NodeId,
     /// A relay that it has yet to pass.
     via: Option<NodeId>,
-    pub message: Message,
+    pub message: LaneMessage,
 }
 
 impl World {
-    pub fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
-        if self.dice.chance(ENCODED_SHARE) {
+    pub fn send(&mut self, from: NodeId, to: NodeId, mut message: LaneMessage) {
+        if self.rng.chance(ENCODED_SHARE) {
             let bytes = borsh::to_vec(&message).expect("writing to memory cannot fail");
-            let decoded: Message = borsh::from_slice(&bytes).expect("a message can be read back");
+            let decoded: LaneMessage = borsh::from_slice(&bytes).expect("a message can be read back");
             assert_eq!(borsh::to_vec(&decoded).ok(), Some(bytes), "a message changed on the wire");
             message = decoded;
         }
-        let via = if self.mix.weather.relayed && message.may_relay() { self.relay(from, to) } else { None };
+        let via =
+            if self.mix.conditions.relayed && message.may_relay() { self.relay(from, to) } else { None };
         self.transmit(from, Packet { from, to, via, message });
     }
 
@@ -102,24 +103,24 @@ impl World {
     }
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {
-        let (weather, receiver) = (self.mix.weather, packet.via.unwrap_or(packet.to));
+        let (conditions, receiver) = (self.mix.conditions, packet.via.unwrap_or(packet.to));
         let is_in_the_way = |cut: &Cut| cut.lies_in_the_way(sender, receiver, &packet.message);
         if let Some(tap) = self.tap.as_mut().filter(|tap| is_in_the_way(&tap.way)) {
             tap.copies.push(packet.clone());
         }
         let is_cut = self.cuts.iter().any(is_in_the_way);
-        if sender != receiver && (is_cut || self.dice.chance(weather.lost_share)) {
+        if sender != receiver && (is_cut || self.rng.chance(conditions.lost_share)) {
             return;
         }
         // A claim has ten seconds from the end of the storm, so it must have come by then. The rest may come later.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
-        let copy = self.dice.chance(weather.copied_share).then(|| (packet.clone(), 5.0));
+        let copy = self.rng.chance(conditions.copied_share).then(|| (packet.clone(), 5.0));
         for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
-            let delay = match self.dice.chance(lateness * weather.late_share) {
-                true => self.dice.millis(50.0..=12_000.0).min(latest),
-                false => weather.latency + self.dice.up_to(weather.jitter),
+            let delay = match self.rng.chance(lateness * conditions.late_share) {
+                true => self.rng.millis(50.0..=12_000.0).min(latest),
+                false => conditions.latency + self.rng.up_to(conditions.jitter),
             };
-            self.agenda.plan(delay, Event::Arrive(packet));
+            self.event_queue.plan(delay, Event::Arrive(packet));
         }
     }
 
@@ -137,13 +138,13 @@ impl World {
             }
             Some(_) => tollgate_probe::reached("network: lost with its relay"),
             None => self.reach(server, packet.from, |world| {
-                world.feed(server, packet.message.lane_key(), Input::Message(packet.from, packet.message));
+                world.feed(server, packet.message.lane_key(), SimInput::Message(packet.from, packet.message));
             }),
         }
     }
 }
 
-fn holds_claim(message: &Message) -> bool {
-    let Message::Requests { requests, .. } = message else { return false };
+fn holds_claim(message: &LaneMessage) -> bool {
+    let LaneMessage::Requests { requests, .. } = message else { return false };
     requests.iter().any(|request| matches!(request.op, Op::Write(Write::Claim { .. })))
 }

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use tollgate_directory::{Command, Outcome, Profile, Reply, Role};
+use tollgate_directory::{CommandOutcome, CommandReply, DirectoryCommand, NodeProfile, NodeRole};
 use tollgate_lane::Phase;
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Order, Step};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
-use crate::server::{Input, Server};
+use crate::server::{Server, SimInput};
 use crate::world::World;
 
 const MOST_SERVERS: usize = 9;
@@ -20,7 +20,7 @@ const INTERVENE_AFTER: Duration = Duration::from_secs(30);
 const UNHEEDED: u64 = 0;
 
 #[derive(Debug, Clone, Copy)]
-pub enum Change {
+pub enum OperatorAction {
     Move,
     Split,
     Lead,
@@ -33,7 +33,7 @@ pub enum Change {
     Vouch,
 }
 
-impl Change {
+impl OperatorAction {
     pub const ALL: &[Self] = &[
         Self::Move,
         Self::Split,
@@ -46,59 +46,59 @@ impl Change {
     ];
 }
 
-pub fn profile(number: usize, zone: String) -> Profile {
+pub fn profile(number: usize, zone: String) -> NodeProfile {
     let name = format!("server-{number}");
-    Profile {
+    NodeProfile {
         peer_address: format!("{name}:1"),
         api_address: format!("{name}:2"),
         name,
         zone,
-        role: Role::Both,
+        role: NodeRole::Both,
     }
 }
 
 impl World {
-    pub fn change(&mut self, change: Change) -> Option<()> {
-        let (node, id) = (self.dice.pick(&self.nodes()), self.any_group()?);
-        let group = &self.chronicle.groups[&id];
-        let member = self.dice.pick(&group.membership.members).id.node;
+    pub fn change(&mut self, change: OperatorAction) -> Option<()> {
+        let (node, id) = (self.rng.pick(&self.nodes()), self.any_group()?);
+        let group = &self.raft_checker.groups[&id];
+        let member = self.rng.pick(&group.membership.members).id.node;
         tracing::info!(?change, %node, group = %id, %member, "changing");
         match change {
-            Change::Move => self.order_move(id, member)?,
-            Change::Split => _ = self.order_split(id)?,
-            Change::Lead => self.order(id, Step::Lead(member)),
-            Change::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
-                self.order(id, Step::Drop(member));
+            OperatorAction::Move => self.order_move(id, member)?,
+            OperatorAction::Split => _ = self.order_split(id)?,
+            OperatorAction::Lead => self.order(id, ChangeKind::Lead(member)),
+            OperatorAction::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
+                self.order(id, ChangeKind::Drop(member));
             }
-            Change::Grow if self.servers.len() < MOST_SERVERS => {
-                let zone = self.dice.number(0..=self.mix.zones - 1);
+            OperatorAction::Grow if self.servers.len() < MOST_SERVERS => {
+                let zone = self.rng.number(0..=self.mix.zones - 1);
                 self.buy_server(zone.to_string());
             }
-            Change::Drain => self.command(UNHEEDED, Command::Drain(node)),
-            Change::Undrain => self.command(UNHEEDED, Command::Undrain(node)),
-            Change::Vouch => self.vouch_if_current(node),
-            Change::Drop | Change::Grow => {}
+            OperatorAction::Drain => self.command(UNHEEDED, DirectoryCommand::Drain(node)),
+            OperatorAction::Undrain => self.command(UNHEEDED, DirectoryCommand::Undrain(node)),
+            OperatorAction::Vouch => self.vouch_if_current(node),
+            OperatorAction::Drop | OperatorAction::Grow => {}
         }
         Some(())
     }
 
     pub fn order_move(&mut self, group: GroupId, from: NodeId) -> Option<()> {
         let mut outsiders = self.nodes();
-        outsiders.retain(|&node| self.chronicle.groups[&group].membership.on(node).is_none());
-        let to = self.dice.try_pick(&outsiders)?;
-        self.order(group, Step::Move { from: Some(from), to });
+        outsiders.retain(|&node| self.raft_checker.groups[&group].membership.on(node).is_none());
+        let to = self.rng.try_pick(&outsiders)?;
+        self.order(group, ChangeKind::Move { from: Some(from), to });
         Some(())
     }
 
     /// Returns the child that it would make.
     pub fn order_split(&mut self, group: GroupId) -> Option<GroupId> {
-        if group == GroupId::DIRECTORY || self.chronicle.groups.len() >= MOST_GROUPS {
+        if group == GroupId::DIRECTORY || self.raft_checker.groups.len() >= MOST_GROUPS {
             return None;
         }
-        let range = self.chronicle.groups[&group].range;
-        let anywhere = self.dice.number(range.first as usize..=range.last as usize) as u32;
-        let at = self.dice.pick(&[anywhere, anywhere & 0xffff_0000]);
-        self.order(group, Step::Split(at));
+        let range = self.raft_checker.groups[&group].range;
+        let anywhere = self.rng.number(range.first as usize..=range.last as usize) as u32;
+        let at = self.rng.pick(&[anywhere, anywhere & 0xffff_0000]);
+        self.order(group, ChangeKind::Split(at));
         Some(group.child(at))
     }
 
@@ -108,15 +108,15 @@ impl World {
 
     /// What needs doing every so often, in a storm or not.
     pub fn do_chores(&mut self) {
-        let intervenes = self.agenda.now() > self.mix.storm + INTERVENE_AFTER;
+        let intervenes = self.event_queue.now() > self.mix.storm + INTERVENE_AFTER;
         let deaths = self.servers.iter().filter(|server| server.destroyed.is_some()).count();
         for server in 0..self.servers.len() {
             match &self.servers[server] {
                 &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => {
-                    self.command(UNHEEDED, Command::Remove(node))
+                    self.command(UNHEEDED, DirectoryCommand::Remove(node))
                 }
-                &Server { node: Some(node), .. } if intervenes && self.dice.chance(0.1) => {
-                    self.command(UNHEEDED, Command::Undrain(node))
+                &Server { node: Some(node), .. } if intervenes && self.rng.chance(0.1) => {
+                    self.command(UNHEEDED, DirectoryCommand::Undrain(node))
                 }
                 Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
@@ -129,29 +129,29 @@ impl World {
         if let Some(server) = self.any_running().filter(|_| self.is_stormy) {
             self.back_up(server);
         }
-        if let Some(change) = self.missing_change().filter(|_| self.dice.chance(0.5)) {
+        if let Some(change) = self.missing_change().filter(|_| self.rng.chance(0.5)) {
             self.change(change);
         }
     }
 
     /// Every run is to have a split and a move.
-    pub fn missing_change(&self) -> Option<Change> {
+    pub fn missing_change(&self) -> Option<OperatorAction> {
         let is_cramped =
             self.servers.iter().filter(|it| it.destroyed.is_none()).count() == self.mix.replication.into();
         let wanted = [
-            (Change::Split, "split: applied"),
-            (if is_cramped { Change::Grow } else { Change::Move }, "move: a learner added"),
+            (OperatorAction::Split, "split: applied"),
+            (if is_cramped { OperatorAction::Grow } else { OperatorAction::Move }, "move: a learner added"),
         ];
         wanted.into_iter().find(|(_, mark)| !self.steps_taken.contains_key(mark)).map(|(change, _)| change)
     }
 
     fn join(&mut self, server: usize) {
-        let token = *self.joining.entry(server).or_insert_with(|| self.dice.bits());
-        self.command(token, Command::Join { profile: self.servers[server].profile.clone(), token });
+        let token = *self.joining.entry(server).or_insert_with(|| self.rng.bits());
+        self.command(token, DirectoryCommand::Join { profile: self.servers[server].profile.clone(), token });
     }
 
-    pub fn commanded(&mut self, tag: u64, outcome: Outcome) {
-        let Ok(Reply::Joined(welcome)) = outcome else { return };
+    pub fn commanded(&mut self, tag: u64, outcome: CommandOutcome) {
+        let Ok(CommandReply::Joined(welcome)) = outcome else { return };
         let Some((server, _)) = self.joining.extract_if(.., |_, token| *token == tag).next() else { return };
         reached("operator: a node joined");
         assert!(self.server_of(welcome.node).is_none(), "{} was given out twice", welcome.node);
@@ -172,7 +172,7 @@ impl World {
     fn vouch_if_current(&mut self, node: NodeId) {
         const FOR: Duration = Duration::from_secs(3);
         let Some(server) = self.server_of(node) else { return };
-        let (drive, is_current) = (self.servers[server].drive.clone(), self.chronicle.is_current(node));
+        let (drive, is_current) = (self.servers[server].drive.clone(), self.raft_checker.is_current(node));
         if is_current {
             // The runbook's last resort, taken only when it happens to be harmless.
             drive.borrow_mut().set_torn_write(false);
@@ -180,7 +180,7 @@ impl World {
         // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
         if is_current || drive.borrow().seems_current {
             tracing::info!(%node, "vouching");
-            self.feed_all(server, || Input::Vouch(FOR));
+            self.feed_all(server, || SimInput::Vouch(FOR));
         }
         if is_current {
             return;
@@ -188,24 +188,25 @@ impl World {
         // The same last resort, but the mark is put back, since other groups on the disk are still behind.
         let is_torn = drive.borrow().has_torn_write();
         drive.borrow_mut().set_torn_write(false);
-        for group in self.chronicle.groups_remembered_by(node) {
+        for group in self.raft_checker.groups_remembered_by(node) {
             tracing::info!(%node, %group, "vouching");
-            self.feed(server, group.lane_key(), Input::VouchForGroup(group, FOR));
+            self.feed(server, group.lane_key(), SimInput::VouchForGroup(group, FOR));
         }
         if is_torn {
             drive.borrow_mut().set_torn_write(true);
         }
     }
 
-    pub fn order(&mut self, group: GroupId, step: Step) {
-        let known = &self.chronicle.groups[&group];
-        let order = Order { group, range: known.range, version: known.membership.version, step };
-        (0..self.servers.len()).for_each(|server| self.feed(server, group.lane_key(), Input::Order(order)));
+    pub fn order(&mut self, group: GroupId, step: ChangeKind) {
+        let known = &self.raft_checker.groups[&group];
+        let order = GroupChange { group, range: known.range, version: known.membership.version, step };
+        (0..self.servers.len())
+            .for_each(|server| self.feed(server, group.lane_key(), SimInput::Order(order)));
     }
 
-    pub fn command(&mut self, tag: u64, command: Command) {
+    pub fn command(&mut self, tag: u64, command: DirectoryCommand) {
         if let Some(server) = self.any_running() {
-            self.feed(server, 0, Input::Command(tag, command));
+            self.feed(server, 0, SimInput::Command(tag, command));
         }
     }
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::{Attack, mix::Mix, world::World};
 
 #[derive(Debug, Default, PartialEq, Serialize)]
-pub struct Report {
+pub struct SimReport {
     pub seeds: u64,
     pub accepted: u64,
     pub faults: u64,
@@ -42,30 +42,34 @@ impl fmt::Display for Violation {
     }
 }
 
-pub fn run(seed: u64) -> Report {
+pub fn run(seed: u64) -> SimReport {
     judge(seed, World::new(seed, Mix::draw), World::play)
 }
 
 /// The seed draws only timings and sizes.
-pub fn run_attack(attack: Attack, seed: u64) -> Report {
-    judge(seed, World::new(seed, |dice| attack.mix(dice)), |world| attack.play(world))
+pub fn run_attack(attack: Attack, seed: u64) -> SimReport {
+    judge(seed, World::new(seed, |rng| attack.mix(rng)), |world| attack.play(world))
 }
 
-fn judge(seed: u64, mut world: World, play: impl FnOnce(&mut World)) -> Report {
+fn judge(seed: u64, mut world: World, play: impl FnOnce(&mut World)) -> SimReport {
     tollgate_probe::take_reached();
     let violation = catch_unwind(AssertUnwindSafe(|| play(&mut world))).err().map(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        Violation { seed, at_ms: world.agenda.now().as_millis(), what: text.unwrap_or("a panic").to_owned() }
+        Violation {
+            seed,
+            at_ms: world.event_queue.now().as_millis(),
+            what: text.unwrap_or("a panic").to_owned(),
+        }
     });
-    Report {
+    SimReport {
         seeds: 1,
-        accepted: world.books.accepted().len() as u64,
+        accepted: world.ledger_checker.accepted().len() as u64,
         faults: world.faults,
         violations: violation.iter().len(),
         lost_majorities: world.was_excused.into(),
         lost_majority_seeds: world.was_excused.then_some(seed).into_iter().collect(),
         events: world.events,
-        simulated_s: world.agenda.now().as_secs(),
+        simulated_s: world.event_queue.now().as_secs(),
         fingerprint: world.fingerprint.finalize(),
         reached: world.steps_taken,
         failures: violation.into_iter().collect(),
@@ -73,18 +77,22 @@ fn judge(seed: u64, mut world: World, play: impl FnOnce(&mut World)) -> Report {
 }
 
 /// Runs seeds on all cores, lowest first, and starts no more once `most_violations` have failed.
-pub fn run_all(seeds: Range<u64>, most_violations: usize, run: impl Fn(u64) -> Report + Sync) -> Report {
+pub fn run_all(
+    seeds: Range<u64>,
+    most_violations: usize,
+    run: impl Fn(u64) -> SimReport + Sync,
+) -> SimReport {
     let violations = AtomicUsize::new(0);
     let seeds = seeds.take_while(|_| violations.load(Ordering::Relaxed) < most_violations);
     let reports = seeds.par_bridge().map(&run).inspect(|report| {
         violations.fetch_add(report.violations, Ordering::Relaxed);
     });
-    let mut total = reports.reduce(Report::default, Report::merge);
+    let mut total = reports.reduce(SimReport::default, SimReport::merge);
     total.failures.sort_by_key(|failure| failure.seed);
     total
 }
 
-impl Report {
+impl SimReport {
     fn merge(mut self, other: Self) -> Self {
         self.seeds += other.seeds;
         self.accepted += other.accepted;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tollgate_lane::{Audit, Phase, ReplicaStats};
-use tollgate_multiraft::Status;
-use tollgate_payment::{Kind, PaymentId};
+use tollgate_lane::{Phase, ReplicaStats, ShardAudit};
+use tollgate_multiraft::ReplicaStatus;
+use tollgate_payment::{PaymentId, PaymentKind};
 use tollgate_topology::{GroupId, Membership, NodeId};
 
 use crate::server::Server;
@@ -45,7 +45,7 @@ impl World {
         self.wait_for_claims_to_end()?;
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
-        let plan = self.workload.spend_everything(&self.books);
+        let plan = self.workload.spend_everything(&self.ledger_checker);
         self.engage(plan);
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
@@ -68,21 +68,21 @@ impl World {
         let exists = |node| self.server_of(node).is_some();
         let is_lost = |members: &Membership| {
             !members.nodes().all(exists)
-                && !members.has_quorum(|node| exists(node) && self.chronicle.is_current(node))
+                && !members.has_quorum(|node| exists(node) && self.raft_checker.is_current(node))
         };
-        let group = &self.chronicle.groups[&id];
+        let group = &self.raft_checker.groups[&id];
         let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
         let is_known = routes.any(|route| route.group == id && route.membership == group.membership);
         is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
     }
 
     fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) -> Option<()> {
-        let deadline = self.agenda.now() + limit;
+        let deadline = self.event_queue.now() + limit;
         while let Err(unmet) = condition(self) {
-            if self.agenda.now() >= deadline {
+            if self.event_queue.now() >= deadline {
                 return self.give_up(&format!("after {limit:?} without faults, {unmet}"));
             }
-            self.run_until(self.agenda.now() + LOOK_EVERY);
+            self.run_until(self.event_queue.now() + LOOK_EVERY);
         }
         Some(())
     }
@@ -90,7 +90,7 @@ impl World {
     /// # Panics
     /// Unless no progress is promised.
     pub fn give_up(&self, violation: &str) -> Option<()> {
-        let mut groups = self.chronicle.groups.iter();
+        let mut groups = self.raft_checker.groups.iter();
         let Some((id, group)) = groups.find(|(id, _)| self.has_lost_its_majority(**id)) else {
             self.fail(violation);
         };
@@ -115,13 +115,13 @@ impl World {
             self.servers.iter().flat_map(Server::lanes).map(|lane| lane.view()).max_by_key(|it| it.version);
         for node in view.iter().flat_map(|view| &view.nodes) {
             let exists = self.server_of(node.id).is_some();
-            tracing::info!(node = %node.id, zone = node.profile.zone, standing = ?node.standing, exists);
+            tracing::info!(node = %node.id, zone = node.profile.zone, lifecycle = ?node.lifecycle, exists);
         }
-        for (id, group) in &self.chronicle.groups {
+        for (id, group) in &self.raft_checker.groups {
             tracing::info!(group = %id, members = ?group.membership, forgetful = ?group.forgetful);
         }
         for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
-            let Status { group, route, phase, applied, .. } = status;
+            let ReplicaStatus { group, route, phase, applied, .. } = status;
             let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
             tracing::info!(%group, %node, ?phase, applied, claims, ?route);
         }
@@ -141,7 +141,7 @@ impl World {
             return Err(format!("there has been no {change:?}"));
         }
         let replicas: Vec<_> = self.replicas().collect();
-        for (id, group) in &self.chronicle.groups {
+        for (id, group) in &self.raft_checker.groups {
             let here = || replicas.iter().filter(|(_, it)| it.status.group == *id);
             let is_current = |node| {
                 here().any(|(on, ReplicaStats { status, .. })| {
@@ -177,19 +177,22 @@ impl World {
 
     /// Replicas agree, and between them the shards hold just what the books say.
     fn audit(&self) {
-        let mut shards: Vec<Audit> = Vec::new();
-        for &id in self.chronicle.groups.keys() {
+        let mut shards: Vec<ShardAudit> = Vec::new();
+        for &id in self.raft_checker.groups.keys() {
             let lanes = self.servers.iter().flat_map(|server| server.lanes());
-            let audits: Vec<Audit> = lanes.filter_map(|lane| Some(lane.inspection(id)?.audit)).collect();
+            let audits: Vec<ShardAudit> = lanes.filter_map(|lane| Some(lane.inspection(id)?.audit)).collect();
             assert!(audits.iter().all(|audit| *audit == audits[0]), "replicas of {id} disagree: {audits:?}");
             shards.extend(audits.first());
         }
-        let total = |figure: fn(&Audit) -> u128| shards.iter().map(figure).sum::<u128>();
+        let total = |figure: fn(&ShardAudit) -> u128| shards.iter().map(figure).sum::<u128>();
         assert_eq!(total(|it| u128::from(it.range.last - it.range.first) + 1), 1 << 32, "ranges do not meet");
 
-        let unspent =
-            self.books.coins().filter(|(_, spent)| !spent).map(|(coin, _)| u128::from(coin.amount.get()));
-        let mints = self.books.accepted().filter(|payment| payment.kind() == Kind::Mint);
+        let unspent = self
+            .ledger_checker
+            .coins()
+            .filter(|(_, spent)| !spent)
+            .map(|(coin, _)| u128::from(coin.amount.get()));
+        let mints = self.ledger_checker.accepted().filter(|payment| payment.kind() == PaymentKind::Mint);
         assert_eq!(total(|it| it.minted), mints.map(|mint| u128::from(mint.output_sum())).sum(), "minted");
         assert_eq!(total(|it| it.unspent), unspent.sum(), "unspent, by the shards and by the books");
         assert_eq!(total(|it| it.unspent), total(|it| it.minted) - total(|it| it.redeemed), "the sums");

@@ -2,16 +2,16 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use tollgate_directory::{Command, Memory, Origin, Profile, View};
-use tollgate_lane::{Config, Lane, Message, Output};
+use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeProfile, Origin, View};
+use tollgate_lane::{Lane, LaneConfig, LaneMessage, LaneOutput};
 use tollgate_ledger::{Op, Write};
-use tollgate_multiraft::disk::Done;
-use tollgate_payment::{Payment, Question};
-use tollgate_topology::{ClientId, GroupId, Incarnation, NodeId, Order};
+use tollgate_multiraft::disk::DiskDone;
+use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::{ClientId, GroupChange, GroupId, Incarnation, NodeId};
 
-use crate::agenda::Time;
 use crate::clock::Clock;
-use crate::disk::{Drive, Image, LaneDisk, Queue, Sighting};
+use crate::disk::{DiskImage, DiskObservation, DiskQueue, Drive, SimDisk};
+use crate::event_queue::Time;
 use crate::twins::Twin;
 use crate::world::{Event, World};
 
@@ -20,7 +20,7 @@ const EPOCH_TO_START: Duration = Duration::from_secs(1_800_000_000);
 const RELAY_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Server {
-    pub profile: Profile,
+    pub profile: NodeProfile,
     /// `None` while its disk is empty and it has yet to join.
     pub node: Option<NodeId>,
     /// The node that it was, if it is gone for good.
@@ -28,7 +28,7 @@ pub struct Server {
     pub drive: Rc<RefCell<Drive>>,
     /// The view that it last saved.
     pub view: View,
-    pub backups: Vec<(Image, View)>,
+    pub backups: Vec<(DiskImage, View)>,
     pub process: Option<Process>,
     /// An earlier process of the same node, on another machine.
     pub twin: Option<Twin>,
@@ -39,13 +39,13 @@ pub struct Server {
 pub struct Process {
     pub incarnation: Incarnation,
     pub clock: Clock,
-    pub threads: Vec<Thread>,
+    pub threads: Vec<SimLane>,
     /// While it is paused, what has arrived for each lane.
-    pub backlog: Option<Vec<(u8, Input)>>,
+    pub backlog: Option<Vec<(u8, SimInput)>>,
 }
 
-pub struct Thread {
-    pub lane: Lane<LaneDisk>,
+pub struct SimLane {
+    pub lane: Lane<SimDisk>,
     /// The polls on the agenda, latest first.
     polls: Vec<Time>,
     /// When each of its disk queues will have finished what it holds.
@@ -54,29 +54,29 @@ pub struct Thread {
 
 /// A lane of one start of a node.
 #[derive(Debug, Clone, Copy)]
-pub struct Place {
+pub struct LaneAddress {
     pub server: usize,
     pub incarnation: Incarnation,
     lane: usize,
 }
 
 #[derive(Debug)]
-pub enum Input {
-    Message(NodeId, Message),
-    Disk(Done),
-    Question(u64, Question<Payment>),
-    Command(u64, Command),
-    Order(Order),
+pub enum SimInput {
+    Message(NodeId, LaneMessage),
+    Disk(DiskDone),
+    Question(u64, ClientRequest<Payment>),
+    Command(u64, DirectoryCommand),
+    Order(GroupChange),
     Vouch(Duration),
     VouchForGroup(GroupId, Duration),
-    Memory(Memory),
+    Memory(MemoryUsage),
     HandOver,
     /// It is time to look at the clock.
     Nudge,
 }
 
 impl Server {
-    pub fn new(profile: Profile, node: Option<NodeId>, view: View) -> Self {
+    pub fn new(profile: NodeProfile, node: Option<NodeId>, view: View) -> Self {
         let (drive, backups) = Default::default();
         Self {
             profile,
@@ -95,7 +95,7 @@ impl Server {
         self.process.as_ref().is_some_and(|process| process.backlog.is_none())
     }
 
-    pub fn lanes(&self) -> impl Iterator<Item = &Lane<LaneDisk>> {
+    pub fn lanes(&self) -> impl Iterator<Item = &Lane<SimDisk>> {
         self.process.iter().flat_map(|process| &process.threads).map(|thread| &thread.lane)
     }
 }
@@ -107,7 +107,7 @@ impl World {
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
         self.server_of(node).map(|server| &self.servers[server]).is_some_and(|server| {
-            server.process.is_some() || self.agenda.now() < server.stopped_at + RELAY_PATIENCE
+            server.process.is_some() || self.event_queue.now() < server.stopped_at + RELAY_PATIENCE
         })
     }
 
@@ -116,17 +116,17 @@ impl World {
         let Server { node: Some(node), process: None, drive, view, .. } = &self.servers[server] else {
             return;
         };
-        let (incarnation, lanes) = (Incarnation(self.dice.bits()), self.dice.number(1..=self.mix.most_lanes));
+        let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.most_lanes));
         tracing::info!(%node, lanes, "starting");
-        let clock = Clock::start(self.agenda.now());
-        let wall_clock = EPOCH_TO_START + self.agenda.now() + self.dice.up_to(2 * self.mix.skew);
+        let clock = Clock::start(self.event_queue.now());
+        let wall_clock = EPOCH_TO_START + self.event_queue.now() + self.rng.up_to(2 * self.mix.skew);
         let thread = |lane: usize| {
             let origin = Origin { node: *node, incarnation, lane: lane as u8, lanes: lanes as u8 };
             let config =
-                Config { origin, seed: self.dice.bits(), wall_clock, tuning: self.mix.tuning.clone() };
-            let disk = LaneDisk { drive: drive.clone(), lane, lanes };
-            let lane = Lane::start(config, view, &self.genesis, disk, clock.read(self.agenda.now()));
-            Thread {
+                LaneConfig { origin, seed: self.rng.bits(), wall_clock, tuning: self.mix.tuning.clone() };
+            let disk = SimDisk { drive: drive.clone(), lane, lanes };
+            let lane = Lane::start(config, view, &self.genesis, disk, clock.read(self.event_queue.now()));
+            SimLane {
                 lane: lane.expect("the disk is sound"),
                 polls: Vec::new(),
                 disk_busy_until: [Time::ZERO; 2],
@@ -135,7 +135,7 @@ impl World {
         let threads = (0..lanes).map(thread).collect();
         self.servers[server].process = Some(Process { incarnation, clock, threads, backlog: None });
         self.watch_disk(server);
-        self.feed_all(server, || Input::Nudge);
+        self.feed_all(server, || SimInput::Nudge);
     }
 
     /// Cuts the power.
@@ -143,11 +143,11 @@ impl World {
         let machine = &mut self.servers[server];
         let Some(process) = machine.process.take() else { return };
         tracing::info!(node = ?machine.node, "crashing");
-        if self.dice.chance(0.7) {
+        if self.rng.chance(0.7) {
             machine.view = process.threads[0].lane.view().clone();
         }
-        machine.stopped_at = self.agenda.now();
-        machine.drive.borrow_mut().crash(&mut self.dice);
+        machine.stopped_at = self.event_queue.now();
+        machine.drive.borrow_mut().crash(&mut self.rng);
         self.watch_disk(server);
         self.hang_up(server);
     }
@@ -155,15 +155,15 @@ impl World {
     pub fn resume(&mut self, server: usize) {
         let backlog = self.servers[server].process.as_mut().and_then(|process| process.backlog.take());
         backlog.into_iter().flatten().for_each(|(lane_key, input)| self.feed(server, lane_key, input));
-        self.feed_all(server, || Input::Nudge);
+        self.feed_all(server, || SimInput::Nudge);
     }
 
-    pub fn feed_all(&mut self, server: usize, input: impl Fn() -> Input) {
+    pub fn feed_all(&mut self, server: usize, input: impl Fn() -> SimInput) {
         (0..self.servers[server].lanes().count()).for_each(|lane| self.feed(server, lane as u8, input()));
     }
 
     /// Hands an input to a lane, if its node runs.
-    pub fn feed(&mut self, server: usize, lane_key: u8, input: Input) {
+    pub fn feed(&mut self, server: usize, lane_key: u8, input: SimInput) {
         let Server { process: Some(process), node: Some(node), .. } = &mut self.servers[server] else {
             return;
         };
@@ -173,57 +173,59 @@ impl World {
         let _span = tracing::info_span!("at", %node).entered();
         tracing::trace!(?input);
         let (now, number) =
-            (process.clock.read(self.agenda.now()), usize::from(lane_key) % process.threads.len());
+            (process.clock.read(self.event_queue.now()), usize::from(lane_key) % process.threads.len());
         let lane = &mut process.threads[number].lane;
         match input {
-            Input::Message(from, message) => lane.receive(now, from, message),
-            Input::Disk(done) => lane.disk_done(now, done),
-            Input::Question(tag, question) => lane.ask(now, tag, ClientId(tag as u32 % 3), question),
-            Input::Command(tag, command) => lane.command(now, tag, command),
-            Input::Order(order) => lane.order(now, order),
-            Input::Vouch(duration) => lane.vouch(now, duration),
-            Input::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
-            Input::Memory(memory) => lane.set_memory(memory),
-            Input::HandOver => lane.hand_over(),
-            Input::Nudge => {}
+            SimInput::Message(from, message) => lane.receive(now, from, message),
+            SimInput::Disk(done) => lane.disk_done(now, done),
+            SimInput::Question(tag, client_request) => {
+                lane.ask(now, tag, ClientId(tag as u32 % 3), client_request)
+            }
+            SimInput::Command(tag, command) => lane.command(now, tag, command),
+            SimInput::Order(order) => lane.order(now, order),
+            SimInput::Vouch(duration) => lane.vouch(now, duration),
+            SimInput::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
+            SimInput::Memory(memory) => lane.set_memory(memory),
+            SimInput::HandOver => lane.hand_over(),
+            SimInput::Nudge => {}
         }
         let (place, lag) =
-            (Place { server, incarnation: process.incarnation, lane: number }, self.mix.poll_lag);
-        let lag = self.dice.up_to(lag);
+            (LaneAddress { server, incarnation: process.incarnation, lane: number }, self.mix.poll_lag);
+        let lag = self.rng.up_to(lag);
         self.poll_within(place, lag);
         self.watch_disk(server);
     }
 
-    fn process_at(servers: &mut [Server], place: Place) -> Option<&mut Process> {
+    fn process_at(servers: &mut [Server], place: LaneAddress) -> Option<&mut Process> {
         servers[place.server].process.as_mut().filter(|process| process.incarnation == place.incarnation)
     }
 
-    fn poll_within(&mut self, place: Place, delay: Duration) {
+    fn poll_within(&mut self, place: LaneAddress, delay: Duration) {
         let Some(process) = Self::process_at(&mut self.servers, place) else { return };
-        let (polls, due) = (&mut process.threads[place.lane].polls, self.agenda.now() + delay);
+        let (polls, due) = (&mut process.threads[place.lane].polls, self.event_queue.now() + delay);
         if polls.last().is_none_or(|&next| due < next) {
             polls.push(due);
-            self.agenda.plan(delay, Event::Poll(place));
+            self.event_queue.plan(delay, Event::Poll(place));
         }
     }
 
-    pub fn poll(&mut self, place: Place) {
-        let (time, node) = (self.agenda.now(), self.servers[place.server].node);
+    pub fn poll(&mut self, place: LaneAddress) {
+        let (time, node) = (self.event_queue.now(), self.servers[place.server].node);
         let is_twins_turn = self.is_twins_turn;
         let (Some(process), Some(node)) = (Self::process_at(&mut self.servers, place), node) else { return };
-        let Thread { lane, polls, .. } = &mut process.threads[place.lane];
+        let SimLane { lane, polls, .. } = &mut process.threads[place.lane];
         polls.pop();
         if process.backlog.is_some() {
             return;
         }
         let _span = tracing::info_span!("at", %node).entered();
-        let mut output = Output::default();
+        let mut output = LaneOutput::default();
         lane.poll(process.clock.read(time), &mut output);
         let rest = process.clock.until(time, lane.deadline()).max(self.mix.poll_lag);
         if output.superseded.is_some() {
             return self.step_aside(place.server);
         }
-        self.chronicle.watch(node, lane);
+        self.raft_checker.watch(node, lane);
         self.poll_within(place, rest);
         self.watch_disk(place.server);
 
@@ -232,7 +234,7 @@ impl World {
             self.send(node, to, message);
         }
         // A twin's clients gave up when it hung.
-        for (tag, answer) in output.answers.extract_if(.., |_| !is_twins_turn) {
+        for (tag, answer) in output.responses.extract_if(.., |_| !is_twins_turn) {
             self.steps.push("answer a client");
             self.answered(tag, answer);
         }
@@ -243,42 +245,45 @@ impl World {
         }
     }
 
-    pub fn work_disk(&mut self, place: Place, queue: Queue) {
+    pub fn work_disk(&mut self, place: LaneAddress, queue: DiskQueue) {
         if Self::process_at(&mut self.servers, place).is_none() {
             return;
         }
         let done = self.servers[place.server].drive.borrow_mut().work(place.lane, queue);
         self.watch_disk(place.server);
-        done.into_iter().for_each(|done| self.feed(place.server, place.lane as u8, Input::Disk(done)));
+        done.into_iter().for_each(|done| self.feed(place.server, place.lane as u8, SimInput::Disk(done)));
     }
 
     fn watch_disk(&mut self, server: usize) {
         let Server { drive, process, node, .. } = &mut self.servers[server];
         for sighting in drive.borrow_mut().sightings.drain(..) {
             match (sighting, &mut *process) {
-                (Sighting::Submitted { lane, queue, job }, Some(process)) => {
-                    let longest = if queue == Queue::Log { self.mix.log_delay } else { self.mix.bulk_delay };
+                (DiskObservation::Submitted { lane, queue, job }, Some(process)) => {
+                    let longest =
+                        if queue == DiskQueue::Log { self.mix.log_delay } else { self.mix.bulk_delay };
                     let (now, until) =
-                        (self.agenda.now(), &mut process.threads[lane].disk_busy_until[queue as usize]);
-                    *until = (*until).max(now + self.dice.up_to(longest));
-                    let place = Place { server, incarnation: process.incarnation, lane };
-                    self.agenda.plan(*until - now, Event::WorkDisk(place, queue));
+                        (self.event_queue.now(), &mut process.threads[lane].disk_busy_until[queue as usize]);
+                    *until = (*until).max(now + self.rng.up_to(longest));
+                    let place = LaneAddress { server, incarnation: process.incarnation, lane };
+                    self.event_queue.plan(*until - now, Event::WorkDisk(place, queue));
                     self.steps.push(job);
                 }
-                (Sighting::Submitted { .. }, None) => {}
-                (Sighting::Synced(group, position), _) => {
-                    self.chronicle.synced(node.expect("only members write"), group, position);
+                (DiskObservation::Submitted { .. }, None) => {}
+                (DiskObservation::Synced(group, position), _) => {
+                    self.raft_checker.synced(node.expect("only members write"), group, position);
                 }
-                (Sighting::Recorded(payment, record), _) => self.books.record(payment, record),
+                (DiskObservation::Recorded(payment, record), _) => {
+                    self.ledger_checker.record(payment, record)
+                }
             }
         }
     }
 }
 
 /// The step of a payment that sending this message is.
-fn step_of(message: &Message) -> Option<&'static str> {
+fn step_of(message: &LaneMessage) -> Option<&'static str> {
     match message {
-        Message::Requests { requests, .. } => Some(match requests.first()?.op {
+        LaneMessage::Requests { requests, .. } => Some(match requests.first()?.op {
             Op::Write(Write::Claim { .. }) => "send a claim",
             Op::Write(Write::Commit { .. }) => "send a commit",
             Op::Write(Write::Abort { .. }) => "send an abort",
@@ -287,7 +292,7 @@ fn step_of(message: &Message) -> Option<&'static str> {
             Op::DryRun(_) => "send a dry run",
             Op::Read(_) => "send a read",
         }),
-        Message::Replies { .. } => Some("reply to a validator"),
+        LaneMessage::Replies { .. } => Some("reply to a validator"),
         _ => None,
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tollgate_payment::{Input, Payment, Question};
+use tollgate_payment::{ClientRequest, Input, Payment};
 
 use crate::workload::Contest;
 use crate::world::World;
@@ -20,26 +20,27 @@ impl World {
     pub fn contest_coins(&mut self) {
         // Nobody asks again unless this script does.
         self.clients.hushed = true;
-        let (spent, unspent): (Vec<_>, Vec<_>) = self.books.coins().partition(|(_, is_spent)| *is_spent);
+        let (spent, unspent): (Vec<_>, Vec<_>) =
+            self.ledger_checker.coins().partition(|(_, is_spent)| *is_spent);
         let [spent, unspent]: [Vec<Input>; 2] =
             [spent, unspent].map(|coins| coins.into_iter().map(|(coin, _)| coin).collect());
         let Some(Contest { coins, doomed, valid }) = self.workload.contest_for(unspent, &spent) else {
             return;
         };
 
-        let (gap, is_eager) = (self.dice.millis(5.0..=300.0), self.dice.chance(0.3));
-        let owner_starts = self.agenda.now() + self.dice.millis(50.0..=2_500.0);
+        let (gap, is_eager) = (self.rng.millis(5.0..=300.0), self.rng.chance(0.3));
+        let owner_starts = self.event_queue.now() + self.rng.millis(50.0..=2_500.0);
         let (told_no_majority, mut next_try, mut calls) =
             (self.clients.told_no_majority, owner_starts, Vec::new());
-        while !self.books.was_spent(coins[0].coin, self.books.moment()) {
-            let now = self.agenda.now();
+        while !self.ledger_checker.was_spent(coins[0].coin, self.ledger_checker.moment()) {
+            let now = self.event_queue.now();
             if now >= owner_starts + DECIDED_WITHIN {
                 self.fail(&format!(
                     "doomed rivals kept {} from its owner for {DECIDED_WITHIN:?}",
                     coins[0].coin
                 ));
             }
-            let rival = self.dice.try_pick(&doomed).expect("there is at least one");
+            let rival = self.rng.try_pick(&doomed).expect("there is at least one");
             self.submit_anywhere(rival);
             if !is_eager && calls.iter().any(|call| self.clients.calls.contains_key(call)) {
                 next_try = now + POLITE_DELAY;
@@ -49,7 +50,7 @@ impl World {
             self.run_until(now + gap);
         }
         while !self.clients.calls.is_empty() {
-            self.run_until(self.agenda.now() + POLITE_DELAY);
+            self.run_until(self.event_queue.now() + POLITE_DELAY);
         }
         assert_eq!(
             self.clients.told_no_majority, told_no_majority,
@@ -60,6 +61,6 @@ impl World {
 
     fn submit_anywhere(&mut self, payment: Payment) -> u64 {
         let server = self.any_running().expect("the cluster is healthy");
-        self.call(server, Question::Submit(payment))
+        self.call(server, ClientRequest::Submit(payment))
     }
 }

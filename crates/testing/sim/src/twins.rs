@@ -9,8 +9,8 @@ use tollgate_probe::reached;
 use tollgate_topology::NodeId;
 
 use crate::disk::Drive;
-use crate::faults::Sequel;
-use crate::server::{Place, Process};
+use crate::faults::FaultStep;
+use crate::server::{LaneAddress, Process};
 use crate::world::World;
 
 pub struct Twin {
@@ -23,34 +23,34 @@ pub struct Twin {
 impl World {
     pub fn replace_by_stand_in(&mut self, server: usize, outage: Duration) {
         let node = self.servers[server].node.expect("it runs");
-        if self.servers[server].twin.is_some() || !self.chronicle.try_to_forget(node) {
+        if self.servers[server].twin.is_some() || !self.raft_checker.try_to_forget(node) {
             return;
         }
-        let backup = self.dice.number(0..=self.servers[server].backups.len() - 1);
-        let delay = self.dice.millis(1.0..=500.0);
+        let backup = self.rng.number(0..=self.servers[server].backups.len() - 1);
+        let delay = self.rng.millis(1.0..=500.0);
         let machine = &mut self.servers[server];
         let (mut process, drive) = (machine.process.take().expect("it runs"), mem::take(&mut machine.drive));
         process.backlog.get_or_insert_default();
         machine.twin = Some(Twin { process: Some(process), drive, hears: Vec::new() });
         self.hang_up(server);
         self.roll_back(server, backup, delay);
-        self.later(delay + outage, Sequel::WakeTwin(server));
+        self.later(delay + outage, FaultStep::WakeTwin(server));
     }
 
     /// Whichever of the two goes on will lack what the other promised, so the groups must be able to bear that.
     pub fn wake_twin(&mut self, server: usize) -> Option<()> {
         let node = self.servers[server].node?;
         self.servers[server].twin.as_ref()?;
-        if !self.chronicle.try_to_forget(node) {
+        if !self.raft_checker.try_to_forget(node) {
             self.end_twin(server);
             return None;
         }
         reached("twin: woken");
-        self.chronicle.twinned.insert(node);
-        let share = self.dice.pick(&[0.5, 1.0]);
-        let hears = self.nodes().into_iter().filter(|&it| it != node && self.dice.chance(share)).collect();
+        self.raft_checker.twinned.insert(node);
+        let share = self.rng.pick(&[0.5, 1.0]);
+        let hears = self.nodes().into_iter().filter(|&it| it != node && self.rng.chance(share)).collect();
         self.servers[server].twin.as_mut()?.hears = hears;
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             let outage = self.outage();
             self.crash_for(server, outage);
         }
@@ -61,15 +61,15 @@ impl World {
     pub fn end_twin(&mut self, server: usize) {
         let machine = &mut self.servers[server];
         if let (Some(_), Some(node)) = (machine.twin.take(), machine.node) {
-            self.chronicle.twinned.remove(&node);
+            self.raft_checker.twinned.remove(&node);
         }
     }
 
     /// A group that has just added the node has not agreed to bear its forgetting.
     pub fn end_twins_of_new_members(&mut self) {
-        for node in self.chronicle.twinned.clone() {
+        for node in self.raft_checker.twinned.clone() {
             if let Some(server) =
-                self.server_of(node).filter(|_| !self.chronicle.may_have_forgotten_all(node))
+                self.server_of(node).filter(|_| !self.raft_checker.may_have_forgotten_all(node))
             {
                 self.end_twin(server);
             }
@@ -95,7 +95,7 @@ impl World {
     }
 
     /// Lets something happen to the process that `place` is part of.
-    pub fn at(&mut self, place: Place, event: impl FnOnce(&mut Self)) {
+    pub fn at(&mut self, place: LaneAddress, event: impl FnOnce(&mut Self)) {
         let twin = self.servers[place.server].twin.as_ref().and_then(|twin| twin.process.as_ref());
         match twin.is_some_and(|process| process.incarnation == place.incarnation) {
             true => self.as_twin(place.server, event),

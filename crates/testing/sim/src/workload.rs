@@ -2,32 +2,34 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey, Question};
+use tollgate_payment::{
+    Amount, ClientRequest, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey,
+};
 
-use crate::{books::Books, dice::Dice};
+use crate::{ledger_checker::LedgerChecker, rng::SimRng};
 
 /// A question, and how long from now a client will ask it.
-pub type Planned = (Duration, Question<Payment>);
+pub type Planned = (Duration, ClientRequest<Payment>);
 
 /// Each makes the questions of one episode, unless the purse is too empty for it.
-type Episode = fn(&mut Workload) -> Option<Vec<Planned>>;
+type Episode = fn(&mut SimWorkload) -> Option<Vec<Planned>>;
 
 const EPISODES: &[Episode] = &[
-    Workload::pay,
-    Workload::pay,
-    Workload::pay_at_several_validators,
-    Workload::mint,
-    Workload::redeem,
-    Workload::rivals,
-    Workload::ring,
-    Workload::chain,
-    Workload::orphan,
-    Workload::misstate,
-    Workload::resend_eagerly,
-    Workload::doomed_rivals,
-    Workload::replay,
-    Workload::spend_again,
-    Workload::look_up,
+    SimWorkload::pay,
+    SimWorkload::pay,
+    SimWorkload::pay_at_several_validators,
+    SimWorkload::mint,
+    SimWorkload::redeem,
+    SimWorkload::rivals,
+    SimWorkload::ring,
+    SimWorkload::chain,
+    SimWorkload::orphan,
+    SimWorkload::misstate,
+    SimWorkload::resend_eagerly,
+    SimWorkload::doomed_rivals,
+    SimWorkload::replay,
+    SimWorkload::spend_again,
+    SimWorkload::look_up,
 ];
 
 /// Payments that all want the same coins.
@@ -39,8 +41,8 @@ pub struct Contest {
     pub valid: Vec<Payment>,
 }
 
-pub struct Workload {
-    dice: Dice,
+pub struct SimWorkload {
+    rng: SimRng,
     menu: Vec<Episode>,
     scatter_share: f64,
     /// Outputs of acknowledged payments, which no episode has used yet.
@@ -49,14 +51,14 @@ pub struct Workload {
     acknowledged: BTreeSet<PaymentId>,
 }
 
-impl Workload {
-    pub fn new(mut dice: Dice) -> Self {
-        let (menu, scatter_share) = (dice.menu(EPISODES), dice.pick(&[0.1, 0.5, 0.9]));
-        Self { dice, menu, scatter_share, purse: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
+impl SimWorkload {
+    pub fn new(mut rng: SimRng) -> Self {
+        let (menu, scatter_share) = (rng.menu(EPISODES), rng.pick(&[0.1, 0.5, 0.9]));
+        Self { rng, menu, scatter_share, purse: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
     }
 
     pub fn episode(&mut self) -> Vec<Planned> {
-        let episode = if self.purse.len() < 8 { Self::mint } else { self.dice.pick(&self.menu) };
+        let episode = if self.purse.len() < 8 { Self::mint } else { self.rng.pick(&self.menu) };
         episode(self).unwrap_or_default()
     }
 
@@ -66,24 +68,25 @@ impl Workload {
             return Vec::new();
         }
         self.purse.extend((0..payment.output_count()).map(|index| payment.spend(index)));
-        if self.dice.chance(0.3) { self.questions_about(payment) } else { Vec::new() }
+        if self.rng.chance(0.3) { self.questions_about(payment) } else { Vec::new() }
     }
 
     /// Tries to spend every coin there ever was, and asks after every payment. Answers alone would miss a
     /// spent coin that came back to life, or an unspent one that was lost.
-    pub fn spend_everything(&mut self, books: &Books) -> Vec<Planned> {
-        let (spent, unspent): (Vec<_>, Vec<_>) = books.coins().partition(|(_, spent)| *spent);
-        let mut plan: Vec<_> = books.submitted().map(|payment| now(Question::Status(payment.id()))).collect();
+    pub fn spend_everything(&mut self, ledger_checker: &LedgerChecker) -> Vec<Planned> {
+        let (spent, unspent): (Vec<_>, Vec<_>) = ledger_checker.coins().partition(|(_, spent)| *spent);
+        let mut plan: Vec<_> =
+            ledger_checker.submitted().map(|payment| now(ClientRequest::Status(payment.id()))).collect();
         for coins in spent.chunks(1).chain(unspent.chunks(12)) {
             let inputs = coins.iter().map(|(input, _)| *input).collect();
             plan.push(submit(self.transfer(inputs)));
         }
-        plan.iter_mut().for_each(|(delay, _)| *delay = self.dice.up_to(Duration::from_millis(50)));
+        plan.iter_mut().for_each(|(delay, _)| *delay = self.rng.up_to(Duration::from_millis(50)));
         plan
     }
 
     pub fn new_mint(&mut self) -> Payment {
-        let count = self.dice.number(1..=12);
+        let count = self.rng.number(1..=12);
         let outputs = self.share_out(1 << 32, count);
         self.seal(Draft::mint(0, outputs))
     }
@@ -93,20 +96,20 @@ impl Workload {
     }
 
     fn pay(&mut self) -> Option<Vec<Planned>> {
-        let count = self.dice.pick(&[1, 1, 2, 2, 3, 5]);
+        let count = self.rng.pick(&[1, 1, 2, 2, 3, 5]);
         let inputs = self.take(count)?;
         Some(vec![submit(self.transfer(inputs))])
     }
 
     fn pay_at_several_validators(&mut self) -> Option<Vec<Planned>> {
-        let (_, question) = self.pay()?.pop()?;
-        let spread = self.dice.millis(0.1..=2000.0);
-        Some((0..self.dice.number(2..=5)).map(|_| (self.dice.up_to(spread), question.clone())).collect())
+        let (_, client_request) = self.pay()?.pop()?;
+        let spread = self.rng.millis(0.1..=2000.0);
+        Some((0..self.rng.number(2..=5)).map(|_| (self.rng.up_to(spread), client_request.clone())).collect())
     }
 
     fn redeem(&mut self) -> Option<Vec<Planned>> {
         let inputs = self.take(2)?;
-        let count = self.dice.number(0..=1);
+        let count = self.rng.number(0..=1);
         let change = self.share_out(inputs[0].amount.get(), count);
         Some(vec![submit(self.seal(Draft::redeem(inputs, change)))])
     }
@@ -114,21 +117,21 @@ impl Workload {
     /// Payments for one coin, some with coins of their own, and some sent twice.
     fn rivals(&mut self) -> Option<Vec<Planned>> {
         let prize = self.take(1)?;
-        let spread = self.dice.millis(0.1..=4000.0);
+        let spread = self.rng.millis(0.1..=4000.0);
         let mut plan = Vec::new();
-        for _ in 0..self.dice.pick(&[2, 2, 2, 3, 3, 5, 16]) {
-            let own = self.dice.number(0..=2);
+        for _ in 0..self.rng.pick(&[2, 2, 2, 3, 3, 5, 16]) {
+            let own = self.rng.number(0..=2);
             let mut inputs = [prize.clone(), self.take(own).unwrap_or_default()].concat();
-            self.dice.shuffle(&mut inputs);
-            let rival = Question::Submit(self.transfer(inputs));
-            plan.extend((0..self.dice.number(1..=2)).map(|_| (self.dice.up_to(spread), rival.clone())));
+            self.rng.shuffle(&mut inputs);
+            let rival = ClientRequest::Submit(self.transfer(inputs));
+            plan.extend((0..self.rng.number(1..=2)).map(|_| (self.rng.up_to(spread), rival.clone())));
         }
         Some(plan)
     }
 
     /// Each payment wants a coin of the next one's.
     fn ring(&mut self) -> Option<Vec<Planned>> {
-        let size = self.dice.number(2..=6);
+        let size = self.rng.number(2..=6);
         let coins = self.take(size)?;
         Some((0..size).map(|n| submit(self.transfer(vec![coins[n], coins[(n + 1) % size]]))).collect())
     }
@@ -137,46 +140,47 @@ impl Workload {
     fn chain(&mut self) -> Option<Vec<Planned>> {
         let mut tip = self.take(1)?;
         let mut links = Vec::new();
-        for _ in 0..self.dice.pick(&[2, 2, 3, 5, 12]) {
-            let receipts = self.dice.number(0..=1);
+        for _ in 0..self.rng.pick(&[2, 2, 3, 5, 12]) {
+            let receipts = self.rng.number(0..=1);
             let inputs = [tip, self.take(receipts).unwrap_or_default()].concat();
             let link = self.transfer(inputs);
             tip = vec![link.spend(0)];
             links.push(link);
         }
-        match self.dice.number(0..=2) {
+        match self.rng.number(0..=2) {
             0 => links.reverse(),
-            1 => self.dice.shuffle(&mut links),
+            1 => self.rng.shuffle(&mut links),
             _ => {}
         }
-        let gap = self.dice.millis(0.01..=500.0);
-        Some(links.into_iter().zip(0..).map(|(link, n)| (gap * n, Question::Submit(link))).collect())
+        let gap = self.rng.millis(0.01..=500.0);
+        Some(links.into_iter().zip(0..).map(|(link, n)| (gap * n, ClientRequest::Submit(link))).collect())
     }
 
     /// A child whose parent is never sent. It must not keep its other input from a later payment.
     fn orphan(&mut self) -> Option<Vec<Planned>> {
         let own = self.take(1)?[0];
         let mut inputs = vec![self.unborn_coin(), own];
-        self.dice.shuffle(&mut inputs);
+        self.rng.shuffle(&mut inputs);
         self.purse.push(own);
         Some(vec![submit(self.transfer(inputs))])
     }
 
     fn misstate(&mut self) -> Option<Vec<Planned>> {
-        let count = self.dice.number(1..=3);
+        let count = self.rng.number(1..=3);
         let mut inputs = self.take(count)?;
         self.purse.extend(&inputs);
-        let lie = self.dice.number(0..=count - 1);
+        let lie = self.rng.number(0..=count - 1);
         inputs[lie] = self.misstated(inputs[lie]);
         Some(vec![submit(self.transfer(inputs))])
     }
 
     /// The clients of some other episode send their copies without waiting for answers.
     fn resend_eagerly(&mut self) -> Option<Vec<Planned>> {
-        let episode = self.dice.pick(&[Self::pay as Episode, Self::orphan, Self::ring]);
-        let (plan, gap, copies) =
-            (episode(self)?, self.dice.millis(2.0..=500.0), self.dice.pick(&[3, 6, 12]));
-        let copy = |n: u32| plan.iter().map(move |(delay, question)| (*delay + gap * n, question.clone()));
+        let episode = self.rng.pick(&[Self::pay as Episode, Self::orphan, Self::ring]);
+        let (plan, gap, copies) = (episode(self)?, self.rng.millis(2.0..=500.0), self.rng.pick(&[3, 6, 12]));
+        let copy = |n: u32| {
+            plan.iter().map(move |(delay, client_request)| (*delay + gap * n, client_request.clone()))
+        };
         Some((0..copies).flat_map(copy).collect())
     }
 
@@ -186,36 +190,36 @@ impl Workload {
         let coins = self.take(3)?;
         self.purse.push(coins[2]);
         let Contest { doomed, valid, .. } = self.contest(coins, &used, 8);
-        let spread = self.dice.millis(1.0..=3000.0);
+        let spread = self.rng.millis(1.0..=3000.0);
         let payments = doomed.into_iter().chain(valid);
-        Some(payments.map(|payment| (self.dice.up_to(spread), Question::Submit(payment))).collect())
+        Some(payments.map(|payment| (self.rng.up_to(spread), ClientRequest::Submit(payment))).collect())
     }
 
     /// For one to three of the unspent coins, if there are enough.
     pub fn contest_for(&mut self, mut unspent: Vec<Input>, spent: &[Input]) -> Option<Contest> {
-        self.dice.shuffle(&mut unspent);
-        unspent.truncate(self.dice.number(2..=4));
+        self.rng.shuffle(&mut unspent);
+        unspent.truncate(self.rng.number(2..=4));
         (unspent.len() >= 2).then(|| self.contest(unspent, spent, 100))
     }
 
     /// The last of the coins is not contested, but is there to be misstated.
     fn contest(&mut self, mut coins: Vec<Input>, spent: &[Input], most_doomed: usize) -> Contest {
-        let (other, kinds) = (coins.pop().expect("there are two or more"), self.dice.menu(&[0, 1, 2]));
+        let (other, kinds) = (coins.pop().expect("there are two or more"), self.rng.menu(&[0, 1, 2]));
         let mut doomed = Vec::new();
-        for _ in 0..self.dice.pick(&[1, 3, most_doomed]) {
-            let flaw = match (self.dice.pick(&kinds), self.dice.try_pick(spent)) {
+        for _ in 0..self.rng.pick(&[1, 3, most_doomed]) {
+            let flaw = match (self.rng.pick(&kinds), self.rng.try_pick(spent)) {
                 (0, Some(spent)) => spent,
                 (1, _) => self.misstated(other),
                 _ => self.unborn_coin(),
             };
-            let mut inputs = vec![self.dice.pick(&coins), flaw];
-            self.dice.shuffle(&mut inputs);
+            let mut inputs = vec![self.rng.pick(&coins), flaw];
+            self.rng.shuffle(&mut inputs);
             // The lowest ID of several, in case that buys priority.
             doomed.extend((0..4).map(|_| self.transfer(inputs.clone())).min_by_key(Payment::id));
         }
         let spend = |_| {
             let mut inputs = coins.clone();
-            self.dice.shuffle(&mut inputs);
+            self.rng.shuffle(&mut inputs);
             self.transfer(inputs)
         };
         let valid = (0..coins.len()).map(spend).collect();
@@ -224,12 +228,12 @@ impl Workload {
 
     /// Its parent is never sent.
     fn unborn_coin(&mut self) -> Input {
-        let (nonce, outputs) = (self.dice.bits(), self.share_out(100, 1));
+        let (nonce, outputs) = (self.rng.bits(), self.share_out(100, 1));
         Draft::mint(nonce, outputs).seal().expect("a mint is valid").spend(0)
     }
 
     fn misstated(&mut self, mut input: Input) -> Input {
-        match self.dice.number(0..=2) {
+        match self.rng.number(0..=2) {
             0 => input.owner.0[31] ^= 1,
             1 => input.amount = Amount::new(input.amount.get() + 1).expect("it is positive"),
             _ => input.coin.index += 100,
@@ -243,7 +247,7 @@ impl Workload {
 
     fn spend_again(&mut self) -> Option<Vec<Planned>> {
         let used: Vec<Input> = self.earlier_payment()?.inputs().collect();
-        let input = self.dice.try_pick(&used)?;
+        let input = self.rng.try_pick(&used)?;
         Some(vec![submit(self.transfer(vec![input]))])
     }
 
@@ -253,15 +257,15 @@ impl Workload {
     }
 
     fn questions_about(&mut self, payment: &Payment) -> Vec<Planned> {
-        let output = payment.id().coin(self.dice.number(0..=2) as u16);
+        let output = payment.id().coin(self.rng.number(0..=2) as u16);
         let coins = payment.inputs().map(|input| input.coin).take(2).chain([output]);
-        coins.map(Question::Coin).chain([Question::Status(payment.id())]).map(now).collect()
+        coins.map(ClientRequest::Coin).chain([ClientRequest::Status(payment.id())]).map(now).collect()
     }
 
     /// Mostly a recent one, which may still be in flight.
     fn earlier_payment(&mut self) -> Option<Payment> {
-        let reach = self.dice.pick(&[3, 20, usize::MAX]);
-        self.dice.try_pick(&self.made[self.made.len().saturating_sub(reach)..])
+        let reach = self.rng.pick(&[3, 20, usize::MAX]);
+        self.rng.try_pick(&self.made[self.made.len().saturating_sub(reach)..])
     }
 
     fn take(&mut self, count: usize) -> Option<Vec<Input>> {
@@ -270,36 +274,36 @@ impl Workload {
 
     fn take_one(&mut self) -> Input {
         let newest = self.purse.len() - 1;
-        let place = if self.dice.chance(0.2) { newest } else { self.dice.number(0..=newest) };
+        let place = if self.rng.chance(0.2) { newest } else { self.rng.number(0..=newest) };
         self.purse.swap_remove(place)
     }
 
     fn transfer(&mut self, mut inputs: Vec<Input>) -> Payment {
         let mut seen = BTreeSet::new();
         inputs.retain(|input| seen.insert(input.coin));
-        let count = self.dice.pick(&[1, 2, 2, 2, 3]);
+        let count = self.rng.pick(&[1, 2, 2, 2, 3]);
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);
-        let scatters = self.dice.chance(self.scatter_share);
+        let scatters = self.rng.chance(self.scatter_share);
         let placement = if scatters { Placement::Scatter } else { Placement::Follow };
         self.seal(Draft { placement, ..Draft::transfer(inputs, outputs) })
     }
 
     fn share_out(&mut self, total: u64, count: usize) -> Vec<Output> {
         let shares = (0..count as u64).filter_map(|n| Amount::new((total + n) / count as u64));
-        shares.map(|amount| Output { owner: PublicKey([self.dice.bits() as u8; 32]), amount }).collect()
+        shares.map(|amount| Output { owner: PublicKey([self.rng.bits() as u8; 32]), amount }).collect()
     }
 
     fn seal(&mut self, draft: Draft) -> Payment {
-        let payment = Draft { nonce: self.dice.bits(), ..draft }.seal().expect("the draft obeys the rules");
+        let payment = Draft { nonce: self.rng.bits(), ..draft }.seal().expect("the draft obeys the rules");
         self.made.push(payment.clone());
         payment
     }
 }
 
-fn now(question: Question<Payment>) -> Planned {
-    (Duration::ZERO, question)
+fn now(client_request: ClientRequest<Payment>) -> Planned {
+    (Duration::ZERO, client_request)
 }
 
 fn submit(payment: Payment) -> Planned {
-    now(Question::Submit(payment))
+    now(ClientRequest::Submit(payment))
 }

@@ -8,21 +8,21 @@ use std::{
 };
 
 use tollgate_directory::Genesis;
-use tollgate_payment::{Ledger, LedgerId, Payment, PublicKey, Question};
+use tollgate_payment::{ClientRequest, Ledger, LedgerId, Payment, PublicKey};
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::agenda::{Agenda, Time};
-use crate::books::Books;
-use crate::chronicle::Chronicle;
 use crate::clients::Clients;
-use crate::dice::Dice;
-use crate::disk::Queue;
-use crate::faults::{Fault, Sequel};
+use crate::disk::DiskQueue;
+use crate::event_queue::{EventQueue, Time};
+use crate::faults::{Fault, FaultStep};
+use crate::ledger_checker::LedgerChecker;
 use crate::mix::Mix;
 use crate::network::{Cut, Packet, Tap};
 use crate::operator::profile;
-use crate::server::{Place, Server};
-use crate::workload::Workload;
+use crate::raft_checker::RaftChecker;
+use crate::rng::SimRng;
+use crate::server::{LaneAddress, Server};
+use crate::workload::SimWorkload;
 
 const CHORE_GAP: Duration = Duration::from_millis(250);
 /// Some ten times what a long run needs.
@@ -30,10 +30,10 @@ const MOST_EVENTS: u64 = 10_000_000;
 
 pub enum Event {
     Arrive(Packet),
-    Poll(Place),
-    WorkDisk(Place, Queue),
-    Ask(Question<Payment>),
-    Sequel(Sequel),
+    Poll(LaneAddress),
+    WorkDisk(LaneAddress, DiskQueue),
+    Ask(ClientRequest<Payment>),
+    Sequel(FaultStep),
     Episode,
     Fault,
     Change,
@@ -41,19 +41,19 @@ pub enum Event {
 }
 
 pub struct World {
-    pub dice: Dice,
+    pub rng: SimRng,
     pub mix: Mix,
-    pub agenda: Agenda<Event>,
+    pub event_queue: EventQueue<Event>,
     pub genesis: Genesis,
     pub servers: Vec<Server>,
     /// The token of each server that has asked to join.
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
     pub tap: Option<Tap>,
-    pub workload: Workload,
+    pub workload: SimWorkload,
     pub clients: Clients,
-    pub books: Books,
-    pub chronicle: Chronicle,
+    pub ledger_checker: LedgerChecker,
+    pub raft_checker: RaftChecker,
     pub is_stormy: bool,
     /// The run ended without progress, because some group had lost its majority for good.
     pub was_excused: bool,
@@ -75,9 +75,9 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, draw: impl FnOnce(&mut Dice) -> Mix) -> Self {
-        let mut dice = Dice::new(seed);
-        let mix = draw(&mut dice);
+    pub fn new(seed: u64, draw: impl FnOnce(&mut SimRng) -> Mix) -> Self {
+        let mut rng = SimRng::new(seed);
+        let mix = draw(&mut rng);
         let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
         let profiles = (0..mix.founders).map(|number| profile(number, (number % mix.zones).to_string()));
         let genesis = Genesis::lay_out(ledger, profiles.collect(), mix.replication, Vec::new(), mix.settings)
@@ -86,17 +86,17 @@ impl World {
             genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
         Self {
             servers: founders.collect(),
-            workload: Workload::new(dice.fork()),
-            dice,
+            workload: SimWorkload::new(rng.fork()),
+            rng,
             mix,
-            agenda: Agenda::new(),
+            event_queue: EventQueue::new(),
             genesis,
             joining: BTreeMap::new(),
             cuts: Vec::new(),
             tap: None,
             clients: Clients::default(),
-            books: Books::default(),
-            chronicle: Chronicle::default(),
+            ledger_checker: LedgerChecker::default(),
+            raft_checker: RaftChecker::default(),
             is_stormy: true,
             was_excused: false,
             is_twins_turn: false,
@@ -123,7 +123,7 @@ impl World {
         self.recur(self.mix.episode_gap, Event::Episode);
         self.recur(self.mix.fault_gap, Event::Fault);
         self.recur(self.mix.change_gap, Event::Change);
-        self.agenda.plan(CHORE_GAP, Event::Chores);
+        self.event_queue.plan(CHORE_GAP, Event::Chores);
     }
 
     pub fn run_until(&mut self, end: Time) {
@@ -132,11 +132,11 @@ impl World {
 
     /// Lets the next event happen, and returns whether there was one before `end`.
     pub fn step(&mut self, end: Time) -> bool {
-        let Some(event) = self.agenda.next_before(end) else { return false };
-        let _span = tracing::info_span!("", ms = self.agenda.now().as_micros() as f64 / 1e3).entered();
+        let Some(event) = self.event_queue.next_before(end) else { return false };
+        let _span = tracing::info_span!("", ms = self.event_queue.now().as_micros() as f64 / 1e3).entered();
         self.events += 1;
         assert!(self.events < MOST_EVENTS, "something spins");
-        self.fingerprint.update(&self.agenda.now().subsec_nanos().to_le_bytes());
+        self.fingerprint.update(&self.event_queue.now().subsec_nanos().to_le_bytes());
         self.happen(event);
         self.end_twins_of_new_members();
         true
@@ -147,8 +147,8 @@ impl World {
             Event::Arrive(packet) => self.arrive(packet),
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
-            Event::Ask(question) => self.ask(question),
-            Event::Sequel(sequel) => self.follow_up(sequel),
+            Event::Ask(client_request) => self.ask(client_request),
+            Event::Sequel(fault_step) => self.follow_up(fault_step),
             Event::Episode | Event::Fault | Event::Change if !self.is_stormy => {}
             Event::Episode => {
                 let plan = self.workload.episode();
@@ -160,19 +160,19 @@ impl World {
                 self.recur(self.mix.fault_gap, event);
             }
             Event::Change => {
-                let change = self.dice.pick(&self.mix.changes);
+                let change = self.rng.pick(&self.mix.changes);
                 self.change(change);
                 self.recur(self.mix.change_gap, event);
             }
             Event::Chores => {
                 self.do_chores();
-                self.agenda.plan(CHORE_GAP, event);
+                self.event_queue.plan(CHORE_GAP, event);
             }
         }
     }
 
     fn recur(&mut self, longest_gap: Duration, event: Event) {
-        self.agenda.plan(self.dice.up_to(longest_gap), event);
+        self.event_queue.plan(self.rng.up_to(longest_gap), event);
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -181,10 +181,10 @@ impl World {
 
     pub fn any_running(&mut self) -> Option<usize> {
         let running = (0..self.servers.len()).filter(|&server| self.servers[server].process.is_some());
-        self.dice.try_pick(&running.collect::<Vec<_>>())
+        self.rng.try_pick(&running.collect::<Vec<_>>())
     }
 
     pub fn any_group(&mut self) -> Option<GroupId> {
-        self.dice.try_pick(&self.chronicle.groups.keys().copied().collect::<Vec<_>>())
+        self.rng.try_pick(&self.raft_checker.groups.keys().copied().collect::<Vec<_>>())
     }
 }

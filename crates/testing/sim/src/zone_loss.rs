@@ -1,7 +1,7 @@
 //! The loss of a whole zone, timed to strike in the middle of a move.
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Step};
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use crate::world::World;
 
@@ -10,24 +10,24 @@ impl World {
     pub fn prepare_zone_loss(&mut self) -> Option<()> {
         self.is_zone_loss_due = self.mix.zones > 1;
         let group = self.any_group()?;
-        let members = self.chronicle.groups[&group].membership.clone();
-        let from = self.dice.pick(&members.members).id.node;
+        let members = self.raft_checker.groups[&group].membership.clone();
+        let from = self.rng.pick(&members.members).id.node;
         let neighbours = self.servers_in_zone_of(from).into_iter().filter_map(|it| self.servers[it].node);
         let outsiders: Vec<NodeId> = neighbours.filter(|&node| members.on(node).is_none()).collect();
-        let to = self.dice.try_pick(&outsiders)?;
-        self.order(group, Step::Move { from: Some(from), to });
+        let to = self.rng.try_pick(&outsiders)?;
+        self.order(group, ChangeKind::Move { from: Some(from), to });
         Some(())
     }
 
     /// Called when some replica has taken a step of a move. The zone is that of any member of a moving group.
     pub fn consider_zone_loss(&mut self) -> Option<()> {
-        if !self.is_zone_loss_due || !self.is_stormy || !self.dice.chance(0.2) {
+        if !self.is_zone_loss_due || !self.is_stormy || !self.rng.chance(0.2) {
             return None;
         }
-        let moving = self.chronicle.groups.iter().filter(|(_, group)| group.membership.is_moving());
+        let moving = self.raft_checker.groups.iter().filter(|(_, group)| group.membership.is_moving());
         let moving: Vec<GroupId> = moving.map(|(&id, _)| id).collect();
-        let members = &self.chronicle.groups[&self.dice.try_pick(&moving)?].membership;
-        let (node, has_promoted) = (self.dice.pick(&members.members).id.node, members.learner().is_none());
+        let members = &self.raft_checker.groups[&self.rng.try_pick(&moving)?].membership;
+        let (node, has_promoted) = (self.rng.pick(&members.members).id.node, members.learner().is_none());
         self.server_of(node)?;
         self.is_zone_loss_due = false;
         reached(if has_promoted {
@@ -41,13 +41,13 @@ impl World {
 
     /// Every machine stops. Half the time the disks are lost too, but for any that the groups could not bear to lose.
     fn lose_zone(&mut self, member: NodeId) {
-        let (loses_disks, for_good) = (self.dice.chance(0.5), self.dice.chance(0.5));
+        let (loses_disks, for_good) = (self.rng.chance(0.5), self.rng.chance(0.5));
         tracing::info!(%member, loses_disks, for_good, "losing a zone");
         let outage = self.outage();
         for server in self.servers_in_zone_of(member) {
             let node = self.servers[server].node.expect("it has joined");
             self.crash_for(server, outage);
-            if loses_disks && self.chronicle.try_to_forget(node) {
+            if loses_disks && self.raft_checker.try_to_forget(node) {
                 self.lose_disk(server, for_good);
             }
         }

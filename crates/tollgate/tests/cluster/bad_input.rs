@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_client::Error;
 use tollgate_payment::{
-    Amount, Draft, Input, Kind, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output,
-    PaymentId, Placement, PublicKey, RejectReason, SecretKey,
+    Amount, Draft, Input, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output, PaymentId,
+    PaymentKind, Placement, PublicKey, RejectReason, SecretKey,
 };
 
-use crate::support::{Cluster, new_key, rejection, to};
+use crate::support::{TestCluster, new_key, rejection, to};
 
 /// The draft's bytes, whether or not it obeys the rules, and a signature of zeros.
 fn raw(draft: Draft) -> Vec<u8> {
@@ -30,7 +30,7 @@ fn signed_by(draft: Draft, ledger: &Ledger, keys: &[&SecretKey]) -> Vec<u8> {
 #[tokio::test]
 async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
     use RejectReason::*;
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let (alice, ledger, mallory) = (&cluster.alice, &cluster.ledger, &new_key());
     let coins = cluster.coins(2).await;
     let good = || cluster.draft(&coins);
@@ -52,7 +52,7 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
         (raw(Draft { outputs: vec![to(alice, 1); MAX_OUTPUTS + 1], ..good() }), TooManyOutputs, None),
         (raw(Draft { inputs: Vec::new(), ..good() }), NoInputs, None),
         (raw(Draft { outputs: Vec::new(), ..good() }), NoOutputs, None),
-        (raw(Draft { kind: Kind::Mint, ..good() }), BadMint, None),
+        (raw(Draft { kind: PaymentKind::Mint, ..good() }), BadMint, None),
         (with_byte(bytes(), last_byte_of_amount, 0), ZeroAmount, None),
         (raw(Draft { inputs: vec![coins[0], coins[0]], ..good() }), RepeatedInput, Some(1)),
         (raw(Draft { outputs: vec![to(alice, u64::MAX), to(alice, 21)], ..good() }), Overflow, None),
@@ -83,7 +83,7 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
 
 #[tokio::test]
 async fn a_false_statement_about_a_coin_is_rejected_wherever_the_coin_lies() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let (shards, mallory) = (cluster.shards().await, new_key());
     let honest = cluster.coin_on(&shards[0], &cluster.alice).await;
     let coin = cluster.coin_on(&shards[1], &cluster.alice).await;
@@ -112,7 +112,7 @@ async fn a_false_statement_about_a_coin_is_rejected_wherever_the_coin_lies() {
 
 #[tokio::test]
 async fn a_forgery_hurts_neither_its_batch_nor_the_payment_that_it_copies() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let payments: Vec<_> = cluster.coins(200).await.iter().map(|coin| cluster.spend(&[*coin])).collect();
     let is_forged = |n: usize| n % 50 == 7;
     let submissions = payments.iter().enumerate().map(|(n, payment)| {

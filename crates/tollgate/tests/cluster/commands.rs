@@ -5,14 +5,14 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tollgate_client::Coin;
+use tollgate_client::CoinState;
 
-use crate::support::{Cluster, eventually, to};
+use crate::support::{TestCluster, eventually, to};
 
 const FORTY_OWNERS: &str = "--coins 800 --rate 200 --seconds 2 --warm-up 1 --json";
 
 /// A command that runs in the cluster's folder, as its admin.
-fn tollgate(cluster: &Cluster, args: &str) -> Command {
+fn tollgate(cluster: &TestCluster, args: &str) -> Command {
     let mut command = cluster.local.command();
     command.current_dir(cluster.local.dir()).args(args.split(' '));
     command
@@ -26,7 +26,7 @@ fn json_of(mut command: Command) -> Value {
 
 #[tokio::test]
 async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let path = |name| cluster.local.dir().join(name);
     let rows: String = (0..1001).map(|row| format!("{},{}\n", cluster.alice.public(), 1 + row % 2)).collect();
     fs::write(path("good.csv"), &rows).unwrap();
@@ -48,7 +48,7 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
     assert_eq!((audit.minted, audit.coins), (1501, 1001));
     for row in ids.lines().skip(1) {
         let [_, amount, coin] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
-        let expected = Coin::Unspent(to(&cluster.alice, amount.parse().unwrap()));
+        let expected = CoinState::Unspent(to(&cluster.alice, amount.parse().unwrap()));
         assert_eq!(cluster.via(0).coin(coin.parse().unwrap()).await.unwrap(), expected);
     }
 }
@@ -68,7 +68,7 @@ fn bench_brings_its_own_cluster_and_outlasts_its_coins() {
 
 #[tokio::test]
 async fn bench_runs_in_parts_that_resume_merge_and_report() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let part = |number: u32, more: &str| {
         let args = format!("bench {FORTY_OWNERS} --seed 5 --part {number}/2 --resume {number}.coins {more}");
         tollgate(&cluster, &args)
@@ -98,7 +98,7 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
 
 #[tokio::test]
 async fn a_vouch_for_one_shard_lets_only_that_one_rejoin() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let shard = cluster.shards().await.remove(0);
     cluster.local.node_mut(2).kill();
     let earlier = fs::read_to_string(cluster.local.node(0).log_path()).unwrap().len();

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tollgate_admin::ShardStatus;
-use tollgate_client::Coin;
+use tollgate_client::CoinState;
 use tollgate_local::Spec;
 use tollgate_payment::{Input, SignedPayment};
 
-use crate::support::{Cluster, eventually, with_home};
+use crate::support::{TestCluster, eventually, with_home};
 
 const PROMISED: Duration = Duration::from_secs(10);
 const NODES: usize = 6;
@@ -36,8 +36,8 @@ async fn a_validator_dies_between_its_claims_and_the_decision() {
 }
 
 /// Six nodes and a validator; a shard that stays open, one that pausing two nodes closes, and a third.
-async fn cluster_with_a_shard_to_close() -> (Cluster, [ShardStatus; 3], [usize; 2]) {
-    let cluster = Cluster::start_as(Spec { validators: 1, ..Spec::new(NODES) }).await;
+async fn cluster_with_a_shard_to_close() -> (TestCluster, [ShardStatus; 3], [usize; 2]) {
+    let cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(NODES) }).await;
     let status = eventually("the cluster's status", async || cluster.admin(0).status().await.ok()).await;
     let mut shards = status.shards;
     let closed = shards.remove(0);
@@ -51,13 +51,13 @@ async fn cluster_with_a_shard_to_close() -> (Cluster, [ShardStatus; 3], [usize; 
     (cluster, [shards.remove(0), closed, shards.remove(0)], paused)
 }
 
-async fn three_and_two(cluster: &Cluster, three: &ShardStatus, two: &ShardStatus) -> Vec<Input> {
+async fn three_and_two(cluster: &TestCluster, three: &ShardStatus, two: &ShardStatus) -> Vec<Input> {
     join_all([three, three, three, two, two].map(|shard| cluster.coin_on(shard, &cluster.alice))).await
 }
 
 /// Checks that the payment is all or nothing in time, and says which.
-async fn crash_the_validator(cluster: &mut Cluster, payment: &SignedPayment, paused: [usize; 2]) -> bool {
-    let claims = async |cluster: &Cluster, node| cluster.admin(node).stats().await.unwrap().claims;
+async fn crash_the_validator(cluster: &mut TestCluster, payment: &SignedPayment, paused: [usize; 2]) -> bool {
+    let claims = async |cluster: &TestCluster, node| cluster.admin(node).stats().await.unwrap().claims;
     paused.iter().for_each(|&node| cluster.local.node_mut(node).pause());
     let three_claims = eventually("three claims", async || {
         let running = (0..NODES).filter(|node| !paused.contains(node));
@@ -97,7 +97,7 @@ async fn crash_the_validator(cluster: &mut Cluster, payment: &SignedPayment, pau
 
 #[tokio::test]
 async fn no_ack_is_lost_when_every_node_is_killed() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(9000).await;
     let payments: Vec<_> = coins.chunks(3).map(|inputs| cluster.spend(inputs)).collect();
     let clients = cluster.clients.clone();
@@ -118,7 +118,7 @@ async fn no_ack_is_lost_when_every_node_is_killed() {
         assert!(is_accepted[n], "the ack of {} was lost", payment.id());
         assert_eq!(
             cluster.via(n).coin(payment.id().coin(0)).await.unwrap(),
-            Coin::Unspent(payment.output(0))
+            CoinState::Unspent(payment.output(0))
         );
     }
     let inputs_of = |accepted: bool| {

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use tollgate_admin::{Error, Vouch};
 use tollgate_payment::Input;
 
-use crate::support::{Cluster, eventually};
+use crate::support::{TestCluster, eventually};
 
 const ABSENT: usize = 0;
 const HARMED: usize = 1;
@@ -61,8 +61,8 @@ async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
 }
 
 /// `harm` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
-async fn spend_and_harm(harm: impl FnOnce(&mut Vec<u8>, usize)) -> (Cluster, Vec<Input>) {
-    let mut cluster = Cluster::start().await;
+async fn spend_and_harm(harm: impl FnOnce(&mut Vec<u8>, usize)) -> (TestCluster, Vec<Input>) {
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(3).await;
     cluster.local.node_mut(BEHIND).kill();
     let path: PathBuf = cluster.local.node(HARMED).data_dir().join("log/0000000000000001.raftlog");
@@ -82,6 +82,6 @@ fn used_bytes(log: &[u8]) -> usize {
     log.iter().rposition(|&byte| byte != 0).unwrap() + 1
 }
 
-async fn await_words(cluster: &Cluster, words: &str) {
+async fn await_words(cluster: &TestCluster, words: &str) {
     eventually(words, async || cluster.local.node(HARMED).log_tail(1000).contains(words).then_some(())).await;
 }

@@ -12,21 +12,21 @@ use tokio::net::TcpListener;
 use tollgate_admin::{Admin, CredentialInfo, NodeState, Scope};
 use tollgate_client::{Client, Connection, ConnectionError, Endpoint, Error};
 use tollgate_local::Spec;
-use tollgate_mesh::{Handler, Mesh, Message, Options};
-use tollgate_payment::{Answer, Draft, PaymentId, Question, RetryReason, Verdict};
+use tollgate_mesh::{Handler, Mesh, MeshMessage, SendOptions};
+use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentId, RetryReason, Verdict};
 use tollgate_pki::{Authority, Credentials, Identity};
 use tollgate_topology::NodeId;
 
-use crate::support::{Cluster, eventually, to};
+use crate::support::{TestCluster, eventually, to};
 
 const SOME_PAYMENT: PaymentId = PaymentId([7; 32]);
 
-async fn secure_cluster() -> Cluster {
-    Cluster::start_as(Spec { secure: true, ..Spec::new(3) }).await
+async fn secure_cluster() -> TestCluster {
+    TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await
 }
 
 /// The second node, since credentials are issued through the first.
-fn door(cluster: &Cluster, token: Option<&str>) -> Endpoint {
+fn door(cluster: &TestCluster, token: Option<&str>) -> Endpoint {
     let endpoint = Endpoint::new(cluster.endpoints[1].url()).unwrap();
     let endpoint = endpoint.with_ca(fs::read(cluster.local.ca_path()).unwrap());
     token.map_or(endpoint.clone(), |token| endpoint.with_token(token).unwrap())
@@ -34,7 +34,7 @@ fn door(cluster: &Cluster, token: Option<&str>) -> Endpoint {
 
 /// Returns the token once the door knows it.
 async fn issue(
-    cluster: &Cluster,
+    cluster: &TestCluster,
     name: &str,
     expires_unix_s: Option<u64>,
     rate_limit: Option<NonZeroU32>,
@@ -106,7 +106,7 @@ async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
 
 #[tokio::test]
 async fn a_name_that_cannot_be_decoded_gets_the_usual_error() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let (admin, name) = (cluster.admin(0), "%ff");
     assert_eq!(code(admin.drain(name).await), "bad_request");
     assert_eq!(code(admin.undrain(name).await), "bad_request");
@@ -157,10 +157,10 @@ async fn a_rate_limit_counts_the_coins_that_a_client_adds_on_all_its_streams() {
     for index in 0..3 {
         let dust = Draft::transfer(vec![mint.payment().spend(index)], vec![to(&cluster.alice, 1); 2048]);
         let (questions, mut answers) = connection.stream().await.unwrap();
-        questions.send([(0, Question::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
+        questions.send([(0, ClientRequest::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
         let (_, answer) = answers.next().await.unwrap()[0];
         limited.push(
-            matches!(answer, Answer::Submit(Verdict::Retry(it)) if it.reason == RetryReason::RateLimited),
+            matches!(answer, ClientResponse::Submit(Verdict::Retry(it)) if it.reason == RetryReason::RateLimited),
         );
         // A change of credentials must not refill the bucket.
         issue(&cluster, &format!("other-{index}"), None, None).await;
@@ -209,7 +209,7 @@ async fn a_certificate_is_replaced_while_the_node_serves() {
 
 #[tokio::test]
 async fn a_node_is_added_drained_and_removed_and_its_certificate_then_fails() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(30).await;
     assert_eq!(code(cluster.admin(0).drain("node-1").await), "refused", "three nodes cannot spare one");
 
@@ -237,14 +237,14 @@ async fn a_node_is_added_drained_and_removed_and_its_certificate_then_fails() {
 }
 
 /// What a thief has who has broken into the first node.
-fn stolen_identity(cluster: &Cluster) -> Identity {
+fn stolen_identity(cluster: &TestCluster) -> Identity {
     Identity::new(&Credentials::load(cluster.local.node(0).dir()).unwrap()).unwrap()
 }
 
 struct Deaf;
 
 impl Handler for Deaf {
-    fn deliver(&self, _: std::vec::Drain<'_, Message>) {}
+    fn deliver(&self, _: std::vec::Drain<'_, MeshMessage>) {}
 
     fn answer(&self, _: String, _: Bytes) -> BoxFuture<'_, Vec<u8>> {
         Box::pin(async { Vec::new() })
@@ -253,15 +253,15 @@ impl Handler for Deaf {
 
 #[tokio::test]
 async fn one_nodes_certificate_cannot_speak_for_another() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let victim = cluster.local.node(2);
     let listener = TcpListener::bind((cluster.local.node(0).peer_listen.ip(), 0)).await.unwrap();
     let (ledger, address) = (cluster.ledger.id, listener.local_addr().unwrap().to_string());
-    let config = tollgate_mesh::Config { ledger, node: NodeId(2), address, tuning: Default::default() };
+    let config = tollgate_mesh::MeshConfig { ledger, node: NodeId(2), address, tuning: Default::default() };
     let impostor = Mesh::start(config, listener, stolen_identity(&cluster), Arc::new(Deaf)).unwrap();
     impostor.set_addresses([(NodeId(3), victim.peer_address.to_string())]);
     let is_refused = async || {
-        impostor.send(NodeId(3), 0, Options { urgent: true, may_relay: false }, |_| {});
+        impostor.send(NodeId(3), 0, SendOptions { urgent: true, may_relay: false }, |_| {});
         assert_eq!(impostor.stats().links_up, 0);
         victim.log_tail(50).contains("n2 is node-2, and the certificate is that of node-1").then_some(())
     };
@@ -270,9 +270,9 @@ async fn one_nodes_certificate_cannot_speak_for_another() {
 
 #[tokio::test]
 async fn a_certificate_joins_only_under_its_own_name() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let settings = toml::toml! { peer_listen = "127.0.0.1:1" };
-    let profile = tollgate_node::config::Config::from_table(settings).unwrap().profile("alias");
+    let profile = tollgate_node::config::NodeConfig::from_table(settings).unwrap().profile("alias");
     let (seed, request) = (cluster.local.node(1), borsh::to_vec(&(profile, 7u64)).unwrap());
     let (thief, from) = (stolen_identity(&cluster), cluster.local.node(0).peer_listen.ip());
     tollgate_mesh::call(&thief, from, &seed.peer_address.to_string(), &request).await.unwrap();

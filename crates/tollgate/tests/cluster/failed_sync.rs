@@ -8,11 +8,11 @@ use std::process::Command;
 
 use futures::{StreamExt, future::join_all, stream};
 use tempfile::TempDir;
-use tollgate_client::Coin;
+use tollgate_client::CoinState;
 use tollgate_local::Spec;
-use tollgate_payment::{Answer, Draft, Question, SignedPayment, Verdict};
+use tollgate_payment::{ClientRequest, ClientResponse, Draft, SignedPayment, Verdict};
 
-use crate::support::{Cluster, PATIENCE, to};
+use crate::support::{PATIENCE, TestCluster, to};
 
 /// So that checkpoints, history and new log files all come soon.
 const HURRY: [(&str, &str); 2] = [("checkpoint_after", "16KiB"), ("log_file_size", "1MiB")];
@@ -37,7 +37,7 @@ async fn of_the_history() {
 async fn fail_in_turn(patterns: &[&str]) {
     let disk = FailingDisk::build();
     let settings = HURRY.map(|(key, value)| (key.into(), value.into())).into();
-    let mut cluster = Cluster::start_as(Spec { env: disk.env(), settings, ..Spec::new(1) }).await;
+    let mut cluster = TestCluster::start_as(Spec { env: disk.env(), settings, ..Spec::new(1) }).await;
     let mut acked = Vec::new();
     for pattern in patterns {
         acked.extend(pay(&cluster, 10).await);
@@ -57,15 +57,15 @@ async fn fail_in_turn(patterns: &[&str]) {
 
 /// Each payer mints a coin and passes it on, this many times or until the node is gone.
 /// Returns the acked payments.
-async fn pay(cluster: &Cluster, times: usize) -> Vec<SignedPayment> {
+async fn pay(cluster: &TestCluster, times: usize) -> Vec<SignedPayment> {
     let acked = RefCell::new(Vec::new());
     let payer = async |_| {
         let mut payment = cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 10)]));
         for _ in 0..times {
-            let asked = cluster.via(0).ask_once(Question::Submit(payment.bytes().clone()));
+            let asked = cluster.via(0).ask_once(ClientRequest::Submit(payment.bytes().clone()));
             let Ok(answer) = asked.await else { return };
-            if !matches!(answer, Answer::Submit(Verdict::Retry(_))) {
-                assert_eq!(answer, Answer::Submit(Verdict::Accepted));
+            if !matches!(answer, ClientResponse::Submit(Verdict::Retry(_))) {
+                assert_eq!(answer, ClientResponse::Submit(Verdict::Accepted));
                 let next = cluster.spend(&[payment.payment().spend(0)]);
                 acked.borrow_mut().push(std::mem::replace(&mut payment, next));
             }
@@ -75,7 +75,7 @@ async fn pay(cluster: &Cluster, times: usize) -> Vec<SignedPayment> {
     acked.into_inner()
 }
 
-async fn assert_stops_clearly(cluster: &mut Cluster, pattern: &str) {
+async fn assert_stops_clearly(cluster: &mut TestCluster, pattern: &str) {
     let node = cluster.local.node_mut(0);
     let exit = node.wait_for_exit(PATIENCE).await.expect(pattern);
     let last_words = node.log_tail(1);
@@ -84,12 +84,12 @@ async fn assert_stops_clearly(cluster: &mut Cluster, pattern: &str) {
     assert!(last_words.contains(&format!("the disk failed: {}", folder.display())), "{last_words}");
 }
 
-async fn assert_saved(cluster: &Cluster, acked: &[SignedPayment]) {
+async fn assert_saved(cluster: &TestCluster, acked: &[SignedPayment]) {
     let client = cluster.via(0);
     let check = async |payment: &SignedPayment| {
         assert_eq!(client.is_accepted(payment.id()).await, Ok(true));
         for input in payment.payment().inputs() {
-            assert_eq!(client.coin(input.coin).await, Ok(Coin::Spent));
+            assert_eq!(client.coin(input.coin).await, Ok(CoinState::Spent));
         }
     };
     stream::iter(acked).for_each_concurrent(1024, check).await;

@@ -21,7 +21,7 @@ async fn the_example_is_that_of_the_guide_and_works() {
     let example = include_str!("../../../../docs/guide.md").split("```rust\n").nth(1).unwrap();
     assert!(include_str!("guide.rs").contains(example.split("```").next().unwrap()));
 
-    let cluster = crate::support::Cluster::start().await;
+    let cluster = crate::support::TestCluster::start().await;
     let (issuer, merchant) = (cluster.issuer.clone(), cluster.alice.clone());
     gather(cluster.endpoints[0].url(), issuer, merchant).await.unwrap();
 }

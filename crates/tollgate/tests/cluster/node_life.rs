@@ -6,13 +6,13 @@ use tollgate_client::Error;
 use tollgate_local::Spec;
 use tollgate_payment::{Draft, RetryReason};
 
-use crate::support::{Cluster, eventually, to, with_home};
+use crate::support::{TestCluster, eventually, to, with_home};
 
 const EXIT_WITHIN: Duration = Duration::from_secs(90);
 
 #[tokio::test]
 async fn sigterm_ends_a_node_cleanly_and_it_returns_as_itself() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(30).await;
     let node = cluster.local.node_mut(0);
     node.terminate();
@@ -27,7 +27,7 @@ async fn sigterm_ends_a_node_cleanly_and_it_returns_as_itself() {
 
 #[tokio::test]
 async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(30).await;
     let data = cluster.local.node(2).data_dir();
     let spoilers: [&dyn Fn() -> std::io::Result<()>; 2] =
@@ -50,7 +50,7 @@ async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
 
 #[tokio::test]
 async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
     let is_explained = async || {
@@ -62,7 +62,7 @@ async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
 
 #[tokio::test]
 async fn data_of_another_version_is_refused_and_left_alone() {
-    let mut cluster = Cluster::start_as(Spec::new(1)).await;
+    let mut cluster = TestCluster::start_as(Spec::new(1)).await;
     let coins = cluster.coins(3).await;
     for file in ["identity", "format"] {
         let node = cluster.local.node_mut(0);
@@ -81,7 +81,7 @@ async fn data_of_another_version_is_refused_and_left_alone() {
 
 #[tokio::test]
 async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
-    let mut cluster = Cluster::start_as(Spec::new(1)).await;
+    let mut cluster = TestCluster::start_as(Spec::new(1)).await;
     let coins = cluster.coins(2).await;
     cluster.local.node_mut(0).set("memory_limit", "1MiB");
     cluster.local.node_mut(0).restart().unwrap();
@@ -99,7 +99,7 @@ async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
 
 #[tokio::test]
 async fn a_full_follower_stops_the_growth_of_its_shards_until_it_has_room() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     cluster.local.node_mut(0).set("memory_limit", "1MiB");
     cluster.local.node_mut(0).restart().unwrap();
     cluster.local.wait_until_ready().await.unwrap();
@@ -121,7 +121,7 @@ async fn a_full_follower_stops_the_growth_of_its_shards_until_it_has_room() {
 
 #[tokio::test]
 async fn a_node_that_only_validates_holds_nothing_and_one_that_only_holds_shards_says_so() {
-    let mut cluster = Cluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
     cluster.assert_spendable(&cluster.coins(12).await).await;
     let stats = cluster.admin(3).stats().await.unwrap();
     assert_eq!((stats.replicas, stats.verdicts["accepted"]), (0, 6));

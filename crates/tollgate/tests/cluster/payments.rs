@@ -1,13 +1,13 @@
 //! Honest payments, of every shape.
 
-use tollgate_client::Coin;
+use tollgate_client::CoinState;
 use tollgate_payment::{Draft, Input, Placement, SecretKey};
 
-use crate::support::{Cluster, new_key, to, with_home};
+use crate::support::{TestCluster, new_key, to, with_home};
 
 #[tokio::test]
 async fn five_owners_on_five_shards_pay_into_a_sixth() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let shards = cluster.shards().await;
     let owners: Vec<SecretKey> = (0..5).map(|_| new_key()).collect();
     let mut inputs = Vec::new();
@@ -22,9 +22,9 @@ async fn five_owners_on_five_shards_pay_into_a_sixth() {
 
     for client in &cluster.clients {
         assert!(client.is_accepted(payment.id()).await.unwrap());
-        assert_eq!(client.coin(payment.id().coin(1)).await.unwrap(), Coin::Unspent(payment.output(1)));
+        assert_eq!(client.coin(payment.id().coin(1)).await.unwrap(), CoinState::Unspent(payment.output(1)));
         for input in &inputs {
-            assert_eq!(client.coin(input.coin).await.unwrap(), Coin::Spent);
+            assert_eq!(client.coin(input.coin).await.unwrap(), CoinState::Spent);
         }
     }
     cluster.assert_spendable(&[payment.spend(0), payment.spend(1)]).await;
@@ -33,7 +33,7 @@ async fn five_owners_on_five_shards_pay_into_a_sixth() {
 
 #[tokio::test]
 async fn a_payment_has_1024_inputs_and_1024_outputs() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let inputs = cluster.coins(1024).await;
     let payment = cluster.sign(&Draft::transfer(inputs.clone(), vec![to(&cluster.alice, 10); 1024]));
     cluster.via(1).submit(&payment).await.unwrap();
@@ -46,7 +46,7 @@ async fn a_payment_has_1024_inputs_and_1024_outputs() {
 
 #[tokio::test]
 async fn a_replayed_parent_does_not_revive_its_spent_outputs() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 10)]));
     let mut chain = vec![mint];
     for placement in [Placement::Follow, Placement::Scatter, Placement::Follow, Placement::Scatter] {
@@ -72,7 +72,7 @@ async fn a_replayed_parent_does_not_revive_its_spent_outputs() {
 
 #[tokio::test]
 async fn what_is_minted_and_not_redeemed_is_unspent() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let coins = cluster.coins(10).await;
     let with_change = cluster.sign(&Draft::redeem(coins[..4].to_vec(), vec![to(&cluster.alice, 15)]));
     let in_full = cluster.sign(&Draft::redeem(coins[4..6].to_vec(), Vec::new()));

@@ -2,12 +2,12 @@
 
 use tollgate_payment::{Draft, Placement, RejectReason};
 
-use crate::support::{Cluster, rejection};
+use crate::support::{TestCluster, rejection};
 
 /// Each pair shares two coins, named in opposite orders, and each side has a third coin of its own.
 #[tokio::test]
 async fn each_of_1000_racing_pairs_has_one_winner_whose_coins_stay_spent() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let coins = cluster.coins(4000).await;
     let mut payments = Vec::new();
     for (pair, &[a, b, left, right]) in coins.as_chunks().0.iter().enumerate() {
@@ -37,7 +37,7 @@ async fn each_of_1000_racing_pairs_has_one_winner_whose_coins_stay_spent() {
 
 #[tokio::test]
 async fn one_payment_sent_to_every_validator_at_once_happens_once() {
-    let cluster = Cluster::start().await;
+    let cluster = TestCluster::start().await;
     let coins = cluster.coins(1000).await;
     let copies = coins.chunks(5).flat_map(|inputs| vec![cluster.spend(inputs); 2 * cluster.clients.len()]);
 

@@ -12,7 +12,7 @@ use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, Secre
 /// For whatever has no promised time. It is long, since the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-pub struct Cluster {
+pub struct TestCluster {
     pub local: LocalCluster,
     pub endpoints: Vec<Endpoint>,
     /// One for each node, which talks to no other.
@@ -23,7 +23,7 @@ pub struct Cluster {
     pub alice: SecretKey,
 }
 
-impl Cluster {
+impl TestCluster {
     /// Three nodes and six shards.
     pub async fn start() -> Self {
         Self::start_as(Spec::new(3)).await
@@ -113,7 +113,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));

@@ -8,13 +8,13 @@ use tollgate_admin::{AlarmKind, Vouch};
 use tollgate_client::Error;
 use tollgate_local::LocalCluster;
 
-use crate::support::{Cluster, PATIENCE, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// Long enough for several elections.
 const A_WHILE: Duration = Duration::from_secs(8);
 
 /// A cluster folder with a copy of one node, which listens elsewhere and is not started.
-async fn back_up(cluster: &mut Cluster, node: usize) -> (TempDir, LocalCluster) {
+async fn back_up(cluster: &mut TestCluster, node: usize) -> (TempDir, LocalCluster) {
     let dir = tempfile::tempdir().unwrap();
     cluster.local.node_mut(node).kill();
     fs::copy(cluster.local.dir().join("local.json"), dir.path().join("local.json")).unwrap();
@@ -29,7 +29,7 @@ async fn back_up(cluster: &mut Cluster, node: usize) -> (TempDir, LocalCluster) 
     (dir, copy)
 }
 
-async fn wait_for_a_stalled_rejoin(cluster: &Cluster, node: usize) {
+async fn wait_for_a_stalled_rejoin(cluster: &TestCluster, node: usize) {
     let is_stalled = async || {
         let alarms = cluster.admin(node).own_alarms().await.ok()?;
         alarms.iter().all(|it| it.kind == AlarmKind::RejoinStalled).then_some(alarms.first()?.kind)
@@ -40,7 +40,7 @@ async fn wait_for_a_stalled_rejoin(cluster: &Cluster, node: usize) {
 #[tokio::test]
 async fn a_hung_node_that_wakes_after_its_stand_in_counts_for_nothing_and_exits() {
     let (holder, hung, laggard) = (0, 1, 2);
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let (_dir, mut stand_in) = back_up(&mut cluster, hung).await;
     let coins = cluster.coins(1).await;
 
@@ -72,7 +72,7 @@ async fn a_hung_node_that_wakes_after_its_stand_in_counts_for_nothing_and_exits(
 
 #[tokio::test]
 async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(12).await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
@@ -90,7 +90,7 @@ async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
 
 #[tokio::test]
 async fn status_says_what_each_node_waits_for_while_the_directory_is_stalled() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = TestCluster::start().await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
     let status = |args: &[&str]| {

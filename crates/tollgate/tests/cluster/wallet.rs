@@ -6,15 +6,15 @@ use std::process::Command;
 use serde_json::Value;
 use tollgate_local::Spec;
 
-use crate::support::Cluster;
+use crate::support::TestCluster;
 
 struct Wallet<'a> {
-    cluster: &'a Cluster,
+    cluster: &'a TestCluster,
     name: &'static str,
 }
 
 impl<'a> Wallet<'a> {
-    fn with_1000(cluster: &'a Cluster, name: &'static str) -> Self {
+    fn with_1000(cluster: &'a TestCluster, name: &'static str) -> Self {
         let wallet = Self { cluster, name };
         wallet.run("new");
         wallet.run("mint 1000");
@@ -55,7 +55,7 @@ impl<'a> Wallet<'a> {
 
 #[tokio::test]
 async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
-    let cluster = Cluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
     let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
     let [_refund, change] = shop.pay(&bob.address("address"), 1);
     shop.refuses(&format!("receive {change}"), "no new payment");
@@ -68,7 +68,7 @@ async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
 
 #[tokio::test]
 async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
-    let cluster = Cluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
     let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
     let [bobs, _] = bob.pay(&shop.address("address --invoice bob-1"), 250);
     let [gift, _] = bob.pay(&shop.address("address"), 250);
@@ -87,7 +87,7 @@ async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
-    let cluster = Cluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
     let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
     let pay = format!("pay {} 300", bob.address("address"));
     let full = File::options().write(true).open("/dev/full").unwrap();
@@ -104,7 +104,7 @@ async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
 
 #[tokio::test]
 async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
-    let cluster = Cluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
     let shop = Wallet::with_1000(&cluster, "shop");
     let mut mistyped = shop.address("address");
     mistyped.replace_range(20..21, if &mistyped[20..21] == "2" { "3" } else { "2" });

@@ -28,7 +28,7 @@ mod target;
 mod workload;
 
 pub use indicatif::ProgressBar;
-pub use load::{Latencies, Load, Mix, NEVER_MS, Plan, Progress, Run, Second, Tally};
+pub use load::{Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, Second, SentMix, Tally};
 pub use minting::mint_stock;
 pub use part::Part;
 pub use stock::Stock;

@@ -25,7 +25,7 @@ pub(crate) type Owner = u32;
 
 /// A coin whose owner's key is in the stock.
 #[derive(Debug, Clone, Copy, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(crate) struct Coin {
+pub(crate) struct StockCoin {
     pub id: CoinId,
     pub owner: Owner,
     pub amount: Amount,
@@ -115,7 +115,7 @@ impl Stock {
         &self.owners[owner as usize]
     }
 
-    pub(crate) fn input(&self, coin: &Coin) -> Input {
+    pub(crate) fn input(&self, coin: &StockCoin) -> Input {
         Input { coin: coin.id, owner: self.public_key(coin.owner), amount: coin.amount }
     }
 
@@ -128,11 +128,11 @@ impl Stock {
     ///
     /// Each owner counts from a place of its own. Otherwise a run would spend coins in the order of their
     /// minting, from a corner of the servers' memory that fits their caches.
-    pub(crate) fn coin(&self, owner: Owner, n: u32) -> Coin {
+    pub(crate) fn coin(&self, owner: Owner, n: u32) -> StockCoin {
         let round = (self.scramble(owner.into()) + u64::from(n)) % u64::from(self.held_by(owner));
         let number = round * u64::from(self.owners()) + u64::from(owner);
         let id = self.mint_id(number / COINS_PER_MINT).coin((number % COINS_PER_MINT) as u16);
-        Coin { id, owner, amount: self.amount(number) }
+        StockCoin { id, owner, amount: self.amount(number) }
     }
 
     fn amount(&self, coin: u64) -> Amount {

@@ -7,19 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
+use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_bench::{Load, NEVER_MS, Part, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
 use tollgate_client::Endpoint;
 use tollgate_payment::{
-    Answer, Backend, CoinId, Kind, Ledger, LedgerId, PaymentId, Question, RejectReason, Rejection, Retry,
-    RetryReason, SecretKey, SignedPayment, Status, Verdict, Verifier,
+    Backend, ClientRequest, ClientResponse, CoinId, Ledger, LedgerId, PaymentId, PaymentKind, PaymentStatus,
+    RejectReason, Rejection, Retry, RetryReason, SecretKey, SignedPayment, Verdict, Verifier,
 };
 use tollgate_topology::ClientId;
 
 const RETRY: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 300 };
 
 #[derive(Clone, Copy, PartialEq)]
-enum Fault {
+enum PlantedFault {
     None,
     SkipsSignatures,
     SpendsTwice,
@@ -29,8 +29,8 @@ enum Fault {
     NeverDecidesSome,
 }
 
-struct Books {
-    fault: Fault,
+struct FaultyLedger {
+    fault: PlantedFault,
     verifier: Verifier,
     accepted: HashSet<PaymentId>,
     deferred: HashSet<PaymentId>,
@@ -38,40 +38,44 @@ struct Books {
 }
 
 /// Without books, it takes questions and never answers.
-struct Node(Ledger, Option<Arc<Mutex<Books>>>);
+struct FaultyNode(Ledger, Option<Arc<Mutex<FaultyLedger>>>);
 
-impl Books {
-    fn answer(&mut self, question: Question<Bytes>) -> Answer {
+impl FaultyLedger {
+    fn answer(&mut self, question: ClientRequest<Bytes>) -> ClientResponse {
         match question {
-            Question::Submit(bytes) => Answer::Submit(self.decide(&SignedPayment::decode(bytes).unwrap())),
-            Question::Status(id) if self.accepted.contains(&id) && self.fault != Fault::DeniesAcks => {
-                Answer::Status(Status::Accepted)
+            ClientRequest::Submit(bytes) => {
+                ClientResponse::Submit(self.decide(&SignedPayment::decode(bytes).unwrap()))
             }
-            _ => Answer::Status(Status::NotFound),
+            ClientRequest::Status(id)
+                if self.accepted.contains(&id) && self.fault != PlantedFault::DeniesAcks =>
+            {
+                ClientResponse::Status(PaymentStatus::Accepted)
+            }
+            _ => ClientResponse::Status(PaymentStatus::NotFound),
         }
     }
 
     fn decide(&mut self, signed: &SignedPayment) -> Verdict {
         let (payment, id) = (signed.payment(), signed.id());
         if let Err(rejection) = self.verifier.verify([signed])[0]
-            && self.fault != Fault::SkipsSignatures
+            && self.fault != PlantedFault::SkipsSignatures
         {
             return Verdict::Rejected(rejection);
         }
         match self.fault {
-            _ if payment.kind() == Kind::Mint => {}
-            Fault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
-            Fault::NeverDecidesSome if id.0[31] < 64 => return Verdict::Retry(RETRY),
+            _ if payment.kind() == PaymentKind::Mint => {}
+            PlantedFault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
+            PlantedFault::NeverDecidesSome if id.0[31] < 64 => return Verdict::Retry(RETRY),
             _ => {}
         }
-        if self.accepted.contains(&id) && self.fault != Fault::RejectsResubmissions {
+        if self.accepted.contains(&id) && self.fault != PlantedFault::RejectsResubmissions {
             return Verdict::Accepted;
         }
         let is_spent: Option<Vec<_>> = payment.inputs().map(|input| self.is_spent.get(&input.coin)).collect();
         let Some(is_spent) = is_spent else {
             return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, ..RETRY });
         };
-        if is_spent.contains(&&true) && self.fault != Fault::SpendsTwice {
+        if is_spent.contains(&&true) && self.fault != PlantedFault::SpendsTwice {
             return Verdict::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
         }
         self.is_spent.extend(payment.inputs().map(|input| (input.coin, true)));
@@ -81,7 +85,7 @@ impl Books {
     }
 }
 
-impl Service for Node {
+impl Service for FaultyNode {
     fn ledger(&self) -> Ledger {
         self.0
     }
@@ -90,7 +94,7 @@ impl Service for Node {
         Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
         if let Some(mut books) = self.1.as_ref().map(|books| books.lock()) {
             replier
                 .send(questions.into_iter().map(|(tag, question)| (tag, books.answer(question))).collect());
@@ -98,31 +102,31 @@ impl Service for Node {
     }
 }
 
-async fn serve(node: Node) -> Endpoint {
+async fn serve(node: FaultyNode) -> Endpoint {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-    tokio::spawn(Server::new(Arc::new(node)).serve(listener, std::future::pending()));
+    tokio::spawn(ApiServer::new(Arc::new(node)).serve(listener, std::future::pending()));
     endpoint
 }
 
 /// A thousand retail payments, with many more extras than usual.
-async fn run(fault: Fault, with_a_hung_node: bool) -> Tally {
+async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     let issuer = SecretKey::from_seed(&[1; 32]);
     let ledger = Ledger { id: LedgerId([2; 16]), issuer: issuer.public() };
     let verifier = Verifier::new(ledger, Backend::fastest(), [3; 32]);
     let (accepted, deferred, is_spent) = Default::default();
-    let books = Arc::new(Mutex::new(Books { fault, verifier, accepted, deferred, is_spent }));
-    let mut endpoints = vec![serve(Node(ledger, Some(books))).await];
+    let books = Arc::new(Mutex::new(FaultyLedger { fault, verifier, accepted, deferred, is_spent }));
+    let mut endpoints = vec![serve(FaultyNode(ledger, Some(books))).await];
 
     let mut workload = Workload::retail();
     (workload.extra.rivals, workload.extra.forgeries, workload.extra.resubmissions) = (0.05, 0.05, 0.05);
     let stock = Arc::new(Stock::new(ledger, &workload, 10_000, 4).unwrap());
     mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await.unwrap();
     if with_a_hung_node {
-        endpoints.push(serve(Node(ledger, None)).await);
+        endpoints.push(serve(FaultyNode(ledger, None)).await);
     }
     let mut plan = Plan::new(1000, 1);
-    if fault == Fault::NeverDecidesSome {
+    if fault == PlantedFault::NeverDecidesSome {
         plan.patience = Duration::from_secs(1);
     }
     Load::new(workload, stock, Part::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
@@ -130,7 +134,7 @@ async fn run(fault: Fault, with_a_hung_node: bool) -> Tally {
 
 #[tokio::test]
 async fn a_sound_ledger_passes_even_beside_a_node_that_hangs() {
-    let tally = run(Fault::None, true).await;
+    let tally = run(PlantedFault::None, true).await;
     assert_eq!((tally.accepted, tally.left_open, tally.violations), (1000, 0, 0), "{:?}", tally.examples);
     assert!(tally.failovers > 0);
 }
@@ -138,10 +142,10 @@ async fn a_sound_ledger_passes_even_beside_a_node_that_hangs() {
 #[tokio::test]
 async fn each_kind_of_wrong_answer_is_a_violation() {
     for (fault, complaint) in [
-        (Fault::SkipsSignatures, "Forgery"),
-        (Fault::SpendsTwice, "and its rival"),
-        (Fault::RejectsResubmissions, "Resubmission"),
-        (Fault::DeniesAcks, "StatusAfterAck"),
+        (PlantedFault::SkipsSignatures, "Forgery"),
+        (PlantedFault::SpendsTwice, "and its rival"),
+        (PlantedFault::RejectsResubmissions, "Resubmission"),
+        (PlantedFault::DeniesAcks, "StatusAfterAck"),
     ] {
         let examples = run(fault, false).await.examples;
         assert!(examples.iter().any(|example| example.contains(complaint)), "{complaint}: {examples:?}");
@@ -150,7 +154,7 @@ async fn each_kind_of_wrong_answer_is_a_violation() {
 
 #[tokio::test]
 async fn latency_runs_on_through_a_retry() {
-    let tally = run(Fault::DefersEachPaymentOnce, false).await;
+    let tally = run(PlantedFault::DefersEachPaymentOnce, false).await;
     assert_eq!((tally.accepted, tally.violations), (1000, 0));
     assert!(tally.window().quantile_ms(0.01) >= RETRY.after_ms.into());
     assert!(tally.window().accepted <= 700, "the last 300 were accepted after the window");
@@ -158,7 +162,7 @@ async fn latency_runs_on_through_a_retry() {
 
 #[tokio::test]
 async fn a_payment_that_is_never_decided_is_infinitely_slow() {
-    let tally = run(Fault::NeverDecidesSome, false).await;
+    let tally = run(PlantedFault::NeverDecidesSome, false).await;
     assert_eq!(tally.window().quantile_ms(0.99), NEVER_MS);
     assert_eq!(tally.window().unanswered() + tally.accepted, 1000);
 }

@@ -1,14 +1,14 @@
 //! Submitting very many payments at once, and `tollgate import`, which is built on that.
 //!
 //! The SDK's client has one future for each call. That is too costly for hundreds of thousands of requests a
-//! second, so a [`Courier`] keeps them all in one table and sends them in batches to every endpoint.
+//! second, so a [`BulkClient`] keeps them all in one table and sends them in batches to every endpoint.
 
-mod courier;
+mod bulk_client;
 pub mod import;
 mod link;
 mod minting;
 mod progress;
 
-pub use courier::{Courier, Exchange, Observer, Purpose, Reply};
+pub use bulk_client::{BulkClient, BulkReply, Exchange, Observer, Purpose};
 pub use minting::mint_all;
 pub use progress::bar;

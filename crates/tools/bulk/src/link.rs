@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::{runtime::Handle, task::JoinHandle, time};
 use tollgate_client::{Connection, Endpoint, Tag};
-use tollgate_payment::{Answer, Question};
+use tollgate_payment::{ClientRequest, ClientResponse};
 
 /// An endpoint that owes answers and gives none at all for this long is taken for hung.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
@@ -21,32 +21,32 @@ const OPEN_WITHIN: Duration = Duration::from_secs(3);
 const ANSWERS_SMOOTHED: f64 = 1024.0;
 const LONGEST_DELAY: Duration = Duration::from_millis(150);
 
-type Questions = Vec<(Tag, Question<Bytes>)>;
-type Answers = (Instant, Vec<(Tag, Answer)>);
+type RequestBatch = Vec<(Tag, ClientRequest<Bytes>)>;
+type ResponseBatch = (Instant, Vec<(Tag, ClientResponse)>);
 
-pub(crate) struct Link {
+pub(crate) struct BulkLink {
     endpoint: Endpoint,
     runtime: Handle,
     patience: Duration,
     delay_ms: f64,
-    session: Session,
+    session: BulkConnection,
 }
 
 /// One connection. When it is dropped, so are its late answers. The channels need no bounds of their own:
 /// they hold no more than the owner has open.
-struct Session {
-    questions: UnboundedSender<Questions>,
-    answers: UnboundedReceiver<Answers>,
+struct BulkConnection {
+    questions: UnboundedSender<RequestBatch>,
+    answers: UnboundedReceiver<ResponseBatch>,
     is_up: Arc<AtomicBool>,
     task: JoinHandle<Result<()>>,
     owed: usize,
     silent_since: Instant,
 }
 
-impl Link {
+impl BulkLink {
     pub fn open(endpoint: &Endpoint) -> Self {
         let runtime = Handle::current();
-        let session = Session::open(&runtime, endpoint.clone(), Duration::ZERO);
+        let session = BulkConnection::open(&runtime, endpoint.clone(), Duration::ZERO);
         Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, delay_ms: 1.0, session }
     }
 
@@ -78,10 +78,10 @@ impl Link {
         if self.is_hung() {
             self.patience = MOST_PATIENCE.min(2 * self.patience);
         }
-        self.session = Session::open(&self.runtime, self.endpoint.clone(), REOPEN_AFTER);
+        self.session = BulkConnection::open(&self.runtime, self.endpoint.clone(), REOPEN_AFTER);
     }
 
-    pub fn send(&mut self, questions: Questions) {
+    pub fn send(&mut self, questions: RequestBatch) {
         if !self.owes_answers() {
             self.session.silent_since = Instant::now();
         }
@@ -90,7 +90,7 @@ impl Link {
     }
 
     /// The next answers, with the time at which they came.
-    pub fn receive(&mut self) -> Option<Answers> {
+    pub fn receive(&mut self) -> Option<ResponseBatch> {
         let (at, answers) = self.session.answers.try_recv().ok()?;
         self.session.owed = self.session.owed.saturating_sub(answers.len());
         (self.session.silent_since, self.patience) = (at, FIRST_PATIENCE);
@@ -102,9 +102,9 @@ impl Link {
     }
 }
 
-impl Session {
+impl BulkConnection {
     fn open(runtime: &Handle, endpoint: Endpoint, delay: Duration) -> Self {
-        let (questions, mut to_send) = unbounded_channel::<Questions>();
+        let (questions, mut to_send) = unbounded_channel::<RequestBatch>();
         let (received, answers) = unbounded_channel();
         let is_up = Arc::new(AtomicBool::new(false));
         let went_up = is_up.clone();
@@ -131,7 +131,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for BulkConnection {
     fn drop(&mut self) {
         self.task.abort();
     }

@@ -11,9 +11,9 @@ use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tollgate_client::Endpoint;
-use tollgate_payment::{Answer, Ledger, Payment, Question, SecretKey, Verdict};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Payment, SecretKey, Verdict};
 
-use crate::courier::{Courier, Purpose};
+use crate::bulk_client::{BulkClient, Purpose};
 
 const MINTS_PER_CHUNK: usize = 256;
 const MINTS_SIGNED_AT_ONCE: usize = 16_384;
@@ -31,7 +31,7 @@ struct Mint {
 
 impl Purpose for Mint {}
 
-type Chunk = Vec<(Mint, Bytes)>;
+type MintChunk = Vec<(Mint, Bytes)>;
 
 /// Signs and submits the mints, and returns when all are accepted.
 pub async fn mint_all(
@@ -46,7 +46,7 @@ pub async fn mint_all(
     let issuer = issuer.clone();
     let signer = tokio::task::spawn_blocking(move || sign(mints, ledger, &issuer, sender));
     let most_open = OPEN_MINTS_PER_ENDPOINT * endpoints.len();
-    submit(Courier::connect(endpoints, None).await, chunks, most_open, progress).await?;
+    submit(BulkClient::connect(endpoints, None).await, chunks, most_open, progress).await?;
     signer.await?
 }
 
@@ -54,7 +54,7 @@ fn sign(
     mut mints: impl Iterator<Item = Result<Payment>>,
     ledger: Ledger,
     issuer: &SecretKey,
-    chunks: Sender<Chunk>,
+    chunks: Sender<MintChunk>,
 ) -> Result<()> {
     let sign_one = |mint: &Payment| {
         let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
@@ -62,7 +62,7 @@ fn sign(
     };
     loop {
         let unsigned: Vec<Payment> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE).collect::<Result<_>>()?;
-        let signed: Vec<Chunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
+        let signed: Vec<MintChunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
         signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
         if unsigned.len() < MINTS_SIGNED_AT_ONCE {
             return Ok(());
@@ -71,16 +71,16 @@ fn sign(
 }
 
 async fn submit(
-    mut courier: Courier<Mint>,
-    chunks: Receiver<Chunk>,
+    mut bulk_client: BulkClient<Mint>,
+    chunks: Receiver<MintChunk>,
     most_open: usize,
     progress: &ProgressBar,
 ) -> Result<()> {
     let (mut last_accepted, mut lately) = (Instant::now(), VecDeque::new());
     loop {
         let mut coins = 0;
-        for reply in courier.collect() {
-            if let Answer::Submit(Verdict::Rejected(rejection)) = reply.answer {
+        for reply in bulk_client.collect() {
+            if let ClientResponse::Submit(Verdict::Rejected(rejection)) = reply.answer {
                 bail!("the cluster rejected a mint: {rejection}");
             }
             coins += u64::from(reply.purpose.coins);
@@ -91,21 +91,21 @@ async fn submit(
         while lately.pop_front_if(|at| now - *at > WINDOW).is_some() {}
         progress.inc(coins);
         if last_accepted.elapsed() > GIVE_UP_AFTER {
-            let commonest = courier.retries.iter().max_by_key(|(_, count)| **count);
+            let commonest = bulk_client.retries.iter().max_by_key(|(_, count)| **count);
             let why = commonest.map_or("no endpoint answers".to_owned(), |(reason, _)| reason.to_string());
             bail!("no mint was accepted for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
         }
 
-        while courier.open() < most_open.min(FEWEST_OPEN_MINTS + lately.len()) {
+        while bulk_client.open() < most_open.min(FEWEST_OPEN_MINTS + lately.len()) {
             match chunks.try_recv() {
-                Ok(chunk) => {
-                    chunk.into_iter().for_each(|(mint, bytes)| courier.ask(mint, Question::Submit(bytes)))
-                }
-                Err(TryRecvError::Disconnected) if courier.open() == 0 => return Ok(()),
+                Ok(chunk) => chunk
+                    .into_iter()
+                    .for_each(|(mint, bytes)| bulk_client.ask(mint, ClientRequest::Submit(bytes))),
+                Err(TryRecvError::Disconnected) if bulk_client.open() == 0 => return Ok(()),
                 Err(_) => break,
             }
         }
-        courier.dispatch();
+        bulk_client.dispatch();
         tokio::time::sleep(TICK).await;
     }
 }

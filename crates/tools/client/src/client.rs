@@ -11,11 +11,11 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
-    Answer, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId, Question, RejectReason,
-    Rejection, Retry, SignedPayment, Status, Verdict,
+    ClientRequest, ClientResponse, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId,
+    PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
 };
 
-use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::Link};
+use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -36,7 +36,7 @@ impl Default for Timeouts {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Coin {
+pub enum CoinState {
     Unspent(Output),
     Spent,
     /// Its parent is not accepted so far, or has no such output.
@@ -46,13 +46,13 @@ pub enum Coin {
 /// Clones share their connections, and calls made at the same time travel in one batch.
 #[derive(Debug, Clone)]
 pub struct Client {
-    shared: Arc<Shared>,
+    shared: Arc<ClientState>,
     pub(crate) timeouts: Timeouts,
 }
 
 #[derive(Debug)]
-struct Shared {
-    links: Vec<Link>,
+struct ClientState {
+    links: Vec<EndpointLink>,
     /// Counts failovers, and so picks the link in use.
     turn: AtomicUsize,
     ledger: OnceLock<Ledger>,
@@ -60,7 +60,7 @@ struct Shared {
 
 /// Why one try failed.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Setback {
+pub(crate) enum TryError {
     #[error("{}", .0.reason)]
     Retry(Retry),
     #[error(transparent)]
@@ -85,12 +85,12 @@ impl Client {
         let has_others = endpoints.len() > 1;
         let links: Vec<_> = endpoints
             .into_iter()
-            .map(|endpoint| Link::spawn(endpoint, timeouts.patience, has_others))
+            .map(|endpoint| EndpointLink::spawn(endpoint, timeouts.patience, has_others))
             .collect();
         if links.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
-        let shared = Shared { links, turn: AtomicUsize::new(0), ledger: OnceLock::new() };
+        let shared = ClientState { links, turn: AtomicUsize::new(0), ledger: OnceLock::new() };
         Ok(Self { shared: Arc::new(shared), timeouts })
     }
 
@@ -121,9 +121,9 @@ impl Client {
             return Err(Error::Rejected(Rejection { reason: RejectReason::Malformed, input: None }));
         }
         let submit = |turn| {
-            self.ask(turn, Question::Submit(payment.clone()), |answer| match answer {
-                Answer::Submit(Verdict::Accepted) => Some(Ok(())),
-                Answer::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
+            self.ask(turn, ClientRequest::Submit(payment.clone()), |answer| match answer {
+                ClientResponse::Submit(Verdict::Accepted) => Some(Ok(())),
+                ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
                 _ => None,
             })
         };
@@ -133,21 +133,21 @@ impl Client {
     /// `false` means not so far: a payment in doubt may still be accepted.
     pub async fn is_accepted(&self, payment: PaymentId) -> Result<bool, Error> {
         let look_up = |turn| {
-            self.ask(turn, Question::Status(payment), |answer| match answer {
-                Answer::Status(Status::Accepted) => Some(true),
-                Answer::Status(Status::NotFound) => Some(false),
+            self.ask(turn, ClientRequest::Status(payment), |answer| match answer {
+                ClientResponse::Status(PaymentStatus::Accepted) => Some(true),
+                ClientResponse::Status(PaymentStatus::NotFound) => Some(false),
                 _ => None,
             })
         };
         self.persist(look_up, Error::Unavailable).await
     }
 
-    pub async fn coin(&self, coin: CoinId) -> Result<Coin, Error> {
+    pub async fn coin(&self, coin: CoinId) -> Result<CoinState, Error> {
         let look_up = |turn| {
-            self.ask(turn, Question::Coin(coin), |answer| match answer {
-                Answer::Coin(CoinStatus::Unspent(output)) => Some(Coin::Unspent(output)),
-                Answer::Coin(CoinStatus::Spent) => Some(Coin::Spent),
-                Answer::Coin(CoinStatus::NotFound) => Some(Coin::NotFound),
+            self.ask(turn, ClientRequest::Coin(coin), |answer| match answer {
+                ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
+                ClientResponse::Coin(CoinStatus::Spent) => Some(CoinState::Spent),
+                ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
                 _ => None,
             })
         };
@@ -155,7 +155,7 @@ impl Client {
     }
 
     /// One question to the endpoint in use, with no retry and no failover.
-    pub async fn ask_once(&self, question: Question<Bytes>) -> Result<Answer, ConnectionError> {
+    pub async fn ask_once(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
         let answer = timeout(self.timeouts.patience, self.link(self.turn()).ask(question)).await;
         answer.unwrap_or_else(|_| Err(ConnectionError::silent()))
     }
@@ -164,12 +164,12 @@ impl Client {
     async fn ask<T>(
         &self,
         turn: usize,
-        question: Question<Bytes>,
-        read: fn(Answer) -> Option<T>,
-    ) -> Result<T, Setback> {
+        question: ClientRequest<Bytes>,
+        read: fn(ClientResponse) -> Option<T>,
+    ) -> Result<T, TryError> {
         let answer = self.link(turn).ask(question).await?;
         match answer.retry() {
-            Some(retry) => Err(Setback::Retry(retry)),
+            Some(retry) => Err(TryError::Retry(retry)),
             None => read(answer)
                 .ok_or_else(|| ConnectionError::Broken("an answer fits no question".into()).into()),
         }
@@ -177,7 +177,7 @@ impl Client {
 
     /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback, and of the last
     /// reason that a node gave.
-    async fn persist<T, F: Future<Output = Result<T, Setback>>>(
+    async fn persist<T, F: Future<Output = Result<T, TryError>>>(
         &self,
         attempt: impl Fn(usize) -> F,
         give_up: fn(String) -> Error,
@@ -193,7 +193,7 @@ impl Client {
                     Err(_) => ConnectionError::silent().into(),
                 };
                 let pause = self.recover(turn, &setback, failures)?;
-                if let Setback::Retry(retry) = setback {
+                if let TryError::Retry(retry) = setback {
                     last_retry = Some(retry.reason);
                 }
                 last = (turn, setback);
@@ -205,19 +205,19 @@ impl Client {
         outcome.unwrap_or_else(|_| {
             let why = format!("{}: {}", self.endpoint(last.0), last.1);
             Err(give_up(match (last.1, last_retry) {
-                (Setback::Connection(_), Some(reason)) => format!("{why}; before that: {reason}"),
+                (TryError::Connection(_), Some(reason)) => format!("{why}; before that: {reason}"),
                 _ => why,
             }))
         })
     }
 
     /// Moves on from the endpoint of `turn` if another may do better, and says how long to wait.
-    pub(crate) fn recover(&self, turn: usize, setback: &Setback, failures: u32) -> Result<Duration, Error> {
+    pub(crate) fn recover(&self, turn: usize, setback: &TryError, failures: u32) -> Result<Duration, Error> {
         let (asked_for, move_on) = match setback {
-            Setback::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
-            Setback::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
+            TryError::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
+            TryError::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
             // A node that is cut off from the others says that there is no majority.
-            Setback::Retry(retry) => (retry.after(), retry.reason.may_be_local()),
+            TryError::Retry(retry) => (retry.after(), retry.reason.may_be_local()),
         };
         if move_on {
             // Of all the calls that failed in this turn, only the first moves on.
@@ -235,7 +235,7 @@ impl Client {
         &self.link(turn).endpoint
     }
 
-    fn link(&self, turn: usize) -> &Link {
+    fn link(&self, turn: usize) -> &EndpointLink {
         &self.shared.links[turn % self.shared.links.len()]
     }
 }

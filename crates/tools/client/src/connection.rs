@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollgate_payment::{Answer, Ledger, Question};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger};
 use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
 use tollgate_proto::{MAX_BATCH_BYTES, Tag};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
@@ -48,11 +48,11 @@ impl Connection {
     }
 
     /// Opens a stream. Keep reading its answers, or the node stops taking its questions.
-    pub async fn stream(&self) -> Result<(Questions, Answers), ConnectionError> {
+    pub async fn stream(&self) -> Result<(RequestSender, ResponseReceiver), ConnectionError> {
         let (sender, mut receiver) = mpsc::channel(QUEUED_BATCHES);
         let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         let answers = self.grpc.clone().ask(self.request(batches)).await?.into_inner();
-        Ok((Questions(sender), Answers(answers)))
+        Ok((RequestSender(sender), ResponseReceiver(answers)))
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -84,18 +84,18 @@ async fn connect(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error
 
 /// The sending half of a stream. Dropping every clone ends the stream, after the last answer.
 #[derive(Debug, Clone)]
-pub struct Questions(mpsc::Sender<v1::Questions>);
+pub struct RequestSender(mpsc::Sender<v1::Questions>);
 
-impl Questions {
+impl RequestSender {
     /// Sends any number of questions. It waits while the node is not reading.
     pub async fn send(
         &self,
-        questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
+        questions: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
     ) -> Result<(), ConnectionError> {
         self.send_packed(questions.into_iter().collect()).await
     }
 
-    pub async fn send_packed(&self, Packed(batches): Packed) -> Result<(), ConnectionError> {
+    pub async fn send_packed(&self, PackedRequests(batches): PackedRequests) -> Result<(), ConnectionError> {
         for batch in batches {
             self.0.send(batch).await.map_err(|_| ConnectionError::closed())?;
         }
@@ -107,10 +107,10 @@ impl Questions {
         _ = self.0.reserve_many(QUEUED_BATCHES).await;
     }
 
-    /// Like [`Questions::send`], for a thread outside the async runtime.
+    /// Like [`RequestSender::send`], for a thread outside the async runtime.
     pub fn blocking_send(
         &self,
-        questions: impl IntoIterator<Item = (Tag, Question<Bytes>)>,
+        questions: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
     ) -> Result<(), ConnectionError> {
         v1::Questions::pack(questions)
             .try_for_each(|batch| self.0.blocking_send(batch).map_err(|_| ConnectionError::closed()))
@@ -124,21 +124,21 @@ impl Questions {
 
 /// Questions that were packed ahead of time, so that sending them takes none.
 #[derive(Debug, Default)]
-pub struct Packed(Vec<v1::Questions>);
+pub struct PackedRequests(Vec<v1::Questions>);
 
-impl FromIterator<(Tag, Question<Bytes>)> for Packed {
-    fn from_iter<I: IntoIterator<Item = (Tag, Question<Bytes>)>>(questions: I) -> Self {
+impl FromIterator<(Tag, ClientRequest<Bytes>)> for PackedRequests {
+    fn from_iter<I: IntoIterator<Item = (Tag, ClientRequest<Bytes>)>>(questions: I) -> Self {
         Self(v1::Questions::pack(questions).collect())
     }
 }
 
 /// The receiving half of a stream.
 #[derive(Debug)]
-pub struct Answers(Streaming<v1::Answers>);
+pub struct ResponseReceiver(Streaming<v1::Answers>);
 
-impl Answers {
+impl ResponseReceiver {
     /// The next answers, in any order, or why there will be no more. It is safe to cancel.
-    pub async fn next(&mut self) -> Result<Vec<(Tag, Answer)>, ConnectionError> {
+    pub async fn next(&mut self) -> Result<Vec<(Tag, ClientResponse)>, ConnectionError> {
         Ok(self.0.message().await?.ok_or_else(ConnectionError::closed)?.unpack()?)
     }
 }

@@ -13,8 +13,8 @@ mod link;
 mod sweep;
 pub mod wallet;
 
-pub use client::{Client, Coin, Timeouts};
-pub use connection::{Answers, Connection, Packed, Questions};
+pub use client::{Client, CoinState, Timeouts};
+pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};
 pub use sweep::{SweepError, Swept, sweep_link};

@@ -6,25 +6,25 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tollgate_payment::{Answer, Question};
+use tollgate_payment::{ClientRequest, ClientResponse};
 use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag};
 
-use crate::{Answers, Connection, ConnectionError, Endpoint, Questions};
+use crate::{Connection, ConnectionError, Endpoint, RequestSender, ResponseReceiver};
 
 /// An endpoint that owes answers may be dead, or just waiting for a shard. So it is asked for a sign of life.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
 const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_millis(750);
 
-type Caller = oneshot::Sender<Result<Answer, ConnectionError>>;
-type Call = (Question<Bytes>, Caller);
+type ResponseSlot = oneshot::Sender<Result<ClientResponse, ConnectionError>>;
+type ClientCall = (ClientRequest<Bytes>, ResponseSlot);
 
 #[derive(Debug)]
-pub(crate) struct Link {
+pub(crate) struct EndpointLink {
     pub endpoint: Endpoint,
-    calls: mpsc::Sender<Call>,
+    calls: mpsc::Sender<ClientCall>,
 }
 
-impl Link {
+impl EndpointLink {
     /// A stream on which calls wait, and nothing is heard for `patience`, is given up. If the client
     /// `has_others` to turn to, so is one whose endpoint gives no sign of life.
     pub fn spawn(endpoint: Endpoint, patience: Duration, has_others: bool) -> Self {
@@ -33,7 +33,7 @@ impl Link {
         Self { endpoint, calls }
     }
 
-    pub async fn ask(&self, question: Question<Bytes>) -> Result<Answer, ConnectionError> {
+    pub async fn ask(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
         let (caller, answer) = oneshot::channel();
         self.calls.send((question, caller)).await.map_err(|_| ConnectionError::closed())?;
         answer.await.unwrap_or_else(|_| Err(ConnectionError::closed()))
@@ -43,7 +43,7 @@ impl Link {
 pub(crate) async fn open_stream(
     endpoint: &Endpoint,
     patience: Duration,
-) -> Result<(Connection, Questions, Answers), ConnectionError> {
+) -> Result<(Connection, RequestSender, ResponseReceiver), ConnectionError> {
     let open = async {
         let connection = Connection::open(endpoint).await?;
         let (questions, answers) = connection.stream().await?;
@@ -52,10 +52,15 @@ pub(crate) async fn open_stream(
     timeout(patience, open).await.unwrap_or_else(|_| Err(ConnectionError::silent()))
 }
 
-async fn run(endpoint: Endpoint, mut calls: mpsc::Receiver<Call>, patience: Duration, has_others: bool) {
+async fn run(
+    endpoint: Endpoint,
+    mut calls: mpsc::Receiver<ClientCall>,
+    patience: Duration,
+    has_others: bool,
+) {
     let mut unsent = Vec::new();
     while calls.recv_many(&mut unsent, MAX_BATCH_QUESTIONS).await > 0 {
-        let waiting = Waiting::default();
+        let waiting = WaitingCalls::default();
         let error = match open_stream(&endpoint, patience).await {
             Ok((connection, questions, answers)) => tokio::select! {
                 () = waiting.send(questions, &mut unsent, &mut calls) => return,
@@ -72,11 +77,16 @@ async fn run(endpoint: Endpoint, mut calls: mpsc::Receiver<Call>, patience: Dura
 
 /// The callers whose questions are on the stream. Its two halves run side by side, so that neither blocks the other.
 #[derive(Default)]
-struct Waiting(Mutex<HashMap<Tag, Caller>>);
+struct WaitingCalls(Mutex<HashMap<Tag, ResponseSlot>>);
 
-impl Waiting {
+impl WaitingCalls {
     /// Returns when the client is gone.
-    async fn send(&self, questions: Questions, unsent: &mut Vec<Call>, calls: &mut mpsc::Receiver<Call>) {
+    async fn send(
+        &self,
+        questions: RequestSender,
+        unsent: &mut Vec<ClientCall>,
+        calls: &mut mpsc::Receiver<ClientCall>,
+    ) {
         let mut tags = 0..;
         while !unsent.is_empty() || calls.recv_many(unsent, MAX_BATCH_QUESTIONS).await > 0 {
             let mut batch = Vec::with_capacity(unsent.len());
@@ -103,7 +113,7 @@ impl Waiting {
 
     async fn receive(
         &self,
-        mut answers: Answers,
+        mut answers: ResponseReceiver,
         patience: Duration,
         watched: Option<&Connection>,
     ) -> Result<Infallible, ConnectionError> {

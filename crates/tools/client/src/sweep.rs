@@ -11,11 +11,11 @@ use futures::{Stream, StreamExt, future};
 use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
-    Amount, Answer, Draft, Input, InvalidPayment, Ledger, Output, Payment, PublicKey, Question, Retry,
-    RetryReason, SecretKey, SignError, SignedPayment, Verdict,
+    Amount, ClientRequest, ClientResponse, Draft, Input, InvalidPayment, Ledger, Output, Payment, PublicKey,
+    Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
-use crate::{Client, ConnectionError, Error, Tag, client::Setback, link::open_stream};
+use crate::{Client, ConnectionError, Error, Tag, client::TryError, link::open_stream};
 
 /// The most links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
@@ -95,7 +95,7 @@ impl Client {
     }
 }
 
-type Chunk = Vec<Result<SignedPayment, SweepError>>;
+type SignedChunk = Vec<Result<SignedPayment, SweepError>>;
 
 /// Builds links one after another, since each names the last, and signs them side by side.
 fn signed_links(
@@ -103,7 +103,7 @@ fn signed_links(
     receipts: impl Stream<Item = Input>,
     keys: &[SecretKey],
     ledger: Ledger,
-) -> impl Stream<Item = Chunk> {
+) -> impl Stream<Item = SignedChunk> {
     let keys: Arc<HashMap<PublicKey, SecretKey>> =
         Arc::new(keys.iter().map(|key| (key.public(), key.clone())).collect());
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_SIGNING_THREADS);
@@ -156,7 +156,7 @@ struct Chain<'a, L, A> {
     ending: Option<Result<(), SweepError>>,
 }
 
-impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> {
+impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> {
     async fn run(mut self) -> Result<Swept, SweepError> {
         loop {
             let turn = self.client.turn();
@@ -174,7 +174,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
     }
 
     /// Drives the chain over one stream, until it ends or that stream is no more use.
-    async fn run_stream(&mut self, turn: usize) -> Result<(), Setback> {
+    async fn run_stream(&mut self, turn: usize) -> Result<(), TryError> {
         let patience = self.client.timeouts.patience;
         let (_, questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
         (self.unsent, self.quickest) = ((self.swept.links..self.end()).collect(), Duration::MAX);
@@ -182,7 +182,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         let mut last_retry = None;
         while self.ending.is_none() || !self.window.is_empty() {
             let stalled_at = self.progress_at.max(opened_at) + patience;
-            let stalled = || last_retry.map_or(ConnectionError::silent().into(), Setback::Retry);
+            let stalled = || last_retry.map_or(ConnectionError::silent().into(), TryError::Retry);
             let idle = self.window.is_empty();
             let due = !self.unsent.is_empty();
             if due && self.resume_at <= Instant::now() {
@@ -198,7 +198,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
                     self.extend(chunk);
                     Ok(())
                 }
-                batch = answers.next() => batch.map_err(Setback::from).and_then(|batch| self.hear(batch, &mut last_retry)),
+                batch = answers.next() => batch.map_err(TryError::from).and_then(|batch| self.hear(batch, &mut last_retry)),
             };
             if idle {
                 self.progress_at = Instant::now();
@@ -213,13 +213,13 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         self.swept.links + self.window.len() as Tag
     }
 
-    fn take_unsent(&mut self) -> Vec<(Tag, Question<bytes::Bytes>)> {
+    fn take_unsent(&mut self) -> Vec<(Tag, ClientRequest<bytes::Bytes>)> {
         let link = |tag: Tag| self.window.get(tag.checked_sub(self.swept.links)? as usize);
-        let submit = |tag| Some((tag, Question::Submit(link(tag)?.0.bytes().clone())));
+        let submit = |tag| Some((tag, ClientRequest::Submit(link(tag)?.0.bytes().clone())));
         mem::take(&mut self.unsent).into_iter().filter_map(submit).collect()
     }
 
-    fn extend(&mut self, chunk: Option<Chunk>) {
+    fn extend(&mut self, chunk: Option<SignedChunk>) {
         let Some(chunk) = chunk else { return self.ending = Some(Ok(())) };
         for link in chunk {
             match link {
@@ -232,7 +232,11 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
         }
     }
 
-    fn hear(&mut self, answers: Vec<(Tag, Answer)>, last_retry: &mut Option<Retry>) -> Result<(), Setback> {
+    fn hear(
+        &mut self,
+        answers: Vec<(Tag, ClientResponse)>,
+        last_retry: &mut Option<Retry>,
+    ) -> Result<(), TryError> {
         let mut outcome = Ok(());
         for (tag, answer) in answers {
             if !(self.swept.links..self.end()).contains(&tag) {
@@ -240,16 +244,16 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
             }
             let position = (tag - self.swept.links) as usize;
             match answer {
-                Answer::Submit(Verdict::Accepted) => self.accept(position + 1),
-                Answer::Submit(Verdict::Rejected(rejection)) => {
+                ClientResponse::Submit(Verdict::Accepted) => self.accept(position + 1),
+                ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                     let before = Swept { head: self.window[position].0.payment().input(0), links: tag };
                     self.window.truncate(position);
                     self.ending = Some(Err(SweepError::Stopped(before, Error::Rejected(rejection))));
                 }
-                Answer::Submit(Verdict::Retry(retry)) => {
+                ClientResponse::Submit(Verdict::Retry(retry)) => {
                     *last_retry = Some(retry);
                     if retry.reason.may_be_local() {
-                        outcome = Err(Setback::Retry(retry));
+                        outcome = Err(TryError::Retry(retry));
                     }
                     if retry.reason == RetryReason::Overloaded {
                         self.narrow(tag);
@@ -260,7 +264,7 @@ impl<L: Stream<Item = Chunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> 
                     }
                     self.unsent.insert(tag);
                 }
-                Answer::Status(_) | Answer::Coin(_) => {}
+                ClientResponse::Status(_) | ClientResponse::Coin(_) => {}
             }
         }
         outcome

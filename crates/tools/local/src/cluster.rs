@@ -26,7 +26,7 @@ pub struct LocalCluster {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Saved {
+struct SavedCluster {
     spec: Spec,
     nodes: usize,
 }
@@ -36,7 +36,7 @@ impl LocalCluster {
     pub fn create(dir: &Path, spec: Spec) -> Result<Self> {
         ensure!(spec.nodes > 0 && spec.zones > 0, "a cluster needs at least one node and one zone");
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let cluster = Self::describe(dir, Saved { nodes: spec.nodes + spec.validators, spec })?;
+        let cluster = Self::describe(dir, SavedCluster { nodes: spec.nodes + spec.validators, spec })?;
         let plan = cluster.dir.join("cluster.toml");
         fs::write(&plan, cluster.plan()?)?;
         run(cluster.command().arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir))?;
@@ -192,14 +192,14 @@ impl LocalCluster {
         command
     }
 
-    fn describe(dir: &Path, Saved { spec, nodes }: Saved) -> Result<Self> {
+    fn describe(dir: &Path, SavedCluster { spec, nodes }: SavedCluster) -> Result<Self> {
         let dir = dir.canonicalize()?;
         let nodes = (0..nodes).map(|number| LocalNode::new(&dir, &spec, number)).collect();
         Ok(Self { nodes, spec, dir, temporary: None })
     }
 
     fn save(&self) -> Result<()> {
-        let saved = Saved { spec: self.spec.clone(), nodes: self.nodes.len() };
+        let saved = SavedCluster { spec: self.spec.clone(), nodes: self.nodes.len() };
         Ok(fs::write(self.dir.join(SAVED), serde_json::to_vec_pretty(&saved)?)?)
     }
 

@@ -12,7 +12,7 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::spec::{Door, Spec};
+use crate::spec::{PortKind, Spec};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 const READY_WITHIN: Duration = Duration::from_secs(180);
@@ -44,9 +44,11 @@ impl LocalNode {
         settings.extend(spec.settings.iter().cloned());
         Self {
             zone: format!("zone-{}", number % spec.zones + 1),
-            api_address: spec.addresses.of(number, Door::Api),
-            peer_listen: spec.addresses.of(number, Door::Peer),
-            peer_address: spec.addresses.of(number, if spec.proxied { Door::Proxy } else { Door::Peer }),
+            api_address: spec.addresses.of(number, PortKind::Api),
+            peer_listen: spec.addresses.of(number, PortKind::Peer),
+            peer_address: spec
+                .addresses
+                .of(number, if spec.proxied { PortKind::Proxy } else { PortKind::Peer }),
             settings,
             env: spec.env.clone(),
             binary: spec.binary.clone(),

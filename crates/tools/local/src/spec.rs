@@ -66,7 +66,7 @@ pub enum Addresses {
 
 /// The ports of one node.
 #[derive(Clone, Copy)]
-pub(crate) enum Door {
+pub(crate) enum PortKind {
     Api = 0,
     Peer = 1,
     Proxy = 2,
@@ -82,7 +82,7 @@ impl Addresses {
         }
     }
 
-    pub(crate) fn of(self, node: usize, door: Door) -> SocketAddr {
+    pub(crate) fn of(self, node: usize, door: PortKind) -> SocketAddr {
         match self {
             Self::OwnHosts { first } => {
                 (Ipv4Addr::from_bits(first.to_bits() + node as u32), 7300 + door as u16).into()

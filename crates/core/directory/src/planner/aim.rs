@@ -7,8 +7,8 @@ use std::{cmp::Reverse, collections::BTreeSet, mem};
 
 use tollgate_topology::NodeId;
 
-use super::{Goals, strain::Strain, teams::Team};
-use crate::cluster::{Cluster, Group, PerNode};
+use super::{Goals, leader_load::LeaderLoad, teams::Team};
+use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 
 /// The share of its memory up to which a node takes on replicas, and beyond which it sheds them.
 pub(crate) const TAKE_UP_TO_PERCENT: u64 = 70;
@@ -16,8 +16,8 @@ const KEEP_UP_TO_PERCENT: u64 = 80;
 /// A move must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
 const MARGIN_PERCENT: u64 = 6;
 
-pub(super) fn aim(cluster: &Cluster, teams: &[Team], earlier: &Goals) -> Goals {
-    let mut draft = Draft::new(cluster, teams, earlier);
+pub(super) fn aim(cluster: &ClusterModel, teams: &[Team], earlier: &Goals) -> Goals {
+    let mut draft = DraftPlacement::new(cluster, teams, earlier);
     draft.seat_all();
     if !teams.is_empty() {
         draft.level_teams();
@@ -27,34 +27,34 @@ pub(super) fn aim(cluster: &Cluster, teams: &[Team], earlier: &Goals) -> Goals {
 }
 
 /// Groups and teams are named by their positions.
-struct Draft<'a> {
-    cluster: &'a Cluster<'a>,
+struct DraftPlacement<'a> {
+    cluster: &'a ClusterModel<'a>,
     teams: &'a [Team],
     margin: u64,
     /// For each group.
     goals: Vec<Vec<NodeId>>,
     /// For each team.
-    portfolios: Vec<Portfolio>,
+    portfolios: Vec<TeamLoad>,
     /// By the goals, and leaving out who leads.
-    loads: Strain,
+    loads: LeaderLoad,
     bytes: PerNode<u64>,
 }
 
 #[derive(Clone, Default)]
-struct Portfolio {
+struct TeamLoad {
     groups: Vec<usize>,
     weight: u64,
 }
 
-impl<'a> Draft<'a> {
-    fn new(cluster: &'a Cluster, teams: &'a [Team], earlier: &Goals) -> Self {
+impl<'a> DraftPlacement<'a> {
+    fn new(cluster: &'a ClusterModel, teams: &'a [Team], earlier: &Goals) -> Self {
         let mut draft = Self {
             cluster,
             teams,
             margin: cluster.mean_load() * MARGIN_PERCENT / 100,
             goals: vec![Vec::new(); cluster.groups.len()],
-            portfolios: vec![Portfolio::default(); teams.len()],
-            loads: Strain::new(cluster),
+            portfolios: vec![TeamLoad::default(); teams.len()],
+            loads: LeaderLoad::new(cluster),
             bytes: cluster.hosts.each(0),
         };
         for (position, group) in cluster.groups.iter().enumerate() {
@@ -75,17 +75,17 @@ impl<'a> Draft<'a> {
             let goal = &self.goals[position];
             let missing = |team: usize| self.teams[team].iter().filter(|node| !goal.contains(node)).count();
             let near = goal.iter().filter_map(|&node| team_of[node]);
-            match near.min_by_key(|&team| (missing(team), self.strain(team, group))) {
+            match near.min_by_key(|&team| (missing(team), self.leader_load(team, group))) {
                 Some(team) => self.seat(position, Some(team)),
                 None => homeless.push((position, group)),
             }
         }
         for (position, group) in homeless {
-            self.seat(position, (0..self.teams.len()).min_by_key(|&team| self.strain(team, group)));
+            self.seat(position, (0..self.teams.len()).min_by_key(|&team| self.leader_load(team, group)));
         }
     }
 
-    fn strain(&self, team: usize, group: &Group) -> u64 {
+    fn leader_load(&self, team: usize, group: &GroupInfo) -> u64 {
         self.teams[team].iter().map(|&node| self.loads.at(node, group)).min().unwrap_or(0)
     }
 
@@ -108,7 +108,7 @@ impl<'a> Draft<'a> {
         while let Some(node) = self.lightest_taker(&goal, group) {
             goal.push(node);
         }
-        for node in group.members().filter(|&node| !hosts[node].node.standing.is_retired()) {
+        for node in group.members().filter(|&node| !hosts[node].node.lifecycle.is_retired()) {
             if goal.len() < hosts.replication && !goal.contains(&node) {
                 goal.push(node);
             }
@@ -168,7 +168,7 @@ impl<'a> Draft<'a> {
             let group = &groups[position];
             let held_by =
                 |team: usize| group.members().filter(|node| self.teams[team].contains(node)).count() as i32;
-            let lanes = (self.strain(taker, group), Reverse(self.strain(giver, group)));
+            let lanes = (self.leader_load(taker, group), Reverse(self.leader_load(giver, group)));
             (held_by(giver) - held_by(taker), lanes, group.weight.abs_diff(gap / 2))
         };
         self.portfolios[giver].groups.iter().filter(helps).min_by_key(merit).copied()
@@ -198,7 +198,7 @@ impl<'a> Draft<'a> {
         changed
     }
 
-    fn lightest_taker(&self, members: &[NodeId], group: &Group) -> Option<NodeId> {
+    fn lightest_taker(&self, members: &[NodeId], group: &GroupInfo) -> Option<NodeId> {
         let hosts = &self.cluster.hosts;
         if members.len() == hosts.replication {
             return None;
@@ -210,12 +210,12 @@ impl<'a> Draft<'a> {
         takers.min_by_key(|&node| (self.loads.total(node), self.loads.at(node, group)))
     }
 
-    fn may_keep(&self, node: NodeId, group: &Group) -> bool {
+    fn may_keep(&self, node: NodeId, group: &GroupInfo) -> bool {
         let host = &self.cluster.hosts[node];
         host.wanted && host.memory().allows(self.bytes[node] + group.bytes(), KEEP_UP_TO_PERCENT)
     }
 
-    fn may_take(&self, node: NodeId, group: &Group) -> bool {
+    fn may_take(&self, node: NodeId, group: &GroupInfo) -> bool {
         let (host, bytes) = (&self.cluster.hosts[node], self.bytes[node] + group.bytes());
         host.wanted
             && host.is_up()

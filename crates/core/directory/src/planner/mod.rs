@@ -1,4 +1,4 @@
-//! The planner: from a picture of the [`Cluster`], the orders that bring it nearer to even, safe and whole.
+//! The planner: from a picture of the [`ClusterModel`], the orders that bring it nearer to even, safe and whole.
 //!
 //! It first decides where everything belongs, and then walks there a few steps at a time:
 //!
@@ -11,20 +11,20 @@
 //! teams out again from where the replicas are.
 
 mod aim;
+mod leader_load;
 mod round;
 mod splits;
-mod strain;
 mod teams;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use aim::TAKE_UP_TO_PERCENT;
-use round::Round;
+use round::PlanningRound;
 use teams::Team;
 pub(crate) use teams::found;
-use tollgate_topology::{GroupId, NodeId, Now, Order, Step};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 
-use crate::cluster::{Cluster, Group};
+use crate::cluster::{ClusterModel, GroupInfo};
 
 /// Nodes tend to come and go in batches, so it waits for this long after the last before it aims again.
 const PAUSE: Duration = Duration::from_secs(2);
@@ -46,26 +46,26 @@ pub(crate) struct Planner {
     goals: Goals,
     aim_at: Now,
     /// Orders that have not taken effect yet, and when each was given.
-    pending: BTreeMap<GroupId, (Order, Now)>,
+    pending: BTreeMap<GroupId, (GroupChange, Now)>,
     busy_at: Now,
     settled: bool,
 }
 
 impl Planner {
     /// Each order, and the leader to send it to.
-    pub fn plan(&mut self, now: Now, cluster: &Cluster) -> Vec<(NodeId, Order)> {
+    pub fn plan(&mut self, now: Now, cluster: &ClusterModel) -> Vec<(NodeId, GroupChange)> {
         if !self.knows_the_nodes(cluster) {
             self.wanted = cluster.hosts.wanted().map(|host| host.id).collect();
             (self.wanted_since, self.aim_at, self.busy_at) = (now, now + PAUSE, now + PAUSE);
         }
-        let still_pending = |group: &Group| {
+        let still_pending = |group: &GroupInfo| {
             let &(order, at) = self.pending.get(&group.route.group)?;
             (now < at + ORDER_LASTS && !has_taken_effect(&order, group)).then_some((order.group, (order, at)))
         };
         self.pending = cluster.groups.iter().filter_map(still_pending).collect();
 
         let may_balance = cluster.settings.balancing && now >= self.wanted_since + PAUSE;
-        let mut round = Round::new(cluster, self.pending.values().map(|(order, _)| order));
+        let mut round = PlanningRound::new(cluster, self.pending.values().map(|(order, _)| order));
         splits::for_size(&mut round);
         if may_balance && splits::for_grain(&mut round) {
             // Halves are cheaper to move than wholes, and share out better.
@@ -92,7 +92,7 @@ impl Planner {
         round.orders
     }
 
-    fn aim(&mut self, cluster: &Cluster) {
+    fn aim(&mut self, cluster: &ClusterModel) {
         if cluster.settings.balancing {
             self.teams = teams::form(&cluster.hosts, &self.teams, &cluster.groups);
         } else {
@@ -103,8 +103,8 @@ impl Planner {
     }
 
     /// Replicas yet to be copied, those under way included.
-    pub fn moves_left(&self, cluster: &Cluster) -> usize {
-        let left = |group: &Group| {
+    pub fn moves_left(&self, cluster: &ClusterModel) -> usize {
+        let left = |group: &GroupInfo| {
             let goal = self.goals.get(&group.route.group).map_or(&[][..], Vec::as_slice);
             let missing = goal.iter().filter(|&&node| !group.members().any(|member| member == node));
             missing.count() + usize::from(group.route.membership.is_moving())
@@ -112,16 +112,16 @@ impl Planner {
         cluster.groups.iter().map(left).sum()
     }
 
-    pub fn is_settled(&self, cluster: &Cluster) -> bool {
+    pub fn is_settled(&self, cluster: &ClusterModel) -> bool {
         self.settled && self.knows_the_nodes(cluster)
     }
 
-    fn knows_the_nodes(&self, cluster: &Cluster) -> bool {
+    fn knows_the_nodes(&self, cluster: &ClusterModel) -> bool {
         cluster.hosts.wanted().map(|host| &host.id).eq(&self.wanted)
     }
 }
 
-fn has_taken_effect(order: &Order, group: &Group) -> bool {
+fn has_taken_effect(order: &GroupChange, group: &GroupInfo) -> bool {
     let void = (order.range, order.version) != (group.route.range, group.route.membership.version);
-    void || group.leader.is_some_and(|leader| order.step == Step::Lead(leader))
+    void || group.leader.is_some_and(|leader| order.step == ChangeKind::Lead(leader))
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Order, Step};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
-use super::{Goals, strain::Strain};
-use crate::cluster::{Cluster, Group, PerNode};
+use super::{Goals, leader_load::LeaderLoad};
+use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 
 /// Each handover or split costs its shard a moment, so a leader is asked for only so many at once.
 const ERRANDS_PER_NODE: u32 = 2;
@@ -14,32 +14,33 @@ const ERRANDS_PER_NODE: u32 = 2;
 /// it is worth a handover.
 const MARGIN_PERCENT: u64 = 1;
 
-pub(super) struct Round<'a> {
-    pub cluster: &'a Cluster<'a>,
+pub(super) struct PlanningRound<'a> {
+    pub cluster: &'a ClusterModel<'a>,
     /// Each new order, and the leader to send it to.
-    pub orders: Vec<(NodeId, Order)>,
+    pub orders: Vec<(NodeId, GroupChange)>,
     /// What each group has been told to do, in this round or lately.
-    steps: BTreeMap<GroupId, Step>,
-    busy: PerNode<Busy>,
+    steps: BTreeMap<GroupId, ChangeKind>,
+    busy: PerNode<ActiveTransfers>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Busy {
+struct ActiveTransfers {
     sending: u32,
     receiving: u32,
     errands: u32,
 }
 
-impl<'a> Round<'a> {
-    pub fn new<'b>(cluster: &'a Cluster, pending: impl Iterator<Item = &'b Order>) -> Self {
+impl<'a> PlanningRound<'a> {
+    pub fn new<'b>(cluster: &'a ClusterModel, pending: impl Iterator<Item = &'b GroupChange>) -> Self {
         let steps = pending.map(|order| (order.group, order.step)).collect();
         let mut round =
-            Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(Busy::default()) };
+            Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(ActiveTransfers::default()) };
         for group in &cluster.groups {
             // A learner that is whole may wait long for a missing voter, and must not keep repairs waiting too.
             let learner = group.route.membership.learner().map(|learner| learner.id.node);
-            let copying =
-                learner.filter(|&to| !cluster.is_serving(group, to)).map(|to| Step::Move { from: None, to });
+            let copying = learner
+                .filter(|&to| !cluster.is_serving(group, to))
+                .map(|to| ChangeKind::Move { from: None, to });
             if let Some((leader, step)) = group.leader.zip(copying.or(round.step_of(group))) {
                 round.count(leader, step);
             }
@@ -47,12 +48,12 @@ impl<'a> Round<'a> {
         round
     }
 
-    pub fn step_of(&self, group: &Group) -> Option<Step> {
+    pub fn step_of(&self, group: &GroupInfo) -> Option<ChangeKind> {
         self.steps.get(&group.route.group).copied()
     }
 
     /// The leader of a group that can take an order: it has none, and its leader's figures are about this route.
-    pub fn free_leader(&self, group: &Group) -> Option<NodeId> {
+    pub fn free_leader(&self, group: &GroupInfo) -> Option<NodeId> {
         let (route, reported) = (group.route, &group.report?.route);
         let current =
             (reported.range, reported.membership.version) == (route.range, route.membership.version);
@@ -60,48 +61,54 @@ impl<'a> Round<'a> {
     }
 
     /// Whether every voter is serving, so that the group can spare one for a moment.
-    pub fn is_healthy(&self, group: &Group) -> bool {
+    pub fn is_healthy(&self, group: &GroupInfo) -> bool {
         group.voters().all(|node| self.cluster.is_serving(group, node))
     }
 
     /// Gives the order, unless the group or a node is too busy for it. Returns whether it did.
-    pub fn order(&mut self, group: &Group, step: Step) -> bool {
+    pub fn order(&mut self, group: &GroupInfo, step: ChangeKind) -> bool {
         let Some(leader) = self.free_leader(group) else { return false };
         let limit = self.cluster.settings.moves_per_node;
         let has_room = match step {
             // Neither of these copies anything, and a move that waits for a dead voter needs one of them to finish.
-            Step::Drop(_) => true,
-            Step::Move { to, .. } if group.route.membership.on(to).is_some() => true,
+            ChangeKind::Drop(_) => true,
+            ChangeKind::Move { to, .. } if group.route.membership.on(to).is_some() => true,
             _ if group.route.membership.is_moving() => false,
-            Step::Move { to, .. } => self.busy[leader].sending < limit && self.busy[to].receiving < limit,
-            Step::Lead(_) | Step::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
+            ChangeKind::Move { to, .. } => {
+                self.busy[leader].sending < limit && self.busy[to].receiving < limit
+            }
+            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
         };
         if has_room {
             let route = group.route;
             self.count(leader, step);
             self.steps.insert(route.group, step);
-            let order =
-                Order { group: route.group, range: route.range, version: route.membership.version, step };
+            let order = GroupChange {
+                group: route.group,
+                range: route.range,
+                version: route.membership.version,
+                step,
+            };
             self.orders.push((leader, order));
         }
         has_room
     }
 
-    fn count(&mut self, leader: NodeId, step: Step) {
+    fn count(&mut self, leader: NodeId, step: ChangeKind) {
         match step {
-            Step::Move { to, .. } => {
+            ChangeKind::Move { to, .. } => {
                 self.busy[leader].sending += 1;
                 self.busy[to].receiving += 1;
             }
-            Step::Lead(_) | Step::Split(_) => self.busy[leader].errands += 1,
-            Step::Drop(_) => {}
+            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].errands += 1,
+            ChangeKind::Drop(_) => {}
         }
     }
 
     /// Repairs go first, then drains, then the groups that have the least way left to go.
     pub fn move_replicas(&mut self, goals: &Goals) {
         let cluster = self.cluster;
-        let with_goal = |group: &'a Group| Some((group, goals.get(&group.route.group)?));
+        let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
         let mut astray: Vec<_> =
             cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
         astray.sort_by_cached_key(|(group, goal)| {
@@ -109,19 +116,19 @@ impl<'a> Round<'a> {
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
             (copies, all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
         });
-        let mut strain = Strain::new(cluster);
+        let mut leader_load = LeaderLoad::new(cluster);
         for group in &cluster.groups {
-            self.next_leader(group).into_iter().for_each(|leader| strain.add(leader, group));
+            self.next_leader(group).into_iter().for_each(|leader| leader_load.add(leader, group));
         }
         for (group, goal) in astray {
-            let Some(step) = self.next_step(group, goal, &strain) else { continue };
-            if let (true, Step::Lead(heir)) = (self.order(group, step), step) {
-                strain.add(heir, group);
+            let Some(step) = self.next_step(group, goal, &leader_load) else { continue };
+            if let (true, ChangeKind::Lead(heir)) = (self.order(group, step), step) {
+                leader_load.add(heir, group);
             }
         }
     }
 
-    fn next_step(&self, group: &Group, goal: &[NodeId], leading: &Strain) -> Option<Step> {
+    fn next_step(&self, group: &GroupInfo, goal: &[NodeId], leading: &LeaderLoad) -> Option<ChangeKind> {
         let (leader, hosts) = (self.free_leader(group)?, &self.cluster.hosts);
         let members = &group.route.membership;
         let leaving: Vec<NodeId> = group.voters().filter(|node| !goal.contains(node)).collect();
@@ -130,13 +137,13 @@ impl<'a> Round<'a> {
 
         // A replica that restarts must hear from every voter, so one whose disk is known to be gone goes at once.
         // One that is only silent keeps its vote until its successor is whole.
-        if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.standing.is_retired()) {
+        if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.lifecycle.is_retired()) {
             reached("directory: dropping a lost replica");
-            return Some(Step::Drop(gone));
+            return Some(ChangeKind::Drop(gone));
         }
         if let Some(learner) = members.learner() {
             let is_repair = members.leaving.is_none_or(|leaving| hosts[leaving.node].lost);
-            return Some(Step::Move {
+            return Some(ChangeKind::Move {
                 from: Some(*lost.first().filter(|_| !is_repair)?),
                 to: learner.id.node,
             });
@@ -155,7 +162,7 @@ impl<'a> Round<'a> {
         if let Some(heir) =
             heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader) && !short)
         {
-            return Some(Step::Lead(heir));
+            return Some(ChangeKind::Lead(heir));
         }
         self.best_move(group, goal, if short { &[] } else { &leaving }, leading)
     }
@@ -163,11 +170,11 @@ impl<'a> Round<'a> {
     /// A move to a node of the goal, which replaces one of `leaving` if there are any.
     fn best_move(
         &self,
-        group: &Group,
+        group: &GroupInfo,
         goal: &[NodeId],
         leaving: &[NodeId],
-        leading: &Strain,
-    ) -> Option<Step> {
+        leading: &LeaderLoad,
+    ) -> Option<ChangeKind> {
         let (leader, hosts) = (group.leader?, &self.cluster.hosts);
         let arriving = goal.iter().copied().filter(|&node| group.route.membership.on(node).is_none());
         let moves = arriving.filter(|&to| hosts[to].wanted && hosts[to].steady).map(|to| {
@@ -188,13 +195,13 @@ impl<'a> Round<'a> {
                 leading.at(to, group),
             )
         })?;
-        Some(Step::Move { from, to })
+        Some(ChangeKind::Move { from, to })
     }
 
     /// Hands leaderships from slow or busy nodes and lanes to idle ones, counting every group as already at its goal.
     pub fn move_leaders(&mut self, goals: &Goals) {
         let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
-        let mut strain = Strain::new(cluster);
+        let mut leader_load = LeaderLoad::new(cluster);
         // While a node is still taking groups on, it is too early to tell what it will lead.
         let mut filling = hosts.each(false);
         let mut at_goal = Vec::new();
@@ -202,7 +209,7 @@ impl<'a> Round<'a> {
             let Some(goal) = goals.get(&group.route.group) else { continue };
             for node in goal.iter().copied().chain(self.next_leader(group).filter(|node| goal.contains(node)))
             {
-                strain.add(node, group);
+                leader_load.add(node, group);
                 filling[node] |= hosts[node].is_up() && group.route.membership.on(node).is_none();
             }
             at_goal.extend((group.weight > 0 && is_at(group, goal)).then_some(group));
@@ -213,23 +220,23 @@ impl<'a> Round<'a> {
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
             let heirs = group.voters().filter(fit).filter(|&node| !hosts[node].slow);
-            let Some(heir) = heirs.min_by_key(|&node| strain.at(node, group)) else {
+            let Some(heir) = heirs.min_by_key(|&node| leader_load.at(node, group)) else {
                 continue;
             };
-            let gains = strain.at(heir, group) + group.weight + margin.max(group.weight / 4)
-                < strain.at(leader, group);
-            if (gains || hosts[leader].slow) && self.order(group, Step::Lead(heir)) {
-                strain.remove(leader, group);
-                strain.add(heir, group);
+            let gains = leader_load.at(heir, group) + group.weight + margin.max(group.weight / 4)
+                < leader_load.at(leader, group);
+            if (gains || hosts[leader].slow) && self.order(group, ChangeKind::Lead(heir)) {
+                leader_load.remove(leader, group);
+                leader_load.add(heir, group);
             }
         }
     }
 
-    fn next_leader(&self, group: &Group) -> Option<NodeId> {
-        if let Some(Step::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader }
+    fn next_leader(&self, group: &GroupInfo) -> Option<NodeId> {
+        if let Some(ChangeKind::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader }
     }
 }
 
-fn is_at(group: &Group, goal: &[NodeId]) -> bool {
+fn is_at(group: &GroupInfo, goal: &[NodeId]) -> bool {
     group.voters().count() == goal.len() && group.voters().all(|node| goal.contains(&node))
 }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_topology::{GroupId, IdRange, Step};
+use tollgate_topology::{ChangeKind, GroupId, IdRange};
 
-use super::round::Round;
-use crate::{cluster::Group, watch::width};
+use super::round::PlanningRound;
+use crate::{cluster::GroupInfo, watch::width};
 
 const SLOT: u64 = 1 << 16;
 /// From this heat on, halving a shard's range is unlikely to halve its load.
@@ -14,7 +14,7 @@ const HOT: f64 = 1.5;
 const TOLERANCE_PERCENT: u64 = 115;
 
 /// Splits the shards that hold too many coins: between slots while they have several, and then inside one.
-pub(super) fn for_size(round: &mut Round) {
+pub(super) fn for_size(round: &mut PlanningRound) {
     let cluster = round.cluster;
     for group in cluster.groups.iter().filter(|group| group.coins() > cluster.settings.split_coins) {
         let range = group.route.range;
@@ -26,7 +26,7 @@ pub(super) fn for_size(round: &mut Round) {
 
 /// Splits the shards that weigh half as much again as they should in a cluster of this size, because it has
 /// grown or they are hot. Returns whether it split any.
-pub(super) fn for_grain(round: &mut Round) -> bool {
+pub(super) fn for_grain(round: &mut PlanningRound) -> bool {
     let cluster = round.cluster;
     let (hosts, replication) = (cluster.hosts.wanted().count(), cluster.hosts.replication);
     let shards = (hosts * cluster.settings.replicas_for(hosts, replication)).div_ceil(replication).max(1);
@@ -40,7 +40,7 @@ pub(super) fn for_grain(round: &mut Round) -> bool {
 }
 
 /// For when no move helps any more: splits the heaviest shard of each node that is still too busy.
-pub(super) fn for_balance(round: &mut Round) {
+pub(super) fn for_balance(round: &mut PlanningRound) {
     let (cluster, hosts) = (round.cluster, &round.cluster.hosts);
     let loads = cluster.loads(|group| group.weight);
     let mut zones: BTreeMap<usize, (u64, u64)> = BTreeMap::new();
@@ -49,7 +49,7 @@ pub(super) fn for_balance(round: &mut Round) {
         (*total, *size) = (*total + loads[host.id], *size + 1);
     }
     let mean = cluster.mean_load();
-    let mut heaviest: BTreeMap<_, &Group> = BTreeMap::new();
+    let mut heaviest: BTreeMap<_, &GroupInfo> = BTreeMap::new();
     for group in
         cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
     {
@@ -68,14 +68,14 @@ pub(super) fn for_balance(round: &mut Round) {
     heaviest.into_values().for_each(|group| split(round, group, cut_for_load(group)));
 }
 
-fn split(round: &mut Round, group: &Group, at: Option<u32>) {
+fn split(round: &mut PlanningRound, group: &GroupInfo, at: Option<u32>) {
     if let Some(at) = at.filter(|_| group.route.group != GroupId::DIRECTORY) {
-        round.order(group, Step::Split(at));
+        round.order(group, ChangeKind::Split(at));
     }
 }
 
 /// Always between slots, since a slot's chains would break. A shard whose heat is all in one slot has none.
-fn cut_for_load(group: &Group) -> Option<u32> {
+fn cut_for_load(group: &GroupInfo) -> Option<u32> {
     let range = group.route.range;
     let at = if group.heat < HOT { middle(range) } else { group.report?.split_by_load? };
     slot_boundary_near(at, range)

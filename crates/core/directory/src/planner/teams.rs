@@ -8,8 +8,8 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use tollgate_topology::NodeId;
 
 use crate::{
-    Node, Settings,
-    cluster::{Group, Hosts},
+    NodeRecord, Settings,
+    cluster::{GroupInfo, ShardHosts},
 };
 
 pub(super) type Team = Vec<NodeId>;
@@ -20,7 +20,7 @@ const NODES_PER_SPARE: usize = 16;
 
 /// Divides the wanted nodes into teams. It keeps the `earlier` teams where it can, and then follows the members
 /// of the groups, so that as little as possible has to move.
-pub(super) fn form(hosts: &Hosts, earlier: &[Team], groups: &[Group]) -> Vec<Team> {
+pub(super) fn form(hosts: &ShardHosts, earlier: &[Team], groups: &[GroupInfo]) -> Vec<Team> {
     let mut counts: BTreeMap<Team, usize> = BTreeMap::new();
     for group in groups {
         let mut members: Team = group.members().collect();
@@ -59,12 +59,12 @@ pub(super) fn form(hosts: &Hosts, earlier: &[Team], groups: &[Group]) -> Vec<Tea
 
 /// The wanted nodes that have no team yet, in ID order by zone. No zone here is empty.
 struct Pool<'a> {
-    hosts: &'a Hosts<'a>,
+    hosts: &'a ShardHosts<'a>,
     zones: BTreeMap<usize, Vec<NodeId>>,
 }
 
 impl<'a> Pool<'a> {
-    fn new(hosts: &'a Hosts<'a>) -> Self {
+    fn new(hosts: &'a ShardHosts<'a>) -> Self {
         let mut zones: BTreeMap<usize, Vec<NodeId>> = BTreeMap::new();
         hosts.wanted().for_each(|host| zones.entry(host.zone).or_default().push(host.id));
         Self { hosts, zones }
@@ -104,8 +104,8 @@ impl<'a> Pool<'a> {
 }
 
 /// The members of each founding shard, its leader first. A node leads a run of neighbouring shards.
-pub(crate) fn found(nodes: &[Node], replication: usize, settings: &Settings) -> Vec<Vec<NodeId>> {
-    let hosts = Hosts::new(nodes, replication);
+pub(crate) fn found(nodes: &[NodeRecord], replication: usize, settings: &Settings) -> Vec<Vec<NodeId>> {
+    let hosts = ShardHosts::new(nodes, replication);
     let each = settings.replicas_for(hosts.wanted().count(), replication);
     let mut borrowed = hosts.each(0);
     let mut shards = Vec::new();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tollgate_directory::{Genesis, LayoutError, Settings};
 use tollgate_topology::{GroupId, NodeId, Route};
 
-use crate::model::{Model, Work, genesis, profile};
+use crate::model::{SimulatedCluster, WorkDone, genesis, profile};
 
 fn zones(genesis: &Genesis, route: &Route) -> Vec<String> {
     route.membership.nodes().map(|node| genesis.nodes[node.0 as usize - 1].profile.zone.clone()).collect()
@@ -61,8 +61,8 @@ fn five_replicas_in_three_zones_are_two_to_a_zone_at_most() {
 #[test]
 fn an_even_cluster_needs_no_help_from_the_planner() {
     for (nodes, zones, replication) in [(1, 1, 1), (3, 1, 3), (6, 3, 3), (24, 3, 3), (5, 5, 5)] {
-        let model = Model::found(genesis(nodes, zones, replication).unwrap(), 1_000_000);
-        assert_eq!(model.work, Work::default(), "{nodes} nodes");
+        let model = SimulatedCluster::found(genesis(nodes, zones, replication).unwrap(), 1_000_000);
+        assert_eq!(model.work, WorkDone::default(), "{nodes} nodes");
     }
 }
 

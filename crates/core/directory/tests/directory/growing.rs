@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_directory::{Command, NodeState, Settings};
+use tollgate_directory::{DirectoryCommand, NodeState, Settings};
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::model::{Model, Work, genesis};
+use crate::model::{SimulatedCluster, WorkDone, genesis};
 
 /// Checks that the cluster is even and whole, and that noisy load then moves nothing for five minutes.
-pub fn assert_even_and_still(model: &mut Model) {
+pub fn assert_even_and_still(model: &mut SimulatedCluster) {
     let (status, (busiest, _)) = (model.status(), model.balance());
     assert!(busiest <= 1.2, "the busiest node has {busiest} times the mean load");
     let zone = |node: &NodeId| &model.view().node(*node).unwrap().profile.zone;
@@ -18,16 +18,16 @@ pub fn assert_even_and_still(model: &mut Model) {
         assert_eq!(voters.iter().map(zone).collect::<BTreeSet<_>>().len(), voters.len().min(zones.len()));
     }
     assert!(model.most_receiving <= 2);
-    assert_eq!(model.run(300), Work::default());
+    assert_eq!(model.run(300), WorkDone::default());
 }
 
-fn most_partners(model: &mut Model) -> u32 {
+fn most_partners(model: &mut SimulatedCluster) -> u32 {
     model.status().nodes.iter().map(|node| node.partners).max().unwrap()
 }
 
 #[test]
 fn three_nodes_grow_to_twelve() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.grow_to(12, 3);
     assert!(model.settle() < 60);
     // The twelve shards were halved. Eighteen halves went to the three new teams, and no copy was wasted.
@@ -39,7 +39,7 @@ fn three_nodes_grow_to_twelve() {
 
 #[test]
 fn growing_raises_no_alarm() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.grow_to(6, 3);
     while !model.status().settled {
         assert_eq!(model.status().alarms, []);
@@ -48,7 +48,7 @@ fn growing_raises_no_alarm() {
 
 #[test]
 fn six_nodes_grow_to_twenty_four_over_a_bad_network() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.unreliability = 0.05;
     model.grow_to(24, 3);
     assert!(model.settle() < 120);
@@ -61,7 +61,7 @@ fn six_nodes_grow_to_twenty_four_over_a_bad_network() {
 #[test]
 fn a_cluster_is_even_at_every_size_on_its_way_up() {
     for (zones, replication, start) in [(3, 3, 3), (1, 3, 3), (4, 3, 4), (3, 5, 6), (1, 1, 1)] {
-        let mut model = Model::found(genesis(start, zones, replication).unwrap(), 2_000_000);
+        let mut model = SimulatedCluster::found(genesis(start, zones, replication).unwrap(), 2_000_000);
         for nodes in start + 1..=16 {
             model.grow_to(nodes, zones);
             model.settle();
@@ -80,7 +80,7 @@ fn a_cluster_is_even_at_every_size_on_its_way_up() {
 
 #[test]
 fn a_new_directory_leader_finishes_the_growth() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.grow_to(12, 3);
     model.run(12);
     assert!(!model.status().moves.is_empty());
@@ -95,10 +95,10 @@ fn a_new_directory_leader_finishes_the_growth() {
 
 #[test]
 fn twelve_nodes_shrink_to_six_and_the_directory_moves_too() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     let leavers = [1, 2, 3, 4, 8, 12];
     for node in leavers {
-        model.command(Command::Drain(NodeId(node))).unwrap();
+        model.command(DirectoryCommand::Drain(NodeId(node))).unwrap();
     }
     assert!(model.settle() < 60);
     for node in model.status().nodes {
@@ -112,11 +112,11 @@ fn twelve_nodes_shrink_to_six_and_the_directory_moves_too() {
 
 #[test]
 fn a_paused_balancer_still_drains() {
-    let mut model = Model::new(3);
-    model.command(Command::Configure(Settings { balancing: false, ..Settings::default() })).unwrap();
+    let mut model = SimulatedCluster::new(3);
+    model.command(DirectoryCommand::Configure(Settings { balancing: false, ..Settings::default() })).unwrap();
     model.grow_to(6, 3);
-    assert_eq!(model.run(60), Work::default());
-    model.command(Command::Drain(NodeId(2))).unwrap();
+    assert_eq!(model.run(60), WorkDone::default());
+    model.command(DirectoryCommand::Drain(NodeId(2))).unwrap();
     model.settle();
     assert_eq!(model.status().nodes[1].state, NodeState::Drained);
     assert_eq!(model.work.copies, 12 + 1);
@@ -124,23 +124,23 @@ fn a_paused_balancer_still_drains() {
 
 #[test]
 fn a_small_node_takes_only_what_fits() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.memory_limits.insert(NodeId(4), 500_000_000);
     model.grow_to(6, 3);
     model.settle();
-    let used = |model: &mut Model| model.status().nodes[3].memory.used_bytes;
+    let used = |model: &mut SimulatedCluster| model.status().nodes[3].memory.used_bytes;
     assert!((1..=350_000_000).contains(&used(&mut model)));
 
     // The ledger grows by half, and the small node sheds what it can no longer hold.
     model.groups.values_mut().for_each(|shard| shard.coins += shard.coins / 2);
     model.run(60);
     assert!((1..=400_000_000).contains(&used(&mut model)));
-    assert_eq!(model.run(300), Work::default());
+    assert_eq!(model.run(300), WorkDone::default());
 }
 
 #[test]
 fn large_shards_split_between_slots_and_then_inside_one() {
-    let mut model = Model::found(genesis(3, 3, 3).unwrap(), 200_000_000);
+    let mut model = SimulatedCluster::found(genesis(3, 3, 3).unwrap(), 200_000_000);
     assert!(model.shards().all(|shard| shard.coins <= 4_000_000 && shard.route.range.first & 0xffff == 0));
 
     // The first slot gathers coins again and again, as if by a great many chains.
@@ -153,28 +153,28 @@ fn large_shards_split_between_slots_and_then_inside_one() {
 
 #[test]
 fn a_burst_on_one_slot_moves_nothing() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     for slot in [100, 40_000, 7] {
         model.hot_slots = [(slot, 50_000.0)].into();
-        assert_eq!(model.run(30), Work::default());
+        assert_eq!(model.run(30), WorkDone::default());
         model.hot_slots.clear();
-        assert_eq!(model.run(60), Work::default());
+        assert_eq!(model.run(60), WorkDone::default());
     }
 }
 
 #[test]
 fn a_slot_that_stays_hot_gets_room_but_is_not_chased() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.hot_slots.insert(100, 20_000.0);
     assert!(model.balance().0 > 1.5);
     assert!(model.run(300).splits <= 2);
     assert!(model.balance().0 < 1.25);
-    assert_eq!(model.run(300), Work::default());
+    assert_eq!(model.run(300), WorkDone::default());
 }
 
 #[test]
 fn two_hot_slots_in_one_shard_are_parted() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.hot_slots = [(100, 30_000.0), (2000, 30_000.0)].into();
     model.run(400);
     let holders = |slot: u32| {
@@ -183,5 +183,5 @@ fn two_hot_slots_in_one_shard_are_parted() {
         BTreeSet::from_iter(voters)
     };
     assert!(holders(100).is_disjoint(&holders(2000)));
-    assert_eq!(model.run(300), Work::default());
+    assert_eq!(model.run(300), WorkDone::default());
 }

@@ -1,28 +1,28 @@
 //! Nodes that die, and nodes that only seem to.
 
-use tollgate_directory::{AlarmKind, Command, NodeState, Standing};
+use tollgate_directory::{AlarmKind, DirectoryCommand, NodeLifecycle, NodeState};
 use tollgate_topology::NodeId;
 
 use crate::{
     growing::assert_even_and_still,
-    model::{Model, Work, profile},
+    model::{SimulatedCluster, WorkDone, profile},
 };
 
-fn alarms(model: &mut Model) -> Vec<AlarmKind> {
+fn alarms(model: &mut SimulatedCluster) -> Vec<AlarmKind> {
     let mut kinds: Vec<AlarmKind> = model.status().alarms.iter().map(|alarm| alarm.kind).collect();
     kinds.dedup();
     kinds
 }
 
 /// Runs for a while, during which no replica may be dropped or copied and no shard split.
-fn assert_patient(model: &mut Model, seconds: u64) {
+fn assert_patient(model: &mut SimulatedCluster, seconds: u64) {
     let work = model.run(seconds);
     assert_eq!((work.drops, work.copies, work.splits), (0, 0, 0));
 }
 
 #[test]
 fn a_dead_node_is_rebuilt_elsewhere_and_used_again_if_it_returns() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     model.stop(5);
     assert_patient(&mut model, 55);
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown, AlarmKind::UnderReplicated]);
@@ -41,7 +41,7 @@ fn a_dead_node_is_rebuilt_elsewhere_and_used_again_if_it_returns() {
 
 #[test]
 fn a_short_absence_moves_only_leaders() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     model.stop(5);
     assert_patient(&mut model, 45);
     model.start(5);
@@ -51,7 +51,7 @@ fn a_short_absence_moves_only_leaders() {
 
 #[test]
 fn a_lost_zone_is_waited_for_even_as_it_comes_back_one_by_one() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     let zone = [1, 4, 7, 10];
     zone.into_iter().for_each(|node| model.stop(node));
     assert_patient(&mut model, 600);
@@ -64,7 +64,7 @@ fn a_lost_zone_is_waited_for_even_as_it_comes_back_one_by_one() {
 
 #[test]
 fn a_new_leader_gives_every_node_its_whole_grace_period() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     model.stop(5);
     assert_patient(&mut model, 50);
     model.stop(1);
@@ -77,7 +77,7 @@ fn a_new_leader_gives_every_node_its_whole_grace_period() {
 
 #[test]
 fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.stop(2);
     assert_patient(&mut model, 300);
     model.join(profile(4, 1)).unwrap();
@@ -88,11 +88,11 @@ fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
 
 #[test]
 fn a_node_that_returns_empty_replaces_itself_at_once() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.stop(1);
     assert_eq!(model.join(profile(1, 0)), Ok(NodeId(7)));
     assert!(model.settle() < 45);
-    assert_eq!(model.view().node(NodeId(1)).unwrap().standing, Standing::Replaced);
+    assert_eq!(model.view().node(NodeId(1)).unwrap().lifecycle, NodeLifecycle::Replaced);
     assert_eq!((model.work.drops, model.work.copies), (13, 13));
     assert_eq!(alarms(&mut model), []);
     assert_even_and_still(&mut model);
@@ -100,11 +100,11 @@ fn a_node_that_returns_empty_replaces_itself_at_once() {
 
 #[test]
 fn a_zone_whose_nodes_are_all_removed_is_rebuilt_in_the_others() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     [3, 6].into_iter().for_each(|node| model.stop(node));
     model.run(5);
     for node in [3, 6] {
-        model.command(Command::Remove(NodeId(node))).unwrap();
+        model.command(DirectoryCommand::Remove(NodeId(node))).unwrap();
     }
     model.settle();
     assert_eq!(alarms(&mut model), []);
@@ -113,7 +113,7 @@ fn a_zone_whose_nodes_are_all_removed_is_rebuilt_in_the_others() {
 
 #[test]
 fn a_node_that_dies_while_it_receives_is_planned_around() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.grow_to(9, 3);
     model.run(8);
     model.stop(5);
@@ -125,7 +125,7 @@ fn a_node_that_dies_while_it_receives_is_planned_around() {
 
 #[test]
 fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.stop(4);
     model.rejoining.insert(NodeId(5), NodeId(4));
     model.run(6);
@@ -136,7 +136,7 @@ fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
 
 #[test]
 fn a_spare_node_takes_a_dead_one_s_seat() {
-    let mut model = Model::new(16);
+    let mut model = SimulatedCluster::new(16);
     assert_eq!(model.status().nodes[15].replicas, 0);
     model.stop(4);
     let work = model.run(100);
@@ -146,7 +146,7 @@ fn a_spare_node_takes_a_dead_one_s_seat() {
 
 #[test]
 fn a_move_that_waits_for_a_dead_voter_replaces_that_one_instead() {
-    let mut model = Model::new(6);
+    let mut model = SimulatedCluster::new(6);
     model.grow_to(12, 3);
     while !model.shards().any(|shard| shard.route.membership.leaving.is_some()) {
         model.run(1);
@@ -163,16 +163,18 @@ fn a_move_that_waits_for_a_dead_voter_replaces_that_one_instead() {
 
 #[test]
 fn a_slow_node_leads_nothing_until_it_has_recovered() {
-    let mut model = Model::new(48);
-    let led = |model: &Model| model.shards().filter(|shard| shard.route.leader == Some(NodeId(5))).count();
+    let mut model = SimulatedCluster::new(48);
+    let led = |model: &SimulatedCluster| {
+        model.shards().filter(|shard| shard.route.leader == Some(NodeId(5))).count()
+    };
     let usual = led(&model);
     model.sync_ms.insert(NodeId(5), 4);
     assert_patient(&mut model, 3);
     assert_eq!(led(&model), 0);
-    assert_eq!(model.run(120), Work::default());
+    assert_eq!(model.run(120), WorkDone::default());
 
     model.sync_ms.clear();
-    assert_eq!(model.run(10), Work::default(), "it may only seem to have recovered");
+    assert_eq!(model.run(10), WorkDone::default(), "it may only seem to have recovered");
     assert_patient(&mut model, 20);
     assert_eq!(led(&model), usual);
     assert_even_and_still(&mut model);
@@ -180,7 +182,7 @@ fn a_slow_node_leads_nothing_until_it_has_recovered() {
 
 #[test]
 fn nobody_is_slow_when_everybody_is() {
-    let mut model = Model::new(12);
+    let mut model = SimulatedCluster::new(12);
     model.sync_ms.extend((1..=12).map(|node| (NodeId(node), 20 + u64::from(node))));
-    assert_eq!(model.run(60), Work::default());
+    assert_eq!(model.run(60), WorkDone::default());
 }

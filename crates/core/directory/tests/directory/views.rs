@@ -1,18 +1,18 @@
 //! How lanes come to know the cluster.
 
-use tollgate_directory::{Command, Message, View};
+use tollgate_directory::{DirectoryCommand, DirectoryMessage, View};
 use tollgate_topology::NodeId;
 
-use crate::model::{Model, genesis};
+use crate::model::{SimulatedCluster, genesis};
 
-fn assert_knows_the_truth(model: &Model, view: &View) {
+fn assert_knows_the_truth(model: &SimulatedCluster, view: &View) {
     assert_eq!(view.nodes, model.view().nodes);
     assert!(view.routes().eq(model.groups.values().map(|shard| &shard.route)));
 }
 
 #[test]
 fn every_lane_learns_every_split_and_move_over_a_bad_network() {
-    let mut model = Model::new(3);
+    let mut model = SimulatedCluster::new(3);
     model.unreliability = 0.2;
     model.grow_to(12, 3);
     model.run(120);
@@ -24,18 +24,19 @@ fn every_lane_learns_every_split_and_move_over_a_bad_network() {
 
 #[test]
 fn a_new_leader_of_one_shard_costs_each_lane_one_route() {
-    let mut model = Model::new(300);
+    let mut model = SimulatedCluster::new(300);
     model.recording = Some(Vec::new());
     model.groups.values_mut().next().unwrap().route.term += 1;
     model.run(3);
-    let facts =
-        |(_, (_, _, message))| if let Message::Update(update) = message { update.facts.len() } else { 0 };
+    let facts = |(_, (_, _, message))| {
+        if let DirectoryMessage::Update(update) = message { update.facts.len() } else { 0 }
+    };
     assert_eq!(model.recording.take().unwrap().into_iter().map(facts).sum::<usize>(), 300 * 2);
 }
 
 #[test]
 fn a_lane_far_behind_catches_up_page_by_page() {
-    let mut model = Model::found(genesis(6, 3, 3).unwrap(), 0);
+    let mut model = SimulatedCluster::found(genesis(6, 3, 3).unwrap(), 0);
     model.stop(6);
     model.groups.values_mut().take(12).for_each(|shard| shard.coins = 300_000_000);
     model.run(400);
@@ -47,14 +48,14 @@ fn a_lane_far_behind_catches_up_page_by_page() {
 
 #[test]
 fn a_node_finds_a_directory_that_moved_while_it_was_away() {
-    let mut model = Model::new(9);
-    model.command(Command::Drain(NodeId(9))).unwrap();
+    let mut model = SimulatedCluster::new(9);
+    model.command(DirectoryCommand::Drain(NodeId(9))).unwrap();
     model.settle();
     model.stop(9);
     for node in [1, 2] {
-        model.command(Command::Drain(NodeId(node))).unwrap();
+        model.command(DirectoryCommand::Drain(NodeId(node))).unwrap();
     }
-    model.command(Command::Drain(NodeId(3))).unwrap();
+    model.command(DirectoryCommand::Drain(NodeId(3))).unwrap();
     model.settle();
     [1, 2, 3].into_iter().for_each(|node| model.stop(node));
 
@@ -68,7 +69,7 @@ fn a_node_finds_a_directory_that_moved_while_it_was_away() {
 
 #[test]
 fn a_view_survives_being_saved() {
-    let view = Model::new(4).view().clone();
+    let view = SimulatedCluster::new(4).view().clone();
     assert_eq!(serde_json::from_str::<View>(&serde_json::to_string(&view).unwrap()).unwrap(), view);
     assert_eq!(borsh::from_slice::<View>(&borsh::to_vec(&view).unwrap()).unwrap(), view);
 }

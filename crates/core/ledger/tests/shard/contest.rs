@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{Obstacle, Op, Reply, Waiting};
+use tollgate_ledger::{Obstacle, Op, ShardReply, Waiting};
 use tollgate_payment::Payment;
 
 use crate::refused;
-use crate::support::{Leader, claim, commit, mint, pay, release, ticket};
+use crate::support::{TestLeader, claim, commit, mint, pay, release, ticket};
 
 /// An attempt that has passed a dry run and may hold other claims.
 fn after_dry_run(seniority: u64) -> Waiting {
@@ -20,25 +20,25 @@ fn dry_run(payment: &Payment, time_us: u64) -> Op {
 
 #[test]
 fn a_dry_run_logs_nothing_and_ends_the_giving_of_its_coin_on_trust() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
-    assert_eq!(leader.call(dry_run(&pay(coin, 0), 2)), Some(Reply::Granted));
+    assert_eq!(leader.call(dry_run(&pay(coin, 0), 2)), Some(ShardReply::Granted));
     assert_eq!(leader.call(claim(&pay(coin, 1), 3)), refused(Obstacle::Contested));
     assert_eq!(leader.log.len(), 1);
 
     leader.wait(10_000);
     leader.wait(10_000);
-    assert_eq!(leader.call(claim(&pay(coin, 1), 4)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&pay(coin, 1), 4)), Some(ShardReply::Granted));
 }
 
 #[test]
 fn resending_does_not_prolong_a_claim() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let holder = pay(coin, 0);
-    assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&holder, 2)), Some(ShardReply::Granted));
     let rival = leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(4));
-    assert_eq!(leader.call(claim(&holder, 2)), Some(Reply::Granted), "the network may copy a request");
+    assert_eq!(leader.call(claim(&holder, 2)), Some(ShardReply::Granted), "the network may copy a request");
     assert_eq!(leader.call(claim(&holder, 3)), refused(Obstacle::Contested));
 
     // Even after a dry run, a new ticket does not overtake a rival that waits.
@@ -48,18 +48,18 @@ fn resending_does_not_prolong_a_claim() {
     leader.wait(200);
     leader.call(release(coin, 2));
     leader.round();
-    assert_eq!(leader.reply(rival), Some(Reply::Granted));
+    assert_eq!(leader.reply(rival), Some(ShardReply::Granted));
 }
 
 /// Otherwise a chain that is sent again after a failover would need a dry run for each link in turn.
 #[test]
 fn resending_alone_does_not_make_a_coin_contested() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let holder = pay(coin, 0);
     leader.call(claim(&holder, 2));
     leader.wait(1);
-    assert_eq!(leader.call(claim(&holder, 3)), Some(Reply::Granted));
+    assert_eq!(leader.call(claim(&holder, 3)), Some(ShardReply::Granted));
 
     // A claim that is being resolved must end first.
     leader.wait(3000);
@@ -68,12 +68,12 @@ fn resending_alone_does_not_make_a_coin_contested() {
     assert_eq!(leader.reply(late), None);
     leader.call(release(coin, 3));
     leader.round();
-    assert_eq!(leader.reply(late), Some(Reply::Granted));
+    assert_eq!(leader.reply(late), Some(ShardReply::Granted));
 }
 
 #[test]
 fn a_holder_keeps_its_seniority_when_its_new_claim_overlaps_its_old() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let holder = pay(coin, 0);
     leader.call(claim(&holder, 2));
@@ -88,7 +88,7 @@ fn a_holder_keeps_its_seniority_when_its_new_claim_overlaps_its_old() {
 
 #[test]
 fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.call(claim(&pay(coin, 0), 2));
     let on_trust = leader.send(claim(&pay(coin, 1), 3), true);
@@ -98,12 +98,12 @@ fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
     let held = refused(Obstacle::Held { holder: pay(coin, 8).id() });
     assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held, held]);
     leader.round();
-    assert_eq!(leader.reply(senior), Some(Reply::Granted));
+    assert_eq!(leader.reply(senior), Some(ShardReply::Granted));
 }
 
 #[test]
 fn only_a_senior_waits_for_a_coin_while_it_holds_others() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let first_attempt = {
         leader.send(claim(&pay(coin, 0), 15), false);
@@ -124,22 +124,22 @@ fn only_a_senior_waits_for_a_coin_while_it_holds_others() {
 
 #[test]
 fn a_dry_run_waits_only_for_a_claim_that_is_being_resolved() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.call(claim(&pay(coin, 0), 2));
     leader.wait(1);
-    assert_eq!(leader.call(dry_run(&pay(coin, 1), 3)), Some(Reply::Granted));
+    assert_eq!(leader.call(dry_run(&pay(coin, 1), 3)), Some(ShardReply::Granted));
 
     leader.wait(3000);
     let waits = leader.send(dry_run(&pay(coin, 1), 4), true);
     assert_eq!(leader.reply(waits), None);
     leader.call(release(coin, 2));
-    assert_eq!(leader.reply(waits), Some(Reply::Granted));
+    assert_eq!(leader.reply(waits), Some(ShardReply::Granted));
 }
 
 #[test]
 fn a_wait_ends_in_time_for_the_validator_to_say_why() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let waiting = Waiting { limit_ms: 400, ..Waiting::default() };
     let orphan = leader.send_with(commit(&pay(mint(1).spend(0), 0), 1), waiting);
     leader.wait(400);
@@ -149,7 +149,7 @@ fn a_wait_ends_in_time_for_the_validator_to_say_why() {
 
 #[test]
 fn the_age_of_a_claim_includes_those_before_it_while_anybody_waits() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.send_with(claim(&pay(coin, 1), 1), after_dry_run(1));
     for holder in 1..=60 {

@@ -2,14 +2,14 @@
 
 use std::iter::repeat_with;
 
-use tollgate_ledger::{Op, Reply, Write};
-use tollgate_multiraft::Machine;
+use tollgate_ledger::{Op, ShardReply, Write};
+use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey, RetryReason};
 
-use crate::support::{Leader, commit, ticket};
+use crate::support::{TestLeader, commit, ticket};
 
-const FULL: Option<Reply> = Some(Reply::Busy(RetryReason::LedgerFull));
-const ACCEPTED: Option<Reply> = Some(Reply::Accepted);
+const FULL: Option<ShardReply> = Some(ShardReply::Busy(RetryReason::LedgerFull));
+const ACCEPTED: Option<ShardReply> = Some(ShardReply::Accepted);
 /// The shard has the IDs below this prefix.
 const END: u32 = 1 << 31;
 
@@ -20,7 +20,7 @@ fn outputs(count: usize, sum: u64) -> Vec<Output> {
 }
 
 struct FullShard {
-    leader: Leader,
+    leader: TestLeader,
     /// Unspent coins on this shard.
     coins: Vec<Input>,
     nonce: u64,
@@ -28,7 +28,7 @@ struct FullShard {
 
 impl FullShard {
     fn with_coins(thousands: usize) -> Self {
-        let mut shard = Self { leader: Leader::new(), coins: Vec::new(), nonce: 0 };
+        let mut shard = Self { leader: TestLeader::new(), coins: Vec::new(), nonce: 0 };
         shard.leader.shard.split(END);
         for _ in 0..thousands {
             let mint = shard.at_home(Draft::mint(0, outputs(1000, 1000)));
@@ -49,7 +49,7 @@ impl FullShard {
     }
 
     /// Turns coins of this shard, and coins that were claimed on another, into `made` coins here.
-    fn pay(&mut self, here: usize, elsewhere: u16, made: usize) -> Option<Reply> {
+    fn pay(&mut self, here: usize, elsewhere: u16, made: usize) -> Option<ShardReply> {
         self.leader.wait(50);
         let commit = self.commit(here, elsewhere, made);
         self.leader.call(commit)
@@ -68,7 +68,7 @@ impl FullShard {
     }
 
     fn coin_count(&self) -> u64 {
-        self.leader.shard.book().coin_count()
+        self.leader.shard.state().coin_count()
     }
 }
 

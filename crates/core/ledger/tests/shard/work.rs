@@ -1,10 +1,10 @@
 //! How much work clients can make a shard do, in all and in one turn. Work is counted, never timed.
 
-use tollgate_ledger::{Obstacle, Reply, Tuning};
+use tollgate_ledger::{LedgerTuning, Obstacle, ShardReply};
 use tollgate_payment::{Amount, Draft, Input, MAX_INPUTS, Output, Payment, PublicKey, RetryReason};
 use tollgate_topology::ClientId;
 
-use crate::support::{Leader, commit, mint, pay};
+use crate::support::{TestLeader, commit, mint, pay};
 
 /// A turn's allowance of 8,192 inputs, and the payment that uses it up, with a little to spare.
 const MOST_LOOKUPS_IN_A_TURN: usize = 8192 + 2 * MAX_INPUTS;
@@ -23,19 +23,19 @@ fn parents(count: usize) -> (Vec<Payment>, Vec<Input>) {
 
 #[test]
 fn an_early_child_is_not_judged_again_for_each_of_its_parents() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let (parents, coins) = parents(500);
     let child = leader.send(commit(&gather(&coins, 0), 1), true);
     parents.iter().for_each(|parent| _ = leader.call(commit(parent, 1)));
 
-    assert_eq!(leader.reply(child), Some(Reply::Accepted));
+    assert_eq!(leader.reply(child), Some(ShardReply::Accepted));
     let lookups = leader.history.take_lookups();
     assert!(lookups < 5 * coins.len(), "{lookups} look-ups");
 }
 
 #[test]
 fn a_pile_of_wide_orphans_is_judged_over_many_turns_both_on_arrival_and_on_expiry() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let (_, coins) = parents(MAX_INPUTS);
     let orphans: Vec<usize> = (0..50).map(|n| leader.send(commit(&gather(&coins, n), 1), true)).collect();
     for _ in 0..2 {
@@ -46,45 +46,45 @@ fn a_pile_of_wide_orphans_is_judged_over_many_turns_both_on_arrival_and_on_expir
         }
         leader.wait(2000);
     }
-    let unseen = Some(Reply::Refused { input: 0, obstacle: Obstacle::ParentUnseen });
+    let unseen = Some(ShardReply::Refused { input: 0, obstacle: Obstacle::ParentUnseen });
     assert!(orphans.into_iter().all(|orphan| leader.reply(orphan) == unseen));
 }
 
 #[test]
 fn other_clients_do_not_wait_behind_a_pile_of_wide_payments() {
-    let mut leader = Leader::with(Tuning { max_parked_bytes: 4 << 20, ..Tuning::default() });
+    let mut leader = TestLeader::with(LedgerTuning { max_parked_bytes: 4 << 20, ..LedgerTuning::default() });
     let (_, coins) = parents(MAX_INPUTS);
     let pile: Vec<usize> = (0..50).map(|n| leader.send(commit(&gather(&coins, n), 1), true)).collect();
-    assert_eq!(leader.reply(pile[49]), Some(Reply::Busy(RetryReason::Overloaded)));
+    assert_eq!(leader.reply(pile[49]), Some(ShardReply::Busy(RetryReason::Overloaded)));
 
     leader.client = ClientId(2);
     let modest: Vec<usize> = (0..100).map(|n| leader.send(commit(&mint(n), 1), true)).collect();
     leader.round();
-    assert!(modest.into_iter().all(|call| leader.reply(call) == Some(Reply::Accepted)));
+    assert!(modest.into_iter().all(|call| leader.reply(call) == Some(ShardReply::Accepted)));
 }
 
 #[test]
 fn writes_that_wait_for_a_turn_are_sent_on_to_the_next_leader() {
-    let mut leader = Leader::new();
+    let mut leader = TestLeader::new();
     let (_, coins) = parents(MAX_INPUTS);
     let pile: Vec<usize> = (0..10).map(|n| leader.send(commit(&gather(&coins, n), 1), true)).collect();
-    tollgate_multiraft::Machine::lead(&mut leader.shard, Default::default(), false);
-    assert!(pile.into_iter().all(|call| leader.reply(call) == Some(Reply::Elsewhere)));
+    tollgate_multiraft::StateMachine::lead(&mut leader.shard, Default::default(), false);
+    assert!(pile.into_iter().all(|call| leader.reply(call) == Some(ShardReply::Elsewhere)));
 }
 
 /// The record of a spent coin's parent is on disk, and the lane waits for each that it reads.
 #[test]
 fn judging_stops_at_the_first_spent_input() {
-    let mut leader = Leader::with(Tuning { remembered_spenders: 1, ..Tuning::default() });
+    let mut leader = TestLeader::with(LedgerTuning { remembered_spenders: 1, ..LedgerTuning::default() });
     let (parents, coins) = parents(100);
     parents.iter().for_each(|parent| _ = leader.call(commit(parent, 1)));
-    assert_eq!(leader.call(commit(&gather(&coins, 0), 1)), Some(Reply::Accepted));
+    assert_eq!(leader.call(commit(&gather(&coins, 0), 1)), Some(ShardReply::Accepted));
     let other = leader.mint(1);
     leader.call(commit(&pay(other, 0), 1));
 
     leader.history.take_lookups();
-    let spent = Reply::Refused { input: 0, obstacle: Obstacle::Spent { spender: None } };
+    let spent = ShardReply::Refused { input: 0, obstacle: Obstacle::Spent { spender: None } };
     assert_eq!(leader.call(commit(&gather(&coins, 1), 1)), Some(spent));
-    assert_eq!(leader.call(commit(&gather(&coins, 0), 2)), Some(Reply::Accepted));
+    assert_eq!(leader.call(commit(&gather(&coins, 0), 2)), Some(ShardReply::Accepted));
     assert_eq!(leader.history.take_lookups(), 4);
 }

@@ -3,52 +3,54 @@
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use tollgate_ledger::{Op, Reply, Request, Requester, Shard, Stale, Ticket, Tuning, Waiting, Write};
-use tollgate_multiraft::Machine;
-use tollgate_multiraft::disk::{History, Record};
+use tollgate_ledger::{
+    LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, Ticket, Waiting, Write,
+};
+use tollgate_multiraft::StateMachine;
+use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, IdRange, NodeId};
 
 #[derive(Clone, Default)]
-pub struct Rows(Rc<RefCell<BTreeMap<PaymentId, Record>>>, Rc<Cell<usize>>);
+pub struct MemoryHistory(Rc<RefCell<BTreeMap<PaymentId, HistoryRecord>>>, Rc<Cell<usize>>);
 
-impl Rows {
+impl MemoryHistory {
     /// The look-ups since this was last asked. Judging an input whose coin is absent takes one.
     pub fn take_lookups(&self) -> usize {
         self.1.take()
     }
 }
 
-impl History for Rows {
-    fn get(&self, payment: &PaymentId) -> Option<Record> {
+impl History for MemoryHistory {
+    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
         self.1.update(|lookups| lookups + 1);
         self.0.borrow().get(payment).copied()
     }
 
-    fn insert(&self, payment: PaymentId, record: Record) {
+    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         self.0.borrow_mut().insert(payment, record);
     }
 }
 
-pub struct Leader {
-    pub shard: Shard<Rows>,
-    pub history: Rows,
+pub struct TestLeader {
+    pub shard: Shard<MemoryHistory>,
+    pub history: MemoryHistory,
     /// Every entry so far.
     pub log: Vec<Vec<u8>>,
     pub client: ClientId,
     /// What the shard is told at its next tick.
     pub is_full: bool,
     now: Duration,
-    replies: Vec<Option<Reply>>,
+    replies: Vec<Option<ShardReply>>,
 }
 
-impl Leader {
+impl TestLeader {
     pub fn new() -> Self {
-        Self::with(Tuning::default())
+        Self::with(LedgerTuning::default())
     }
 
-    pub fn with(tuning: Tuning) -> Self {
-        let history = Rows::default();
+    pub fn with(tuning: LedgerTuning) -> Self {
+        let history = MemoryHistory::default();
         let mut shard = Shard::new(IdRange::ALL, history.clone(), tuning);
         shard.lead(Duration::ZERO, true);
         Self {
@@ -62,22 +64,22 @@ impl Leader {
         }
     }
 
-    /// Returns the call, for [`Leader::reply`].
+    /// Returns the call, for [`TestLeader::reply`].
     pub fn send(&mut self, op: Op, empty_handed: bool) -> usize {
         self.send_with(op, Waiting { empty_handed, ..Waiting::default() })
     }
 
     pub fn send_with(&mut self, op: Op, waiting: Waiting) -> usize {
         let from = Requester { node: NodeId(1), lane: 0, validator: 1, via: None };
-        let request = Request { call: self.replies.len() as u64, client: self.client, waiting, op };
+        let request = ShardRequest { call: self.replies.len() as u64, client: self.client, waiting, op };
         self.replies.push(None);
         self.shard.take(self.now, from, vec![request]).unwrap();
         self.replies.len() - 1
     }
 
-    pub fn reply(&mut self, call: usize) -> Option<Reply> {
+    pub fn reply(&mut self, call: usize) -> Option<ShardReply> {
         let replies = self.shard.take_replies().flat_map(|(_, replies)| replies);
-        for (call, reply) in replies.filter(|(_, reply)| !matches!(reply, Reply::Parked { .. })) {
+        for (call, reply) in replies.filter(|(_, reply)| !matches!(reply, ShardReply::Parked { .. })) {
             assert_eq!(self.replies[call as usize].replace(reply), None, "a request is answered once");
         }
         self.replies[call]
@@ -95,20 +97,20 @@ impl Leader {
         }
     }
 
-    pub fn call(&mut self, op: Op) -> Option<Reply> {
+    pub fn call(&mut self, op: Op) -> Option<ShardReply> {
         let call = self.send(op, true);
         self.round();
         self.reply(call)
     }
 
-    pub fn wait(&mut self, ms: u64) -> Vec<Stale> {
+    pub fn wait(&mut self, ms: u64) -> Vec<StaleTicket> {
         self.now += Duration::from_millis(ms);
         self.shard.tick(self.now, self.is_full)
     }
 
     pub fn mint(&mut self, nonce: u64) -> Input {
         let mint = mint(nonce);
-        assert_eq!(self.call(commit(&mint, 1)), Some(Reply::Accepted));
+        assert_eq!(self.call(commit(&mint, 1)), Some(ShardReply::Accepted));
         mint.spend(0)
     }
 }

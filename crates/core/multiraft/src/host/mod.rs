@@ -5,35 +5,35 @@
 //! 2. A replica that a child pins (see `split`) takes no checkpoint, installs no snapshot and is not deleted.
 //! 3. History stays while any replica here needs it, now or after a restart.
 
-mod letters;
+mod envelopes;
 mod recover;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, Route};
+use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route};
 
-pub use self::recover::Founding;
-use crate::disk::{Cursor, Disk, Done, Job, LogWrite};
-use crate::io::{Io, encode};
-use crate::message::{Content, Letter};
-use crate::replica::{Birth, Replica, Saved, Tombstone};
-use crate::{Machine, Message, Status};
+pub use self::recover::FoundingGroup;
+use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
+use crate::io::{HostContext, encode};
+use crate::message::{Envelope, Payload};
+use crate::replica::{Replica, SavedGroup, SplitChild, Tombstone};
+use crate::{ReplicaMessage, ReplicaStatus, StateMachine};
 
-pub struct Host<M, D: Disk> {
-    io: Io<D>,
+pub struct MultiRaft<M, D: Disk> {
+    io: HostContext<D>,
     /// Makes the empty machine of a group, for a checkpoint to be loaded into.
-    blank: Box<dyn Fn(GroupId, IdRange) -> M>,
+    new_machine: Box<dyn Fn(GroupId, IdRange) -> M>,
     replicas: BTreeMap<GroupId, Replica<M, D>>,
     tombstones: BTreeMap<GroupId, Tombstone>,
     /// The newest members of each group, as others tell it. Unlike a tombstone, it does not rest on this disk.
-    hearsay: BTreeMap<GroupId, Membership>,
+    membership_hints: BTreeMap<GroupId, Membership>,
     next_tick: Now,
     /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
-    lending: BTreeMap<u64, (Letter, u64, Cursor)>,
+    lending: BTreeMap<u64, (Envelope, u64, Cursor)>,
     /// Groups whose checkpoint can go once this log job is synced.
-    burials: VecDeque<(u64, GroupId)>,
+    pending_destroys: VecDeque<(u64, GroupId)>,
     /// The ranges of the shards that the cluster was formed with. Every later shard lies in one, and shares its lane.
     founding_ranges: Vec<IdRange>,
     /// Ranges whose history is to be freed, but for the parts that some replica here still needs.
@@ -48,18 +48,18 @@ pub struct Superseded {
     pub witness: NodeId,
 }
 
-impl<M: Machine, D: Disk> Host<M, D> {
-    pub fn disk_done(&mut self, now: Now, done: Done) {
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
+    pub fn disk_done(&mut self, now: Now, done: DiskDone) {
         let io = &mut self.io;
         io.now = now;
         match done {
-            Done::Logged { sequence } => self.logged(sequence),
-            Done::PieceWritten { group, token } => {
+            DiskDone::Logged { sequence } => self.logged(sequence),
+            DiskDone::PieceWritten { group, token } => {
                 if let Some(replica) = self.replicas.get_mut(&group) {
                     replica.piece_written(io, token);
                 }
             }
-            Done::CheckpointFinished { group, token } => {
+            DiskDone::CheckpointFinished { group, token } => {
                 let Some(replica) = self.replicas.get_mut(&group) else { return };
                 let is_snapshot = replica.fetch.is_some();
                 replica.checkpoint_finished(io, token);
@@ -68,16 +68,16 @@ impl<M: Machine, D: Disk> Host<M, D> {
                     self.sweep_history(group);
                 }
             }
-            Done::PieceRead { group, token, read } => {
-                if let Some((letter, index, cursor)) = self.lending.remove(&token) {
-                    io.reply(group, &letter, Content::Piece { index, cursor, read });
+            DiskDone::PieceRead { group, token, read } => {
+                if let Some((envelope, index, cursor)) = self.lending.remove(&token) {
+                    io.reply(group, &envelope, Payload::Piece { index, cursor, read });
                 }
             }
         }
     }
 
     /// Void unless this host leads the group.
-    pub fn order(&mut self, now: Now, order: Order) {
+    pub fn order(&mut self, now: Now, order: GroupChange) {
         self.io.now = now;
         if let Some(replica) = self.replicas.get_mut(&order.group) {
             replica.take_order(&mut self.io, order);
@@ -85,20 +85,20 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     /// A replica that these members have removed is deleted, and one that is rejoining must hear from them.
-    pub fn heed(&mut self, group: GroupId, membership: &Membership) {
+    pub fn learn_membership(&mut self, group: GroupId, membership: &Membership) {
         // Version zero may be a range map's guess.
-        if membership.version <= self.hearsay.get(&group).map_or(0, |known| known.version) {
+        if membership.version <= self.membership_hints.get(&group).map_or(0, |known| known.version) {
             return;
         }
-        self.hearsay.insert(group, membership.clone());
+        self.membership_hints.insert(group, membership.clone());
         if let Some(replica) = self.replicas.get_mut(&group) {
-            replica.heed(&mut self.io, membership);
+            replica.learn_membership(&mut self.io, membership);
         }
     }
 
     /// Names the nodes that a starting replica asks whether its group has moved on.
-    pub fn set_bystanders(&mut self, nodes: Vec<NodeId>) {
-        self.io.bystanders = nodes;
+    pub fn set_non_members(&mut self, nodes: Vec<NodeId>) {
+        self.io.non_members = nodes;
     }
 
     /// Called once, at the start. It also frees the history that a crash kept an earlier start from freeing.
@@ -111,9 +111,9 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     /// Somebody's map has a leader of this term. A leader of an earlier one steps down into it, so that maps,
     /// which take only later terms, recover even after a whole group was restored from old disks.
-    pub fn heed_term(&mut self, group: GroupId, term: u64) {
+    pub fn learn_term(&mut self, group: GroupId, term: u64) {
         if let Some(replica) = self.replicas.get_mut(&group) {
-            replica.heed_term(&self.io, term);
+            replica.learn_term(&self.io, term);
         }
     }
 
@@ -125,7 +125,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         self.take_vouch(None, now + duration);
     }
 
-    /// Like [`Host::vouch`], but for one replica that is here now. It does not cover the children of its splits.
+    /// Like [`MultiRaft::vouch`], but for one replica that is here now. It does not cover the children of its splits.
     pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
         if self.replicas.contains_key(&group) {
             self.take_vouch(Some(group), now + duration);
@@ -155,7 +155,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     /// Does all that can be done now: timers, Raft, applying, disk jobs. Returns the messages to send.
-    pub fn poll(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Message)> {
+    pub fn poll(&mut self, now: Now) -> impl Iterator<Item = (NodeId, ReplicaMessage)> {
         self.io.now = now;
         // Ticks that were missed are not made up: after a pause, a follower first listens for its leader.
         if now >= self.next_tick {
@@ -164,7 +164,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.io));
             self.close_splits();
             self.schedule_checkpoints();
-            self.bury_removed();
+            self.destroy_removed();
             self.forget_history();
         }
         let mut births = Vec::new();
@@ -209,7 +209,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         with_state.find(|(_, state)| state.range.contains_prefix(prefix)).map(|(group, _)| *group)
     }
 
-    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+    pub fn statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
         self.replicas.values().filter(|replica| replica.removed.is_none()).map(Replica::status)
     }
 
@@ -222,7 +222,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             return;
         }
         let sequence = self.io.sequence;
-        self.io.disk.submit(Job::Log { sequence, writes: std::mem::take(&mut self.io.writes) });
+        self.io.disk.submit(DiskJob::Log { sequence, writes: std::mem::take(&mut self.io.writes) });
         self.io.sequence += 1;
         if planted(Bug::AckBeforeSync) {
             self.logged(sequence);
@@ -231,8 +231,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
 
     fn logged(&mut self, sequence: u64) {
         self.io.logged = self.io.logged.max(sequence);
-        while let Some((_, group)) = self.burials.pop_front_if(|burial| burial.0 <= sequence) {
-            self.io.disk.submit(Job::DeleteCheckpoint(group));
+        while let Some((_, group)) = self.pending_destroys.pop_front_if(|burial| burial.0 <= sequence) {
+            self.io.disk.submit(DiskJob::DeleteCheckpoint(group));
             self.sweep_history(group);
         }
         self.replicas.values_mut().for_each(|replica| replica.logged(&mut self.io));
@@ -263,11 +263,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
     }
 
-    fn give_birth(&mut self, birth: Birth<M>) {
+    fn give_birth(&mut self, birth: SplitChild<M>) {
         let group = birth.group;
         if !self.replicas.contains_key(&group) && !self.tombstones.contains_key(&group) {
             let member = birth.state.membership.on(self.io.node).expect("a child has its parent's members");
-            self.create_blank(group, member.id, false, birth.starts.clone());
+            self.create_uninitialized(group, member.id, false, birth.starts.clone());
         }
         // If the child has already left this node, nothing else would free its share of the parent's history.
         self.unneeded.extend(birth.parent.map(|_| birth.state.range));
@@ -295,21 +295,21 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     fn take_in(&mut self, mut replica: Replica<M, D>) {
-        if let Some(membership) = self.hearsay.get(&replica.group) {
-            replica.heed(&mut self.io, membership);
+        if let Some(membership) = self.membership_hints.get(&replica.group) {
+            replica.learn_membership(&mut self.io, membership);
         }
         self.replicas.insert(replica.group, replica);
     }
 
-    fn bury_removed(&mut self) {
+    fn destroy_removed(&mut self) {
         let due = |replica: &&Replica<M, D>| replica.removed.is_some() && !self.is_pinned(replica.group);
         let Some(replica) = self.replicas.values().find(due) else { return };
         let (group, tombstone) =
-            (replica.group, Tombstone { id: replica.id, testimony: replica.testimony() });
+            (replica.group, Tombstone { id: replica.id, recovery_state: replica.recovery_state() });
         tracing::info!(%group, "deleting a replica that was removed");
         reached("move: a replica buried");
         self.delete(group);
-        self.io.writes.push(LogWrite::State(group, encode(&Saved::Removed(tombstone.clone()))));
+        self.io.writes.push(LogWrite::State(group, encode(&SavedGroup::Removed(tombstone.clone()))));
         self.tombstones.insert(group, tombstone);
     }
 
@@ -318,7 +318,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
         let Some(mut replica) = self.replicas.remove(&group) else { return };
         replica.retire(&mut self.io);
         self.io.writes.push(LogWrite::Clear(group));
-        self.burials.push_back((self.io.sequence, group));
+        self.pending_destroys.push_back((self.io.sequence, group));
     }
 
     /// Has all the history freed that this shard may have left here and that nothing needs. Nothing records what an
@@ -331,7 +331,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
     }
 
     fn forget_history(&mut self) {
-        if self.unneeded.is_empty() || !self.burials.is_empty() {
+        if self.unneeded.is_empty() || !self.pending_destroys.is_empty() {
             return;
         }
         let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
@@ -344,7 +344,7 @@ impl<M: Machine, D: Disk> Host<M, D> {
             shards().filter_map(|it| Some(it.state.as_ref()?.restart_range)).collect();
         for range in self.unneeded.extract_if(.., |range| !replayed.iter().any(|it| it.overlaps(range))) {
             reached("move: history forgotten");
-            self.io.disk.submit(Job::ForgetHistory(range));
+            self.io.disk.submit(DiskJob::ForgetHistory(range));
         }
     }
 }

@@ -9,41 +9,41 @@ use rand::{SeedableRng, rngs::StdRng};
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
 
-use super::Host;
-use crate::disk::{Corrupt, Disk, Header, Job, LogWrite, Position};
-use crate::io::Io;
-use crate::log::Log;
-use crate::replica::{Birth, Replica, Saved, State, Vitals};
-use crate::{Machine, Tuning};
+use super::MultiRaft;
+use crate::disk::{CheckpointHeader, Corrupt, Disk, DiskJob, LogWrite, Position};
+use crate::io::HostContext;
+use crate::log::RaftLog;
+use crate::replica::{AppliedState, Replica, SavedGroup, SavedReplica, SplitChild};
+use crate::{ReplicaTuning, StateMachine};
 
 /// Logs start after this position, so that a blank replica, at zero, is always sent a snapshot.
 const FOUNDED_AT: Position = Position { term: 1, index: 1 };
 const REPLAY_BYTES: usize = 4 << 20;
 
 /// A group of which this lane has been a member since the cluster was formed, with its first state.
-pub struct Founding<M> {
+pub struct FoundingGroup<M> {
     pub route: Route,
     pub machine: M,
 }
 
 /// A replica's log as the disk holds it.
 struct StoredLog {
-    vitals: Vitals,
+    saved: SavedReplica,
     last_index: Option<u64>,
 }
 
-impl<M: Machine, D: Disk> Host<M, D> {
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// `founding` is the same at every start. `seed` is new at every start, and for every lane.
     pub fn start(
         now: Now,
         (node, incarnation): (NodeId, Incarnation),
-        tuning: Tuning,
+        tuning: ReplicaTuning,
         seed: u64,
         disk: D,
-        founding: Vec<Founding<M>>,
-        blank: impl Fn(GroupId, IdRange) -> M + 'static,
+        founding: Vec<FoundingGroup<M>>,
+        new_machine: impl Fn(GroupId, IdRange) -> M + 'static,
     ) -> Result<Self, Corrupt> {
-        let io = Io {
+        let io = HostContext {
             node,
             incarnation,
             generation: 1,
@@ -52,8 +52,8 @@ impl<M: Machine, D: Disk> Host<M, D> {
             now,
             random: StdRng::seed_from_u64(seed),
             disk,
-            greetings: Default::default(),
-            bystanders: Vec::new(),
+            incarnations: Default::default(),
+            non_members: Vec::new(),
             unreachable: Default::default(),
             unsplit: BTreeMap::new(),
             outbox: Vec::new(),
@@ -68,13 +68,13 @@ impl<M: Machine, D: Disk> Host<M, D> {
         };
         let mut host = Self {
             io,
-            blank: Box::new(blank),
+            new_machine: Box::new(new_machine),
             replicas: BTreeMap::new(),
             tombstones: BTreeMap::new(),
-            hearsay: BTreeMap::new(),
+            membership_hints: BTreeMap::new(),
             next_tick: now,
             lending: BTreeMap::new(),
-            burials: Default::default(),
+            pending_destroys: Default::default(),
             founding_ranges: Vec::new(),
             unneeded: Vec::new(),
         };
@@ -82,15 +82,16 @@ impl<M: Machine, D: Disk> Host<M, D> {
         Ok(host)
     }
 
-    fn recover(&mut self, founding: Vec<Founding<M>>) -> Result<(), Corrupt> {
-        let mut births: Vec<Birth<M>> = founding.into_iter().map(|it| it.into_birth(self.io.node)).collect();
+    fn recover(&mut self, founding: Vec<FoundingGroup<M>>) -> Result<(), Corrupt> {
+        let mut births: Vec<SplitChild<M>> =
+            founding.into_iter().map(|it| it.into_birth(self.io.node)).collect();
         let mut stateless = BTreeMap::new();
         let mut groups = Vec::new();
         for stored in self.io.disk.stored()? {
             let saved = borsh::from_slice(&stored.state)
                 .map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
             // Above the claims of all groups, since a child on another node may have taken over its parent's.
-            if let Saved::Alive(Vitals { id, starts, .. }) = &saved {
+            if let SavedGroup::Alive(SavedReplica { id, starts, .. }) = &saved {
                 self.io.generation = self.io.generation.max(starts.of(*id).map_or(0, |it| it.generation + 1));
             }
             groups.push((stored, saved));
@@ -99,10 +100,10 @@ impl<M: Machine, D: Disk> Host<M, D> {
             let group = stored.group;
             let leftover = stored.checkpoint.is_some();
             match saved {
-                Saved::Removed(tombstone) => drop(self.tombstones.insert(group, tombstone)),
-                Saved::Alive(vitals) => {
-                    let own = stored.checkpoint.filter(|header| header.membership.includes(vitals.id));
-                    let log = StoredLog { vitals, last_index: stored.last_index };
+                SavedGroup::Removed(tombstone) => drop(self.tombstones.insert(group, tombstone)),
+                SavedGroup::Alive(saved) => {
+                    let own = stored.checkpoint.filter(|header| header.membership.includes(saved.id));
+                    let log = StoredLog { saved, last_index: stored.last_index };
                     if let Some(header) = own {
                         let state = self.load(group, &header)?;
                         births.append(&mut self.revive(group, log, state, Some(header))?.births);
@@ -112,14 +113,14 @@ impl<M: Machine, D: Disk> Host<M, D> {
                 }
             }
             if leftover {
-                self.io.disk.submit(Job::DeleteCheckpoint(group));
+                self.io.disk.submit(DiskJob::DeleteCheckpoint(group));
             }
         }
 
         let mut for_blanks = Vec::new();
         while let Some(birth) = births.pop() {
             let born_before =
-                stateless.get(&birth.group).is_some_and(|it| it.vitals.base == birth.state.applied);
+                stateless.get(&birth.group).is_some_and(|it| it.saved.base == birth.state.applied);
             if born_before {
                 reached("restart: a group born again");
                 let log = stateless.remove(&birth.group).expect("it was just found");
@@ -133,11 +134,11 @@ impl<M: Machine, D: Disk> Host<M, D> {
             }
         }
 
-        for (group, StoredLog { vitals, .. }) in stateless {
+        for (group, StoredLog { saved, .. }) in stateless {
             // Only a replica that was being deleted can lose its parent. Any other must have been blank.
-            let vitals = Vitals { base: Position::default(), commit: 0, ..vitals };
-            let log = Log::new(group, self.io.disk.clone(), vitals.base);
-            let replica = Replica::new(&mut self.io, group, &vitals, log, None);
+            let saved = SavedReplica { base: Position::default(), commit: 0, ..saved };
+            let log = RaftLog::new(group, self.io.disk.clone(), saved.base);
+            let replica = Replica::new(&mut self.io, group, &saved, log, None);
             self.io.writes.push(LogWrite::Clear(group));
             replica.save(&mut self.io);
             self.replicas.insert(group, replica);
@@ -146,26 +147,26 @@ impl<M: Machine, D: Disk> Host<M, D> {
         Ok(())
     }
 
-    fn load(&self, group: GroupId, header: &Header) -> Result<State<M>, Corrupt> {
-        let mut machine = (self.blank)(group, header.range);
+    fn load(&self, group: GroupId, header: &CheckpointHeader) -> Result<AppliedState<M>, Corrupt> {
+        let mut machine = (self.new_machine)(group, header.range);
         self.io.disk.load_checkpoint(group, &mut |piece| machine.restore_piece(piece))?;
-        Ok(State::restored(machine, header))
+        Ok(AppliedState::restored(machine, header))
     }
 
     /// Joins a state to its log, and applies what the log holds beyond it.
     fn revive(
         &mut self,
         group: GroupId,
-        StoredLog { mut vitals, last_index }: StoredLog,
-        state: State<M>,
-        checkpoint: Option<Header>,
+        StoredLog { mut saved, last_index }: StoredLog,
+        state: AppliedState<M>,
+        checkpoint: Option<CheckpointHeader>,
     ) -> Result<&mut Replica<M, D>, Corrupt> {
-        let end = last_index.unwrap_or(0).max(vitals.base.index) + 1;
-        if state.applied.index < vitals.base.index || vitals.commit >= end {
+        let end = last_index.unwrap_or(0).max(saved.base.index) + 1;
+        if state.applied.index < saved.base.index || saved.commit >= end {
             return Err(Corrupt(format!("the log and the checkpoint of {group} do not meet")));
         }
-        let mut log = Log::new(group, self.io.disk.clone(), vitals.base);
-        let mut next = vitals.base.index + 1;
+        let mut log = RaftLog::new(group, self.io.disk.clone(), saved.base);
+        let mut next = saved.base.index + 1;
         while next < end {
             let entries = self.io.disk.entries(group, next, end, REPLAY_BYTES);
             next += entries.len() as u64;
@@ -174,22 +175,28 @@ impl<M: Machine, D: Disk> Host<M, D> {
         }
         if log.position(state.applied.index) != Some(state.applied) {
             reached("restart: a snapshot was in place, and the old log not yet cleared");
-            log = Log::new(group, self.io.disk.clone(), state.applied);
-            vitals.commit = state.applied.index;
+            log = RaftLog::new(group, self.io.disk.clone(), state.applied);
+            saved.commit = state.applied.index;
             self.io.writes.push(LogWrite::Clear(group));
         }
         log.checkpoint = checkpoint;
-        let mut replica = Replica::new(&mut self.io, group, &vitals, log, Some(state));
+        let mut replica = Replica::new(&mut self.io, group, &saved, log, Some(state));
         replica.replay(&mut self.io);
         replica.save(&mut self.io);
         Ok(self.replicas.entry(group).or_insert(replica))
     }
 }
 
-impl<M> Founding<M> {
-    fn into_birth(self, node: NodeId) -> Birth<M> {
+impl<M> FoundingGroup<M> {
+    fn into_birth(self, node: NodeId) -> SplitChild<M> {
         let Route { group, range, membership, leader, .. } = self.route;
-        let state = State::new(self.machine, range, membership, FOUNDED_AT);
-        Birth { group, parent: None, state, starts: Default::default(), should_lead: leader == Some(node) }
+        let state = AppliedState::new(self.machine, range, membership, FOUNDED_AT);
+        SplitChild {
+            group,
+            parent: None,
+            state,
+            starts: Default::default(),
+            should_lead: leader == Some(node),
+        }
     }
 }

@@ -6,13 +6,13 @@ use tollgate_probe::reached;
 use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
 
 use super::Replica;
-use crate::Machine;
+use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
-use crate::io::{Io, decode, encode};
+use crate::io::{HostContext, decode, encode};
 
 /// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) enum Change {
+pub(super) enum GroupEntry {
     Split {
         at: u32,
     },
@@ -31,34 +31,34 @@ pub(super) enum Change {
     Retarget(ReplicaId),
 }
 
-impl Change {
+impl GroupEntry {
     pub fn of(entry: &Entry) -> Option<Self> {
         (!entry.context.is_empty()).then(|| decode(&entry.context))
     }
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Raft takes each for a change of members, and so lets only one be under way.
-    pub(super) fn propose_change(&mut self, change: Change) {
+    pub(super) fn propose_change(&mut self, change: GroupEntry) {
         tracing::info!(group = %self.group, ?change, "proposing");
         let is_joint = self.membership().is_some_and(Membership::is_joint);
         // A refusal is like a lost order: the planner or the next tick tries again.
         let _ = match change {
             // The context says what changes. `raft` checks only that a change is empty just when it ends a joint one.
-            Change::Remove(_) if is_joint => {
+            GroupEntry::Remove(_) if is_joint => {
                 self.raft.propose_conf_change(encode(&change), ConfChangeV2::default())
             }
             _ => self.raft.propose_conf_change(encode(&change), ConfChange::default()),
         };
     }
 
-    pub(super) fn apply(&mut self, io: &mut Io<D>, entries: &[Entry]) {
+    pub(super) fn apply(&mut self, io: &mut HostContext<D>, entries: &[Entry]) {
         for entry in entries {
             if self.removed.is_some() {
                 return;
             }
-            let change = Change::of(entry);
-            if let Some(Change::Split { .. }) = change {
+            let change = GroupEntry::of(entry);
+            if let Some(GroupEntry::Split { .. }) = change {
                 self.note_unsplit_range(io);
             }
             let state = self.state.as_mut().expect("a blank replica commits nothing");
@@ -67,8 +67,8 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             state.log_bytes += entry.data.len() as u64;
             io.recent_log_bytes += entry.data.len() as f64;
             match change {
-                Some(Change::Split { at }) => self.split(io, at),
-                Some(Change::Born) => state.open_split = None,
+                Some(GroupEntry::Split { at }) => self.split(io, at),
+                Some(GroupEntry::Born) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
                 None if entry.data.is_empty() => {}
                 None => state.machine.apply(io.now, &entry.data, self.serving.is_some()),
@@ -81,7 +81,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Applies all that the disk knows to be committed, so that children are born before anything else happens.
-    pub fn replay(&mut self, io: &mut Io<D>) {
+    pub fn replay(&mut self, io: &mut HostContext<D>) {
         while self.removed.is_none() && self.raft.has_ready() {
             let mut ready = self.raft.ready();
             let (committed, number) = (ready.take_committed_entries(), ready.number());
@@ -91,16 +91,16 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn change_membership(&mut self, io: &mut Io<D>, change: Change) {
+    fn change_membership(&mut self, io: &mut HostContext<D>, change: GroupEntry) {
         let state = self.state.as_mut().expect("it applies entries");
         let conf_change = changed(&mut state.membership, change, state.applied);
         match change {
-            Change::AddLearner { .. } => reached("move: a learner added"),
-            Change::Promote(_) => reached("move: a learner promoted"),
+            GroupEntry::AddLearner { .. } => reached("move: a learner added"),
+            GroupEntry::Promote(_) => reached("move: a learner promoted"),
             _ => {}
         }
         let membership = state.membership.clone();
-        self.heed(io, &membership);
+        self.learn_membership(io, &membership);
         if self.removed.is_none() {
             self.raft.apply_conf_change(&conf_change).expect("the leader checked the change");
             // Otherwise a restart would bring back the old members, who may no longer have a majority.
@@ -110,34 +110,34 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 }
 
 /// Makes the change, and returns the same one in `raft`'s terms.
-pub(super) fn changed(membership: &mut Membership, change: Change, at: Position) -> ConfChangeV2 {
+pub(super) fn changed(membership: &mut Membership, change: GroupEntry, at: Position) -> ConfChangeV2 {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     membership.version += 1;
     membership.made_by = at;
     let steps = match change {
-        Change::AddLearner { node, during, replaces } => {
+        GroupEntry::AddLearner { node, during, replaces } => {
             let id = ReplicaId { serial: membership.version, node };
             membership.members.push(Member { id, voter: false, added_during: Some(during) });
             membership.leaving = replaces;
             vec![(AddLearnerNode, id)]
         }
-        Change::Retarget(id) => {
+        GroupEntry::Retarget(id) => {
             membership.leaving = Some(id);
             // Nothing changes for `raft`, but it would take an empty list for the end of a joint configuration.
             vec![(AddLearnerNode, membership.learner().expect("the leader checked the change").id)]
         }
-        Change::Promote(id) => {
+        GroupEntry::Promote(id) => {
             membership.members.iter_mut().for_each(|member| member.voter |= member.id == id);
             [(AddNode, id)].into_iter().chain(membership.leaving.map(|old| (RemoveNode, old))).collect()
         }
-        Change::Remove(id) => {
+        GroupEntry::Remove(id) => {
             let steps = if membership.is_joint() { Vec::new() } else { vec![(RemoveNode, id)] };
             membership.members.retain(|member| member.id != id);
             // Whoever went, the move is over: the group cannot spare another member.
             membership.leaving = None;
             steps
         }
-        Change::Split { .. } | Change::Born => unreachable!("a split keeps the members"),
+        GroupEntry::Split { .. } | GroupEntry::Born => unreachable!("a split keeps the members"),
     };
     let single = |(change_type, id): (_, ReplicaId)| ConfChangeSingle {
         change_type,

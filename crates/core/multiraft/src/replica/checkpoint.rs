@@ -7,20 +7,20 @@ use tollgate_probe::reached;
 use tollgate_topology::Now;
 
 use super::Replica;
-use crate::Machine;
-use crate::disk::{Disk, Header, Job, LogWrite, Piece};
-use crate::io::Io;
+use crate::StateMachine;
+use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
+use crate::io::HostContext;
 
 pub(crate) struct Capture {
-    header: Header,
+    header: CheckpointHeader,
     token: u64,
-    stage: Stage,
+    stage: CaptureStage,
     /// When the next piece would be due at full speed, should somebody begin to wait meanwhile.
     soonest: Now,
 }
 
 #[derive(PartialEq)]
-enum Stage {
+enum CaptureStage {
     /// The next piece is due at this time.
     Resting(Now),
     /// A piece is with the disk, and the next is due at this time.
@@ -31,8 +31,8 @@ enum Stage {
 impl Capture {
     pub fn deadline(&self) -> Option<Now> {
         match self.stage {
-            Stage::Resting(due) => Some(due),
-            Stage::Writing(_) | Stage::Finishing => None,
+            CaptureStage::Resting(due) => Some(due),
+            CaptureStage::Writing(_) | CaptureStage::Finishing => None,
         }
     }
 }
@@ -42,9 +42,9 @@ pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn checkpoint_urgency(&self, io: &Io<D>) -> f64 {
+    pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
         let idle = self.removed.is_none() && self.fetch.is_none() && self.created <= io.logged;
         let Some(state) = self.state.as_ref().filter(|_| idle && io.now >= self.lent_until) else {
             return 0.0;
@@ -57,20 +57,24 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         state.log_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
     }
 
-    pub fn begin_capture(&mut self, io: &mut Io<D>) {
+    pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
         let state = self.state.as_mut().expect("a blank replica needs no checkpoint");
         let header = state.header();
-        io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
+        io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
         // A random head start keeps replicas that grow alike from all writing at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
-        self.capture =
-            Some(Capture { header, token: io.token(), stage: Stage::Resting(io.now), soonest: io.now });
+        self.capture = Some(Capture {
+            header,
+            token: io.token(),
+            stage: CaptureStage::Resting(io.now),
+            soonest: io.now,
+        });
     }
 
     /// A burst of writing slows every payment on a small machine. So unless somebody waits for it, a
     /// checkpoint goes only half as fast again as it must to keep up with the logs.
-    fn checkpoint_bytes_per_s(&self, io: &Io<D>) -> u64 {
+    fn checkpoint_bytes_per_s(&self, io: &HostContext<D>) -> u64 {
         let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() || io.checkpoint_awaited {
             return most;
@@ -78,7 +82,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         ((1.5 * io.recent_log_bytes / io.tuning.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
     }
 
-    pub(super) fn poll_capture(&mut self, io: &mut Io<D>) {
+    pub(super) fn poll_capture(&mut self, io: &mut HostContext<D>) {
         let bytes_per_s = self.checkpoint_bytes_per_s(io);
         let (Some(capture), Some(state)) = (&mut self.capture, &mut self.state) else { return };
         let most = io.tuning.checkpoint_bytes_per_s;
@@ -89,27 +93,27 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let (group, token) = (self.group, capture.token);
         match state.machine.capture_piece(io.tuning.piece_bytes) {
             Some(piece) => {
-                capture.stage = Stage::Writing(io.now + pace(piece.len(), bytes_per_s));
+                capture.stage = CaptureStage::Writing(io.now + pace(piece.len(), bytes_per_s));
                 capture.soonest = io.now + pace(piece.len(), most);
-                io.disk.submit(Job::WritePiece { group, piece: Piece::State(piece.into()), token });
+                io.disk.submit(DiskJob::WritePiece { group, piece: Piece::State(piece.into()), token });
             }
             None => {
-                capture.stage = Stage::Finishing;
-                io.disk.submit(Job::FinishCheckpoint { group, token });
+                capture.stage = CaptureStage::Finishing;
+                io.disk.submit(DiskJob::FinishCheckpoint { group, token });
             }
         }
     }
 
-    pub fn piece_written(&mut self, io: &mut Io<D>, token: u64) {
+    pub fn piece_written(&mut self, io: &mut HostContext<D>, token: u64) {
         if let Some(capture) = self.capture.as_mut().filter(|capture| capture.token == token)
-            && let Stage::Writing(due) = capture.stage
+            && let CaptureStage::Writing(due) = capture.stage
         {
-            capture.stage = Stage::Resting(due);
+            capture.stage = CaptureStage::Resting(due);
         }
         self.fetched_piece_written(io, token);
     }
 
-    pub fn checkpoint_finished(&mut self, io: &mut Io<D>, token: u64) {
+    pub fn checkpoint_finished(&mut self, io: &mut HostContext<D>, token: u64) {
         let Some(Capture { header, .. }) = self.capture.take_if(|capture| capture.token == token) else {
             return self.install(io, token);
         };
@@ -131,11 +135,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Gives up a capture, unless the disk is already putting it in place.
-    pub(super) fn abandon_capture(&mut self, io: &Io<D>) {
-        if self.capture.take_if(|capture| capture.stage != Stage::Finishing).is_some() {
+    pub(super) fn abandon_capture(&mut self, io: &HostContext<D>) {
+        if self.capture.take_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
             reached("checkpoint: abandoned");
             self.state.as_mut().expect("it was captured").machine.abandon_capture();
-            io.disk.submit(Job::AbandonCheckpoint(self.group));
+            io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
     }
 }

@@ -19,17 +19,17 @@ use raft::eraftpb::{self, HardState, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
 use rand::RngExt;
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Order, ReplicaId, Route};
+use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
 
-pub(crate) use self::saved::{Saved, Tombstone, Vitals};
-pub(crate) use self::split::Birth;
-use self::{checkpoint::Capture, rejoin::Standing, serve::Serving, snapshot::Fetch};
-use crate::disk::{Disk, Header, LogWrite, OpenSplit, Position};
-use crate::io::{Io, decode, encode};
-use crate::log::Log;
-use crate::message::{Content, Letter, Raft};
+pub(crate) use self::saved::{SavedGroup, SavedReplica, Tombstone};
+pub(crate) use self::split::SplitChild;
+use self::{checkpoint::Capture, rejoin::Recovery, serve::Serving, snapshot::Fetch};
+use crate::disk::{CheckpointHeader, Disk, LogWrite, OpenSplit, Position};
+use crate::io::{HostContext, decode, encode};
+use crate::log::RaftLog;
+use crate::message::{Envelope, Payload, RaftMessage};
 use crate::starts::Starts;
-use crate::{Machine, Tuning};
+use crate::{ReplicaTuning, StateMachine};
 
 /// How long the replica that is meant to lead a new group keeps standing without waiting for a timeout.
 const EAGER_FOR: Duration = Duration::from_secs(2);
@@ -37,10 +37,10 @@ const EAGER_FOR: Duration = Duration::from_secs(2);
 pub(crate) struct Replica<M, D: Disk> {
     pub group: GroupId,
     pub id: ReplicaId,
-    raft: RawNode<Log<D>>,
+    raft: RawNode<RaftLog<D>>,
     /// `None` while the replica is blank: it can vote, but needs a snapshot before it can follow.
-    pub state: Option<State<M>>,
-    standing: Standing,
+    pub state: Option<AppliedState<M>>,
+    recovery: Recovery,
     pub starts: Starts,
     /// The newest members that it has heard of, which its log may not have reached. At first empty.
     heard: Membership,
@@ -49,7 +49,7 @@ pub(crate) struct Replica<M, D: Disk> {
     /// The shard here whose log holds this one's birth.
     pub parent: Option<GroupId>,
     /// Children that the host has yet to take in.
-    pub births: Vec<Birth<M>>,
+    pub births: Vec<SplitChild<M>>,
     /// The log job that first recorded this replica.
     created: u64,
     unsynced: VecDeque<Unsynced>,
@@ -62,7 +62,7 @@ pub(crate) struct Replica<M, D: Disk> {
     eager_ticks: u32,
     serving: Option<Serving>,
     /// A move that waits for its receiver to say hello, and since when.
-    order: Option<(Order, Now)>,
+    order: Option<(GroupChange, Now)>,
     pub capture: Option<Capture>,
     pub fetch: Option<Fetch<M>>,
     /// Another replica is fetching the checkpoint, so it must stay.
@@ -70,7 +70,7 @@ pub(crate) struct Replica<M, D: Disk> {
 }
 
 /// What the applied entries have made.
-pub(crate) struct State<M> {
+pub(crate) struct AppliedState<M> {
     pub machine: M,
     pub range: IdRange,
     pub membership: Membership,
@@ -82,19 +82,19 @@ pub(crate) struct State<M> {
     log_bytes: u64,
 }
 
-impl<M> State<M> {
+impl<M> AppliedState<M> {
     pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
         Self { machine, range, membership, applied, open_split: None, restart_range: range, log_bytes: 0 }
     }
 
-    pub fn restored(machine: M, header: &Header) -> Self {
+    pub fn restored(machine: M, header: &CheckpointHeader) -> Self {
         let state = Self::new(machine, header.range, header.membership.clone(), header.position);
         Self { open_split: header.open_split, ..state }
     }
 
-    fn header(&self) -> Header {
+    fn header(&self) -> CheckpointHeader {
         let Self { applied: position, range, open_split, .. } = *self;
-        Header { position, range, membership: self.membership.clone(), open_split }
+        CheckpointHeader { position, range, membership: self.membership.clone(), open_split }
     }
 }
 
@@ -102,7 +102,7 @@ impl<M> State<M> {
 struct Unsynced {
     sequence: u64,
     ready: u64,
-    letters: Vec<Letter>,
+    envelopes: Vec<Envelope>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -120,7 +120,7 @@ pub enum Phase {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Status {
+pub struct ReplicaStatus {
     pub group: GroupId,
     /// `None` while the replica is blank.
     pub route: Option<Route>,
@@ -132,22 +132,22 @@ pub struct Status {
     pub has_caught_up: bool,
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// A replica that has yet to rejoin. The caller must save it.
     pub fn new(
-        io: &mut Io<D>,
+        io: &mut HostContext<D>,
         group: GroupId,
-        vitals: &Vitals,
-        log: Log<D>,
-        state: Option<State<M>>,
+        saved: &SavedReplica,
+        log: RaftLog<D>,
+        state: Option<AppliedState<M>>,
     ) -> Self {
         let mut replica = Self {
             group,
-            id: vitals.id,
-            raft: start_raft(&io.tuning, vitals, log, state.as_ref()),
+            id: saved.id,
+            raft: start_raft(&io.tuning, saved, log, state.as_ref()),
             state,
-            standing: Standing::starting(io),
-            starts: vitals.starts.clone(),
+            recovery: Recovery::starting(io),
+            starts: saved.starts.clone(),
             heard: Membership::default(),
             removed: None,
             parent: None,
@@ -172,13 +172,13 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         replica
     }
 
-    fn stand_eagerly(&mut self, io: &Io<D>) {
+    fn stand_eagerly(&mut self, io: &HostContext<D>) {
         self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
     }
 
     /// Whether it takes part in Raft just now.
     fn is_active(&self) -> bool {
-        self.standing.has_joined() && self.removed.is_none() && !self.is_installing()
+        self.recovery.has_joined() && self.removed.is_none() && !self.is_installing()
     }
 
     /// Every message from the leader puts off an election, so a trickle of old ones would hide its death.
@@ -193,11 +193,11 @@ impl<M: Machine, D: Disk> Replica<M, D> {
 
     pub fn step(
         &mut self,
-        io: &mut Io<D>,
+        io: &mut HostContext<D>,
         message: eraftpb::Message,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
-        if !self.is_active() || self.standing.forbids(&message) {
+        if !self.is_active() || self.recovery.forbids(&message) {
             return;
         }
         let from = ReplicaId::from_raft(message.from);
@@ -246,7 +246,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub fn tick(&mut self, io: &mut Io<D>) {
+    pub fn tick(&mut self, io: &mut HostContext<D>) {
         if self.removed.is_some() {
             return;
         }
@@ -258,7 +258,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             return;
         }
         let raft = &mut self.raft.raft;
-        if raft.state != StateRole::Leader && (self.standing.is_fenced() || io.stopping) {
+        if raft.state != StateRole::Leader && (self.recovery.is_fenced() || io.stopping) {
             // It may not stand, but must still notice that its leader has gone, or it would refuse to vote.
             raft.election_elapsed += 1;
             return;
@@ -288,7 +288,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Does all that can be done now.
-    pub fn poll(&mut self, io: &mut Io<D>) {
+    pub fn poll(&mut self, io: &mut HostContext<D>) {
         self.turn(io);
         if self.is_active() {
             self.serve(io);
@@ -301,14 +301,14 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// When `poll` next has work, ticks aside.
-    pub fn deadline(&self, tuning: &Tuning) -> Option<Now> {
+    pub fn deadline(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let ready = (self.is_active() && self.raft.has_ready()).then_some(Now::ZERO);
         let capture = self.capture.as_ref().and_then(Capture::deadline);
         let fetch = self.fetch.as_ref().and_then(Fetch::deadline);
         [ready, self.proposal_due(tuning), capture, fetch].into_iter().flatten().min()
     }
 
-    fn turn(&mut self, io: &mut Io<D>) {
+    fn turn(&mut self, io: &mut HostContext<D>) {
         if !self.is_active() || !self.raft.has_ready() {
             return;
         }
@@ -328,7 +328,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.raft.advance_append_async(ready);
         if must_sync {
             self.save(io);
-            self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
+            self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
         }
         match self.unsynced.back_mut() {
             Some(write) => write.ready = number,
@@ -343,7 +343,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         self.apply(io, &committed);
     }
 
-    fn send_raft(&mut self, io: &mut Io<D>, message: eraftpb::Message, after_sync: bool) {
+    fn send_raft(&mut self, io: &mut HostContext<D>, message: eraftpb::Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
             // The offer is repeated after each heartbeat until the follower has it, so we keep no state.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
@@ -351,47 +351,47 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         // A heartbeat's reply promises nothing about the disk, so a slow sync need not cost the leader its seat.
         let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
         let to = ReplicaId::from_raft(message.to);
-        let content = Content::Raft(Raft(Box::new(message)));
-        if after_sync { self.send_once_saved(io, to, content) } else { self.send(io, to, content) }
+        let payload = Payload::Raft(RaftMessage(Box::new(message)));
+        if after_sync { self.send_once_saved(io, to, payload) } else { self.send(io, to, payload) }
     }
 
     /// Sends it once all that this replica has written is synced.
-    pub fn send_once_saved(&mut self, io: &mut Io<D>, to: ReplicaId, content: Content) {
-        let Some(letter) = self.address(io, to, content) else { return };
+    pub fn send_once_saved(&mut self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+        let Some(envelope) = self.address(io, to, payload) else { return };
         match self.unsynced.back_mut() {
-            Some(write) => write.letters.push(letter),
-            None => io.post(self.group, letter),
+            Some(write) => write.envelopes.push(envelope),
+            None => io.post(self.group, envelope),
         }
     }
 
-    fn address(&self, io: &mut Io<D>, to: ReplicaId, content: Content) -> Option<Letter> {
-        let letter = io.address(self.group, self.id, to, content)?;
+    fn address(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) -> Option<Envelope> {
+        let envelope = io.address(self.group, self.id, to, payload)?;
         let member = self.membership().and_then(|membership| membership.on(to.node));
-        let newborn = member.is_some_and(|it| it.id == to && it.added_during == Some(letter.recipient));
-        Some(Letter { newborn, starts: self.starts.clone(), ..letter })
+        let newborn = member.is_some_and(|it| it.id == to && it.added_during == Some(envelope.recipient));
+        Some(Envelope { newborn, starts: self.starts.clone(), ..envelope })
     }
 
-    fn send(&self, io: &mut Io<D>, to: ReplicaId, content: Content) {
-        if let Some(letter) = self.address(io, to, content) {
-            io.post(self.group, letter);
+    fn send(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+        if let Some(envelope) = self.address(io, to, payload) {
+            io.post(self.group, envelope);
         }
     }
 
     /// Releases what waited for the log jobs that are now synced.
-    pub fn logged(&mut self, io: &mut Io<D>) {
+    pub fn logged(&mut self, io: &mut HostContext<D>) {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.sequence <= io.logged) {
             if self.removed.is_none() {
                 self.raft.on_persist_ready(write.ready);
             }
-            write.letters.into_iter().for_each(|letter| io.post(self.group, letter));
+            write.envelopes.into_iter().for_each(|envelope| io.post(self.group, envelope));
         }
     }
 
-    fn vitals(&self) -> Vitals {
+    fn saved(&self) -> SavedReplica {
         let HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
         // Commit can run ahead of the entries handed to the disk, and a restart must find all that it covers.
         let stored = self.raft.raft.raft_log.unstable.offset - 1;
-        Vitals {
+        SavedReplica {
             id: self.id,
             term,
             vote,
@@ -401,12 +401,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub fn save(&self, io: &mut Io<D>) {
-        io.writes.push(LogWrite::State(self.group, encode(&Saved::Alive(self.vitals()))));
+    pub fn save(&self, io: &mut HostContext<D>) {
+        io.writes.push(LogWrite::State(self.group, encode(&SavedGroup::Alive(self.saved()))));
     }
 
     /// Takes note of members that the group has committed, and stops for good if they have removed it.
-    pub fn heed(&mut self, io: &mut Io<D>, membership: &Membership) {
+    pub fn learn_membership(&mut self, io: &mut HostContext<D>, membership: &Membership) {
         if membership.is_newer_than(&self.heard) {
             self.heard = membership.clone();
         }
@@ -417,7 +417,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub fn retire(&mut self, io: &mut Io<D>) {
+    pub fn retire(&mut self, io: &mut HostContext<D>) {
         self.stop_serving(io);
         self.abandon_capture(io);
         self.abandon_fetch(io);
@@ -438,7 +438,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         })
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> ReplicaStatus {
         let log = &self.raft.raft.raft_log;
         let phase = match (self.waiting_for(), &self.fetch) {
             (Some(waiting_for), _) => Phase::Rejoining { waiting_for },
@@ -450,11 +450,18 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         let voters = self.membership().into_iter().flat_map(Membership::voters);
         let (known, reached) = match self.serving {
             Some(_) => (log.last_index(), voters.map(|voter| self.matched(voter)).min().unwrap_or(0)),
-            None => (log.last_index().max(self.leaders_commit).max(self.standing.fence_index()), log.applied),
+            None => (log.last_index().max(self.leaders_commit).max(self.recovery.fence_index()), log.applied),
         };
         let lag = known.saturating_sub(reached);
-        let has_caught_up = self.standing.has_caught_up(log.applied, log.last_index());
-        Status { group: self.group, route: self.route(), phase, applied: log.applied, lag, has_caught_up }
+        let has_caught_up = self.recovery.has_caught_up(log.applied, log.last_index());
+        ReplicaStatus {
+            group: self.group,
+            route: self.route(),
+            phase,
+            applied: log.applied,
+            lag,
+            has_caught_up,
+        }
     }
 
     /// How much of the log a leader believes that `member` has stored.
@@ -467,19 +474,19 @@ fn is_from_leader(message: &eraftpb::Message) -> bool {
     matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)
 }
 
-fn draw_election_ticks<D>(io: &mut Io<D>) -> usize {
+fn draw_election_ticks<D>(io: &mut HostContext<D>) -> usize {
     io.random.random_range(io.tuning.election_ticks..=io.tuning.election_ticks * 3 / 2)
 }
 
 fn start_raft<M, D: Disk>(
-    tuning: &Tuning,
-    vitals: &Vitals,
-    log: Log<D>,
-    state: Option<&State<M>>,
-) -> RawNode<Log<D>> {
+    tuning: &ReplicaTuning,
+    saved: &SavedReplica,
+    log: RaftLog<D>,
+    state: Option<&AppliedState<M>>,
+) -> RawNode<RaftLog<D>> {
     let applied = state.map_or(Position::default(), |state| state.applied);
     let config = raft::Config {
-        id: vitals.id.to_raft(),
+        id: saved.id.to_raft(),
         applied: applied.index,
         election_tick: tuning.election_ticks,
         heartbeat_tick: tuning.heartbeat_ticks,
@@ -493,10 +500,9 @@ fn start_raft<M, D: Disk>(
         ..raft::Config::default()
     };
     // A checkpoint can be ahead of the saved vitals, since the two are written apart.
-    let (term, vote) =
-        if applied.term > vitals.term { (applied.term, 0) } else { (vitals.term, vitals.vote) };
+    let (term, vote) = if applied.term > saved.term { (applied.term, 0) } else { (saved.term, saved.vote) };
     let hard_state =
-        HardState { term, vote, commit: vitals.commit.max(applied.index), ..HardState::default() };
+        HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
     let log = log.starting_with(hard_state, state.map_or(&Membership::default(), |state| &state.membership));
     RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the tuning is valid")
 }

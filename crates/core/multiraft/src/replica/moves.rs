@@ -8,28 +8,28 @@
 use std::time::Duration;
 
 use tollgate_probe::reached;
-use tollgate_topology::{Member, Membership, Now, Order, ReplicaId, Step};
+use tollgate_topology::{ChangeKind, GroupChange, Member, Membership, Now, ReplicaId};
 
 use super::Replica;
-use super::apply::Change;
+use super::apply::GroupEntry;
 use super::serve::ALIVE_FOR;
-use crate::Machine;
+use crate::StateMachine;
 use crate::disk::Disk;
-use crate::io::Io;
+use crate::io::HostContext;
 
 /// A learner that is silent for this long is removed.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
 /// A member this few entries behind the commit index counts as caught up.
 const CAUGHT_UP_ENTRIES: u64 = 64;
 
-impl<M: Machine, D: Disk> Replica<M, D> {
-    pub fn take_order(&mut self, io: &mut Io<D>, order: Order) {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
         self.stop_serving_if_deposed(io);
         self.order = Some((order, io.now));
         self.tick_moves(io);
     }
 
-    pub(super) fn tick_moves(&mut self, io: &mut Io<D>) {
+    pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
         self.stop_serving_if_deposed(io);
         let (Some(_), Some(state), raft) = (&self.serving, &self.state, &self.raft.raft) else {
             self.order = None;
@@ -39,7 +39,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             return;
         }
         let (range, membership) = (state.range, state.membership.clone());
-        let current = |order: &Order| order.range == range && order.version == membership.version;
+        let current = |order: &GroupChange| order.range == range && order.version == membership.version;
         if io.stopping {
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = self.order.take().filter(|(order, _)| current(order)) {
@@ -53,82 +53,96 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         } else if let Some(leaving) = membership.leaving {
             // A joint membership needs two majorities, so waiting in it for anybody could only do harm.
             reached("move: a member removed");
-            self.propose_change(Change::Remove(leaving));
+            self.propose_change(GroupEntry::Remove(leaving));
         }
     }
 
     /// Returns false if the step has to wait to hear from somebody.
-    fn obey(&mut self, io: &mut Io<D>, (step, since): (Step, Now), membership: &Membership) -> bool {
+    fn obey(
+        &mut self,
+        io: &mut HostContext<D>,
+        (step, since): (ChangeKind, Now),
+        membership: &Membership,
+    ) -> bool {
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) =
             (self.state.as_ref().expect("it leads").range, self.open_split().is_some());
         let silent_voter_on =
             |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
         match step {
-            Step::Move { .. } | Step::Drop(_) | Step::Split(_) if is_splitting => return false,
-            Step::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
-                let Some(during) = io.greetings.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR)) else {
+            ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) if is_splitting => {
+                return false;
+            }
+            ChangeKind::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
+                let Some(during) = io.incarnations.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR))
+                else {
                     io.greet(to, self.group);
                     return false;
                 };
-                self.propose_change(Change::AddLearner {
+                self.propose_change(GroupEntry::AddLearner {
                     node: to,
                     during,
                     replaces: from.and_then(replica_on),
                 });
             }
-            Step::Move { from: Some(from), to }
+            ChangeKind::Move { from: Some(from), to }
                 if membership.learner().is_some_and(|it| it.id.node == to) =>
             {
                 if let Some(silent) = silent_voter_on(from).filter(|&id| Some(id) != membership.leaving) {
                     reached("move: turned into a repair");
-                    self.propose_change(Change::Retarget(silent));
+                    self.propose_change(GroupEntry::Retarget(silent));
                 }
             }
-            Step::Drop(node) if !membership.is_joint() => {
+            ChangeKind::Drop(node) if !membership.is_joint() => {
                 if let Some(dead) = silent_voter_on(node) {
                     // If one that stays has only just died, the one to be dropped may be the group's last hope.
                     if !self.can_spare(io, dead, membership, io.now - since) {
                         return false;
                     }
                     reached("move: a voter dropped");
-                    self.propose_change(Change::Remove(dead));
+                    self.propose_change(GroupEntry::Remove(dead));
                 }
             }
-            Step::Lead(node) => {
+            ChangeKind::Lead(node) => {
                 if let Some(heir) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
                     self.raft.transfer_leader(heir.to_raft());
                 }
             }
-            Step::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
-                self.propose_change(Change::Split { at })
+            ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
+                self.propose_change(GroupEntry::Split { at })
             }
-            Step::Move { .. } | Step::Drop(_) | Step::Split(_) => {}
+            ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) => {}
         }
         true
     }
 
-    fn advance_learner(&mut self, io: &Io<D>, learner: &Member, membership: &Membership) {
+    fn advance_learner(&mut self, io: &HostContext<D>, learner: &Member, membership: &Membership) {
         let Some(serving) = &mut self.serving else { return };
         serving.heard.entry(learner.id).or_insert(io.now);
         // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
         let restarted =
-            io.greetings.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
+            io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
         if restarted || !serving.heard_within(learner.id, io.now, LEARNER_PATIENCE) {
             reached("move: undone");
-            self.propose_change(Change::Remove(learner.id));
+            self.propose_change(GroupEntry::Remove(learner.id));
         } else if self.is_caught_up(io, learner.id)
             && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
         {
             // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
             self.lent_until = io.now;
             reached("move: a promotion proposed");
-            self.propose_change(Change::Promote(learner.id));
+            self.propose_change(GroupEntry::Promote(learner.id));
         }
     }
 
     /// Whether the voters that stay, and were heard from `lately`, can do without `leaving`.
-    fn can_spare(&self, io: &Io<D>, leaving: ReplicaId, membership: &Membership, lately: Duration) -> bool {
+    fn can_spare(
+        &self,
+        io: &HostContext<D>,
+        leaving: ReplicaId,
+        membership: &Membership,
+        lately: Duration,
+    ) -> bool {
         let is_heard = |id| self.serving.as_ref().is_some_and(|it| it.heard_within(id, io.now, lately));
         let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
         let ready = staying
@@ -141,7 +155,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         ready >= if is_live { staying.len() } else { membership.voters().count() / 2 + 1 }
     }
 
-    fn hand_over(&mut self, io: &Io<D>, membership: &Membership) {
+    fn hand_over(&mut self, io: &HostContext<D>, membership: &Membership) {
         let heirs =
             membership.voters().filter(|&id| self.is_caught_up(io, id) && Some(id) != membership.leaving);
         if let Some(heir) = heirs.max_by_key(|&id| self.matched(id)) {
@@ -150,12 +164,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn is_alive(&self, io: &Io<D>, member: ReplicaId) -> bool {
+    fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
         self.serving.as_ref().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
     }
 
     /// Whether another member is alive, is not blank, has the last membership change, and is close behind.
-    fn is_caught_up(&self, io: &Io<D>, member: ReplicaId) -> bool {
+    fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
         let matched = self.matched(member);
         self.is_alive(io, member)
             && self.membership().is_some_and(|membership| matched >= membership.made_by.index.max(1))

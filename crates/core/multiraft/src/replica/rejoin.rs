@@ -22,58 +22,58 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
-use super::apply::{Change, changed};
-use crate::Machine;
+use super::apply::{GroupEntry, changed};
+use crate::StateMachine;
 use crate::disk::{Disk, Position};
-use crate::io::Io;
-use crate::message::{Body, Content, Testimony};
+use crate::io::HostContext;
+use crate::message::{MessageBody, Payload, RecoveryState};
 
 /// How long a replica listens for those that it can do without: bystanders, and voters if it is vouched for.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-pub(super) struct Standing {
+pub(super) struct Recovery {
     /// Set on joining: no earlier start of this node saw an entry beyond this index committed.
     horizon: Option<u64>,
     fence: Option<Position>,
-    inquiry: Option<Inquiry>,
+    recovery_round: Option<RecoveryRound>,
     /// Its disk holds all that any earlier start promised, and the log has said so.
     is_current: bool,
 }
 
-struct Inquiry {
+struct RecoveryRound {
     round: u64,
     /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
-    answers: BTreeMap<ReplicaId, Option<Testimony>>,
+    answers: BTreeMap<ReplicaId, Option<RecoveryState>>,
     /// Begins once the voters have answered, or the disk is vouched for.
-    canvass: Option<Canvass>,
+    membership_query: Option<MembershipQuery>,
 }
 
 /// The bystanders that have yet to answer, and when they were first asked.
-struct Canvass {
+struct MembershipQuery {
     began: Now,
     silent: Vec<NodeId>,
 }
 
-impl Inquiry {
-    fn new<D>(io: &mut Io<D>) -> Self {
-        Self { round: io.token(), answers: BTreeMap::new(), canvass: None }
+impl RecoveryRound {
+    fn new<D>(io: &mut HostContext<D>) -> Self {
+        Self { round: io.token(), answers: BTreeMap::new(), membership_query: None }
     }
 }
 
-impl Canvass {
-    fn ask<D>(&self, io: &mut Io<D>, group: GroupId) {
-        self.silent.iter().for_each(|&node| io.send(node, group, Body::Canvass));
+impl MembershipQuery {
+    fn ask<D>(&self, io: &mut HostContext<D>, group: GroupId) {
+        self.silent.iter().for_each(|&node| io.send(node, group, MessageBody::Canvass));
     }
 }
 
-impl Standing {
-    const TRUSTED: Self = Self { horizon: Some(0), fence: None, inquiry: None, is_current: false };
+impl Recovery {
+    const TRUSTED: Self = Self { horizon: Some(0), fence: None, recovery_round: None, is_current: false };
 
-    pub fn starting<D>(io: &mut Io<D>) -> Self {
+    pub fn starting<D>(io: &mut HostContext<D>) -> Self {
         if planted(Bug::SkipRejoin) {
             return Self::TRUSTED;
         }
-        Self { horizon: None, fence: None, inquiry: Some(Inquiry::new(io)), is_current: false }
+        Self { horizon: None, fence: None, recovery_round: Some(RecoveryRound::new(io)), is_current: false }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -115,31 +115,31 @@ impl Standing {
     }
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// For a replica that no earlier start of this node can have held.
     pub fn skip_rejoin(&mut self) {
-        self.standing = Standing::TRUSTED;
+        self.recovery = Recovery::TRUSTED;
     }
 
-    pub fn testimony(&self) -> Testimony {
+    pub fn recovery_state(&self) -> RecoveryState {
         let (raft, committed) = (&self.raft.raft, self.committed());
         let (mut membership, mut promoted) = (self.membership().cloned().unwrap_or_default(), Vec::new());
         let unapplied =
             raft.raft_log.entries(raft.raft_log.applied + 1, None, GetEntriesContext::empty(false));
         for entry in unapplied.expect("unapplied entries are kept") {
-            match Change::of(&entry) {
-                None | Some(Change::Split { .. } | Change::Born) => {}
+            match GroupEntry::of(&entry) {
+                None | Some(GroupEntry::Split { .. } | GroupEntry::Born) => {}
                 Some(change) if entry.index <= committed.index => {
                     changed(&mut membership, change, Position { term: entry.term, index: entry.index });
                 }
-                Some(Change::Promote(id)) => promoted.push(id),
+                Some(GroupEntry::Promote(id)) => promoted.push(id),
                 Some(_) => {}
             }
         }
         if self.heard.is_newer_than(&membership) {
             membership = self.heard.clone();
         }
-        Testimony { term: raft.term, last: self.last_position(), committed, membership, promoted }
+        RecoveryState { term: raft.term, last: self.last_position(), committed, membership, promoted }
     }
 
     fn committed(&self) -> Position {
@@ -153,7 +153,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Forgets what an earlier start of `node` acknowledged, and what we were about to tell it.
-    pub fn forget(&mut self, io: &Io<D>, node: NodeId) {
+    pub fn forget(&mut self, io: &HostContext<D>, node: NodeId) {
         self.abandon_fetch_from(io, node);
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
@@ -167,31 +167,39 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     pub fn note_sender(&mut self, sender: ReplicaId) {
-        if let Some(inquiry) = &mut self.standing.inquiry {
-            inquiry.answers.entry(sender).or_default();
+        if let Some(recovery_round) = &mut self.recovery.recovery_round {
+            recovery_round.answers.entry(sender).or_default();
         }
     }
 
     /// The answers so far were given to a lower claim, and a higher start may have rejoined since.
-    pub(super) fn ask_afresh(&mut self, io: &mut Io<D>) {
-        if let Some(inquiry) = &mut self.standing.inquiry {
-            inquiry.round = io.token();
-            inquiry.answers.values_mut().for_each(|answer| *answer = None);
+    pub(super) fn ask_afresh(&mut self, io: &mut HostContext<D>) {
+        if let Some(recovery_round) = &mut self.recovery.recovery_round {
+            recovery_round.round = io.token();
+            recovery_round.answers.values_mut().for_each(|answer| *answer = None);
         }
     }
 
     /// The start that gave it may have slept through what a later one promised.
     pub(super) fn forget_answer(&mut self, from: ReplicaId) {
-        if let Some(answer) = self.standing.inquiry.as_mut().and_then(|it| it.answers.get_mut(&from)) {
+        if let Some(answer) = self.recovery.recovery_round.as_mut().and_then(|it| it.answers.get_mut(&from)) {
             *answer = None;
         }
     }
 
-    pub fn take_answer(&mut self, io: &mut Io<D>, from: ReplicaId, round: u64, testimony: Testimony) {
-        self.heed(io, &testimony.membership);
-        self.learn_commit(testimony.committed);
-        if let Some(inquiry) = self.standing.inquiry.as_mut().filter(|inquiry| inquiry.round == round) {
-            inquiry.answers.insert(from, Some(testimony));
+    pub fn take_recovery_response(
+        &mut self,
+        io: &mut HostContext<D>,
+        from: ReplicaId,
+        round: u64,
+        recovery_state: RecoveryState,
+    ) {
+        self.learn_membership(io, &recovery_state.membership);
+        self.learn_commit(recovery_state.committed);
+        if let Some(recovery_round) =
+            self.recovery.recovery_round.as_mut().filter(|recovery_round| recovery_round.round == round)
+        {
+            recovery_round.answers.insert(from, Some(recovery_state));
             self.conclude(io);
         }
     }
@@ -207,28 +215,32 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub(super) fn tick_rejoin(&mut self, io: &mut Io<D>) {
+    pub(super) fn tick_rejoin(&mut self, io: &mut HostContext<D>) {
         let leaderless = self.raft.raft.election_elapsed > 2 * io.tuning.election_ticks;
-        if self.standing.is_fenced() && leaderless && self.standing.inquiry.is_none() {
+        if self.recovery.is_fenced() && leaderless && self.recovery.recovery_round.is_none() {
             reached("rejoin: asked afresh");
-            self.standing.inquiry = Some(Inquiry::new(io));
+            self.recovery.recovery_round = Some(RecoveryRound::new(io));
         }
         self.conclude(io);
-        let Some(inquiry) = &self.standing.inquiry else { return };
-        inquiry.canvass.iter().for_each(|canvass| canvass.ask(io, self.group));
-        let question = Content::Question { round: inquiry.round, committed: self.committed() };
+        let Some(recovery_round) = &self.recovery.recovery_round else { return };
+        recovery_round
+            .membership_query
+            .iter()
+            .for_each(|membership_query| membership_query.ask(io, self.group));
+        let question = Payload::Question { round: recovery_round.round, committed: self.committed() };
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
-        let witnesses = self.witnesses(inquiry).into_iter();
-        for id in witnesses.chain(inquiry.answers.keys().copied()).collect::<BTreeSet<_>>() {
+        let voters_to_ask = self.voters_to_ask(recovery_round).into_iter();
+        for id in voters_to_ask.chain(recovery_round.answers.keys().copied()).collect::<BTreeSet<_>>() {
             self.send_once_saved(io, id, question.clone());
         }
     }
 
     /// The other voters, by the newest membership that anyone has shown. If it is joint, those of both configurations.
-    fn witnesses(&self, inquiry: &Inquiry) -> Vec<ReplicaId> {
-        let own = self.testimony();
-        let (newest, testimonies) = (&own.membership, inquiry.answers.values().flatten().chain([&own]));
-        let promoted = testimonies.flat_map(|testimony| testimony.promoted.iter().copied());
+    fn voters_to_ask(&self, recovery_round: &RecoveryRound) -> Vec<ReplicaId> {
+        let own = self.recovery_state();
+        let (newest, testimonies) =
+            (&own.membership, recovery_round.answers.values().flatten().chain([&own]));
+        let promoted = testimonies.flat_map(|recovery_state| recovery_state.promoted.iter().copied());
         let is_asked =
             |id: &ReplicaId| !planted(Bug::SkipNewcomer) || newest.old_voters().any(|old| old == *id);
         let voters = newest.voters().filter(is_asked).chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
@@ -236,39 +248,41 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
-        let inquiry = self.standing.inquiry.as_ref()?;
-        let silent = |id: &ReplicaId| inquiry.answers.get(id).is_none_or(Option::is_none);
-        Some(self.witnesses(inquiry).into_iter().filter(silent).map(|id| id.node).collect())
+        let recovery_round = self.recovery.recovery_round.as_ref()?;
+        let silent = |id: &ReplicaId| recovery_round.answers.get(id).is_none_or(Option::is_none);
+        Some(self.voters_to_ask(recovery_round).into_iter().filter(silent).map(|id| id.node).collect())
     }
 
-    pub fn note_bystander(&mut self, io: &mut Io<D>, node: NodeId) {
-        if let Some(Inquiry { canvass: Some(canvass), .. }) = &mut self.standing.inquiry {
-            canvass.silent.retain(|&silent| silent != node);
+    pub fn note_non_member(&mut self, io: &mut HostContext<D>, node: NodeId) {
+        if let Some(RecoveryRound { membership_query: Some(membership_query), .. }) =
+            &mut self.recovery.recovery_round
+        {
+            membership_query.silent.retain(|&silent| silent != node);
             self.conclude(io);
         }
     }
 
     /// Asks the bystanders, and returns whether they and the `silent` voters have answered or had their time.
-    fn has_listened(&mut self, io: &mut Io<D>, members: &Membership, silent: &[NodeId]) -> bool {
-        let is_starting = !self.standing.has_joined() && !planted(Bug::NoBystanders);
-        let inquiry = self.standing.inquiry.as_mut().expect("it is waiting");
-        let canvass = inquiry.canvass.get_or_insert_with(|| {
-            let outsiders = io.bystanders.iter().filter(|&&node| is_starting && members.on(node).is_none());
-            let canvass = Canvass { began: io.now, silent: outsiders.copied().collect() };
-            canvass.ask(io, self.group);
-            canvass
+    fn has_listened(&mut self, io: &mut HostContext<D>, members: &Membership, silent: &[NodeId]) -> bool {
+        let is_starting = !self.recovery.has_joined() && !planted(Bug::NoBystanders);
+        let recovery_round = self.recovery.recovery_round.as_mut().expect("it is waiting");
+        let membership_query = recovery_round.membership_query.get_or_insert_with(|| {
+            let outsiders = io.non_members.iter().filter(|&&node| is_starting && members.on(node).is_none());
+            let membership_query = MembershipQuery { began: io.now, silent: outsiders.copied().collect() };
+            membership_query.ask(io, self.group);
+            membership_query
         });
-        let mut awaited = silent.iter().chain(&canvass.silent);
-        if io.now >= canvass.began + PATIENCE {
+        let mut awaited = silent.iter().chain(&membership_query.silent);
+        if io.now >= membership_query.began + PATIENCE {
             // A shard's children may each start only after their parent, and must not each wait anew.
             io.unreachable.extend(awaited.clone());
         }
         awaited.all(|node| io.unreachable.contains(node))
     }
 
-    fn conclude(&mut self, io: &mut Io<D>) {
+    fn conclude(&mut self, io: &mut HostContext<D>) {
         let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
-        let (own, on_trust) = (self.testimony(), !silent.is_empty());
+        let (own, on_trust) = (self.recovery_state(), !silent.is_empty());
         let newest = &own.membership;
         let may_join = !newest.members.is_empty() && (!on_trust || io.vouches.covers(self.group, io.now));
         if !may_join || !self.has_listened(io, newest, &silent) {
@@ -279,49 +293,51 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
         }
 
-        let inquiry = self.standing.inquiry.take().expect("it was waiting");
+        let recovery_round = self.recovery.recovery_round.take().expect("it was waiting");
         let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
-        for (id, testimony) in inquiry.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
+        for (id, recovery_state) in
+            recovery_round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?)))
+        {
             // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
             // removed, or one that waits for the same silent voter as we did. A learner helps to commit only what
             // tells it that it votes, and a disk that is vouched for has forgotten nothing.
             let tail_counts = !on_trust && newest.voters().any(|voter| voter == *id);
-            let position = if tail_counts { testimony.last } else { testimony.committed };
+            let position = if tail_counts { recovery_state.last } else { recovery_state.committed };
             (term, fence, horizon) =
-                (term.max(testimony.term), fence.max(position), horizon.max(position.index));
+                (term.max(recovery_state.term), fence.max(position), horizon.max(position.index));
         }
-        if !self.standing.has_joined() {
+        if !self.recovery.has_joined() {
             let raft = &mut self.raft.raft;
             raft.become_follower(term.max(raft.term), raft::INVALID_ID);
             if raft.vote == raft::INVALID_ID && !planted(Bug::VoteTwice) {
                 raft.vote = raft.id;
             }
-            self.standing.horizon = Some(horizon);
+            self.recovery.horizon = Some(horizon);
             if self.state.is_none() {
                 reached("rejoin: a blank replica");
             }
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
-        self.standing.fence = (fence > own.last).then_some(fence);
+        self.recovery.fence = (fence > own.last).then_some(fence);
     }
 
     /// An operator who has restored the disk learns from this line which groups may be vouched for again.
     pub(super) fn announce_if_current(&mut self) {
-        let Standing { horizon: Some(horizon), is_current: false, .. } = self.standing else {
+        let Recovery { horizon: Some(horizon), is_current: false, .. } = self.recovery else {
             return;
         };
         let log = &self.raft.raft.raft_log;
         let is_synced = log.persisted > horizon || (self.unsynced.is_empty() && !self.raft.has_ready());
-        if is_synced && self.standing.has_caught_up(log.applied, log.last_index()) {
+        if is_synced && self.recovery.has_caught_up(log.applied, log.last_index()) {
             tracing::info!(group = %self.group, "this replica is current");
-            self.standing.is_current = true;
+            self.recovery.is_current = true;
         }
     }
 
     pub(super) fn lift_fence(&mut self) {
-        if self.standing.fence.is_some_and(|fence| self.last_position() >= fence) {
+        if self.recovery.fence.is_some_and(|fence| self.last_position() >= fence) {
             reached("rejoin: caught up with the fence");
-            (self.standing.inquiry, self.standing.fence) = (None, None);
+            (self.recovery.recovery_round, self.recovery.fence) = (None, None);
         }
     }
 }

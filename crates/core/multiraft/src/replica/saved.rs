@@ -4,17 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::ReplicaId;
 
 use crate::disk::Position;
-use crate::message::Testimony;
+use crate::message::RecoveryState;
 use crate::starts::Starts;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Saved {
-    Alive(Vitals),
+pub(crate) enum SavedGroup {
+    Alive(SavedReplica),
     Removed(Tombstone),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Vitals {
+pub(crate) struct SavedReplica {
     pub id: ReplicaId,
     pub term: u64,
     pub vote: u64,
@@ -24,7 +24,7 @@ pub(crate) struct Vitals {
     pub starts: Starts,
 }
 
-impl Vitals {
+impl SavedReplica {
     /// Of a replica whose log is empty and starts after `base`.
     pub fn at(id: ReplicaId, base: Position, starts: Starts) -> Self {
         Self { id, term: base.term, vote: 0, commit: base.index, base, starts }
@@ -36,5 +36,5 @@ impl Vitals {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tombstone {
     pub id: ReplicaId,
-    pub testimony: Testimony,
+    pub recovery_state: RecoveryState,
 }

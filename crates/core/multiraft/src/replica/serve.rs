@@ -8,8 +8,8 @@ use tollgate_topology::{Now, ReplicaId};
 
 use super::Replica;
 use crate::disk::Disk;
-use crate::io::{Io, encode};
-use crate::{Machine, Tuning};
+use crate::io::{HostContext, encode};
+use crate::{ReplicaTuning, StateMachine};
 
 /// A member that has been silent for longer does not count as alive.
 pub(super) const ALIVE_FOR: Duration = Duration::from_secs(1);
@@ -18,12 +18,12 @@ pub(super) const ALIVE_FOR: Duration = Duration::from_secs(1);
 pub(super) struct Serving {
     term: u64,
     next_proposal: Now,
-    read: Option<Read>,
+    read: Option<ReadBatch>,
     pub heard: BTreeMap<ReplicaId, Now>,
 }
 
 /// The one batch of reads that is under way.
-enum Read {
+enum ReadBatch {
     /// The context is never used twice, even across restarts, so no late reply can confirm it.
     Asked {
         context: Vec<u8>,
@@ -35,8 +35,8 @@ enum Read {
 
 impl Serving {
     pub fn confirm(&mut self, read: &ReadState) {
-        if matches!(&self.read, Some(Read::Asked { context }) if *context == read.request_ctx) {
-            self.read = Some(Read::Confirmed { index: read.index });
+        if matches!(&self.read, Some(ReadBatch::Asked { context }) if *context == read.request_ctx) {
+            self.read = Some(ReadBatch::Confirmed { index: read.index });
         }
     }
 
@@ -45,15 +45,15 @@ impl Serving {
     }
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
-    pub(super) fn serve(&mut self, io: &mut Io<D>) {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         self.start_serving_if_elected(io);
         let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
         let (Some(serving), Some(state)) = (&mut self.serving, &mut self.state) else { return };
 
         if serving
             .read
-            .take_if(|read| matches!(read, Read::Confirmed { index } if *index <= state.applied.index))
+            .take_if(|read| matches!(read, ReadBatch::Confirmed { index } if *index <= state.applied.index))
             .is_some()
         {
             state.machine.answer_reads(io.now);
@@ -71,12 +71,12 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             let number = if planted(Bug::ReuseRead) { 0 } else { io.token() };
             let context = encode(&(number, io.incarnation));
             self.raft.read_index(context.clone());
-            serving.read = Some(Read::Asked { context });
+            serving.read = Some(ReadBatch::Asked { context });
         }
     }
 
     /// When the leader may make its next entry, if it has one to make and room for it.
-    pub(super) fn proposal_due(&self, tuning: &Tuning) -> Option<Now> {
+    pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let (serving, state, raft) = (self.serving.as_ref()?, self.state.as_ref()?, &self.raft.raft);
         let room = raft.raft_log.last_index() - raft.raft_log.committed < tuning.max_uncommitted_entries;
         // Whatever follows a promotion must bring word that it is committed, or rejoining could miss an entry.
@@ -84,7 +84,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
 
-    fn start_serving_if_elected(&mut self, io: &Io<D>) {
+    fn start_serving_if_elected(&mut self, io: &HostContext<D>) {
         let raft = &self.raft.raft;
         if let (None, Some(state)) = (&self.serving, &mut self.state)
             && raft.state == StateRole::Leader
@@ -97,21 +97,21 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub(super) fn stop_serving_if_deposed(&mut self, io: &Io<D>) {
+    pub(super) fn stop_serving_if_deposed(&mut self, io: &HostContext<D>) {
         let raft = &self.raft.raft;
         if self.serving.as_ref().is_some_and(|it| raft.state != StateRole::Leader || raft.term != it.term) {
             self.stop_serving(io);
         }
     }
 
-    pub fn heed_term(&mut self, io: &Io<D>, term: u64) {
+    pub fn learn_term(&mut self, io: &HostContext<D>, term: u64) {
         if self.serving.is_some() && term > self.raft.raft.term {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
             self.stop_serving(io);
         }
     }
 
-    pub(super) fn stop_serving(&mut self, io: &Io<D>) {
+    pub(super) fn stop_serving(&mut self, io: &HostContext<D>) {
         self.order = None;
         if let (Some(_), Some(state)) = (self.serving.take(), &mut self.state) {
             tracing::info!(group = %self.group, "no longer leading");
@@ -124,7 +124,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// The least that a leader's live followers have stored.
-    pub(super) fn slowest_live_follower(&self, io: &Io<D>) -> Option<u64> {
+    pub(super) fn slowest_live_follower(&self, io: &HostContext<D>) -> Option<u64> {
         let serving = self.serving.as_ref()?;
         let live =
             self.membership()?.members.iter().filter(|it| serving.heard_within(it.id, io.now, ALIVE_FOR));

@@ -10,12 +10,12 @@ use tollgate_probe::reached;
 use tollgate_topology::{IdRange, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
-use super::{Replica, State, Unsynced, Vitals, start_raft};
-use crate::Machine;
-use crate::disk::{Cursor, Disk, Header, Job, LogWrite, Piece};
-use crate::io::Io;
-use crate::log::Log;
-use crate::message::Content;
+use super::{AppliedState, Replica, SavedReplica, Unsynced, start_raft};
+use crate::StateMachine;
+use crate::disk::{CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
+use crate::io::HostContext;
+use crate::log::RaftLog;
+use crate::message::Payload;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// The receiver gives up, and the lender feels free to replace its checkpoint, after this much silence.
@@ -25,16 +25,16 @@ const TURN_AWAY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Fetch<M> {
     lender: ReplicaId,
-    pub header: Header,
+    pub header: CheckpointHeader,
     machine: M,
     token: u64,
     pub bytes: u64,
     last_piece: Now,
-    stage: Stage,
+    stage: FetchStage,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum FetchStage {
     Asking {
         cursor: Cursor,
         due: Now,
@@ -52,7 +52,7 @@ enum Stage {
 impl<M> Fetch<M> {
     pub fn deadline(&self) -> Option<Now> {
         match self.stage {
-            Stage::Asking { due, .. } => Some(due),
+            FetchStage::Asking { due, .. } => Some(due),
             _ => None,
         }
     }
@@ -63,22 +63,22 @@ impl<M> Fetch<M> {
     }
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether the checkpoint holds something that this replica's own log cannot give it.
-    pub(super) fn needs(&self, header: &Header) -> bool {
+    pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
         let log = &self.raft.raft.raft_log;
         header.position.index > log.committed && !log.match_term(header.position.index, header.position.term)
     }
 
     pub(super) fn is_installing(&self) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| fetch.stage == Stage::Installing)
+        self.fetch.as_ref().is_some_and(|fetch| fetch.stage == FetchStage::Installing)
     }
 
     pub(super) fn begin_fetch(
         &mut self,
-        io: &mut Io<D>,
+        io: &mut HostContext<D>,
         lender: ReplicaId,
-        header: Header,
+        header: CheckpointHeader,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
         // The old lender may have died, and the new leader may need this replica for its majority.
@@ -97,43 +97,43 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             return;
         }
         tracing::info!(group = %self.group, from = %lender.node, "fetching a snapshot");
-        io.disk.submit(Job::BeginCheckpoint(self.group, header.clone()));
-        let stage = Stage::Asking { cursor: Cursor::State(0), due: io.now };
+        io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
+        let stage = FetchStage::Asking { cursor: Cursor::State(0), due: io.now };
         self.fetch =
             Some(Fetch { lender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage });
     }
 
-    pub(super) fn poll_fetch(&mut self, io: &mut Io<D>) {
+    pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
         if let Some(fetch) = &mut self.fetch
-            && let Stage::Asking { cursor, due } = &mut fetch.stage
+            && let FetchStage::Asking { cursor, due } = &mut fetch.stage
             && *due <= io.now
         {
             *due = io.now + ASK_AGAIN_AFTER;
             let (lender, ask) =
-                (fetch.lender, Content::Fetch { index: fetch.header.position.index, cursor: *cursor });
+                (fetch.lender, Payload::Fetch { index: fetch.header.position.index, cursor: *cursor });
             self.send(io, lender, ask);
         }
     }
 
-    pub(super) fn tick_fetch(&mut self, io: &Io<D>) {
+    pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
         if self.fetch.as_ref().is_some_and(|it| it.is_stalled(io.now, PATIENCE)) {
             self.abandon_fetch(io);
         }
     }
 
     /// Keeps the checkpoint in place while another replica reads it.
-    pub fn lend(&mut self, io: &Io<D>) {
+    pub fn lend(&mut self, io: &HostContext<D>) {
         self.lent_until = io.now + PATIENCE;
     }
 
     pub fn take_piece(
         &mut self,
-        io: &Io<D>,
+        io: &HostContext<D>,
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
         let Some(fetch) = &mut self.fetch else { return };
-        let awaited = matches!(fetch.stage, Stage::Asking { cursor: awaited, .. } if awaited == cursor);
+        let awaited = matches!(fetch.stage, FetchStage::Asking { cursor: awaited, .. } if awaited == cursor);
         if !awaited || from != fetch.lender || index != fetch.header.position.index {
             return;
         }
@@ -147,68 +147,75 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         };
         let due = (fetch.last_piece + pace(bytes, io.tuning.snapshot_bytes_per_s)).max(io.now);
         (fetch.bytes, fetch.last_piece) = (fetch.bytes + bytes as u64, due);
-        fetch.stage = Stage::Writing { next, due };
-        io.disk.submit(Job::WritePiece { group: self.group, piece, token: fetch.token });
+        fetch.stage = FetchStage::Writing { next, due };
+        io.disk.submit(DiskJob::WritePiece { group: self.group, piece, token: fetch.token });
     }
 
-    pub(super) fn fetched_piece_written(&mut self, io: &Io<D>, token: u64) {
+    pub(super) fn fetched_piece_written(&mut self, io: &HostContext<D>, token: u64) {
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.token == token)
-            && let Stage::Writing { next, due } = fetch.stage
+            && let FetchStage::Writing { next, due } = fetch.stage
         {
             fetch.last_piece = due.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
-            fetch.stage = next.map_or(Stage::Complete, |cursor| Stage::Asking { cursor, due });
+            fetch.stage = next.map_or(FetchStage::Complete, |cursor| FetchStage::Asking { cursor, due });
         }
     }
 
     /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
-    pub fn finish_fetch(&mut self, io: &Io<D>) {
-        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.stage == Stage::Complete) else { return };
+    pub fn finish_fetch(&mut self, io: &HostContext<D>) {
+        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.stage == FetchStage::Complete) else {
+            return;
+        };
         let (header, token) = (fetch.header.clone(), fetch.token);
         if !self.needs(&header) {
             return self.abandon_fetch(io);
         } else if self.commit_open_split(&header) {
             return;
         }
-        io.disk.submit(Job::FinishCheckpoint { group: self.group, token });
+        io.disk.submit(DiskJob::FinishCheckpoint { group: self.group, token });
         self.stop_serving(io);
-        self.fetch.as_mut().expect("it is complete").stage = Stage::Installing;
+        self.fetch.as_mut().expect("it is complete").stage = FetchStage::Installing;
     }
 
-    pub(super) fn install(&mut self, io: &mut Io<D>, token: u64) {
+    pub(super) fn install(&mut self, io: &mut HostContext<D>, token: u64) {
         let Some(Fetch { header, machine, .. }) = self.fetch.take_if(|fetch| fetch.token == token) else {
             return;
         };
         reached(if self.state.is_some() { "snapshot: replaced a state" } else { "snapshot: filled a blank" });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
-        self.begin_anew(io, State::restored(machine, &header), Some(header));
+        self.begin_anew(io, AppliedState::restored(machine, &header), Some(header));
     }
 
     /// Starts Raft on committed state, with an empty log. The term and the vote stay.
-    pub(super) fn begin_anew(&mut self, io: &mut Io<D>, state: State<M>, checkpoint: Option<Header>) {
-        let vitals = Vitals { base: state.applied, commit: state.applied.index, ..self.vitals() };
-        let mut log = Log::new(self.group, io.disk.clone(), state.applied);
+    pub(super) fn begin_anew(
+        &mut self,
+        io: &mut HostContext<D>,
+        state: AppliedState<M>,
+        checkpoint: Option<CheckpointHeader>,
+    ) {
+        let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
+        let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
         log.checkpoint = checkpoint;
-        self.raft = start_raft(&io.tuning, &vitals, log, Some(&state));
+        self.raft = start_raft(&io.tuning, &saved, log, Some(&state));
         self.state = Some(state);
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
         // The new Raft knows none of the old one's writes, but a vote that waits for one is still good.
         self.unsynced.iter_mut().for_each(|write| write.ready = 0);
-        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
+        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }
 
     /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.
-    pub(super) fn abandon_fetch_from(&mut self, io: &Io<D>, restarted: NodeId) {
+    pub(super) fn abandon_fetch_from(&mut self, io: &HostContext<D>, restarted: NodeId) {
         if self.fetch.as_ref().is_some_and(|fetch| fetch.lender.node == restarted) && !self.is_installing() {
             reached("snapshot: the lender restarted");
             self.abandon_fetch(io);
         }
     }
 
-    pub(super) fn abandon_fetch(&mut self, io: &Io<D>) {
+    pub(super) fn abandon_fetch(&mut self, io: &HostContext<D>) {
         if self.fetch.take().is_some() {
             reached("snapshot: abandoned");
-            io.disk.submit(Job::AbandonCheckpoint(self.group));
+            io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
     }
 }

@@ -17,24 +17,24 @@ use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::reached;
 use tollgate_topology::GroupId;
 
-use super::apply::Change;
-use super::{Replica, State};
-use crate::Machine;
-use crate::disk::{Disk, Header, OpenSplit};
-use crate::io::Io;
+use super::apply::GroupEntry;
+use super::{AppliedState, Replica};
+use crate::StateMachine;
+use crate::disk::{CheckpointHeader, Disk, OpenSplit};
+use crate::io::HostContext;
 use crate::starts::Starts;
 
 /// A group that comes into being with its state whole: a founding one, or the child of a split.
-pub(crate) struct Birth<M> {
+pub(crate) struct SplitChild<M> {
     pub group: GroupId,
     pub parent: Option<GroupId>,
-    pub state: State<M>,
+    pub state: AppliedState<M>,
     pub starts: Starts,
     pub should_lead: bool,
 }
 
-impl<M: Machine, D: Disk> Replica<M, D> {
-    pub(super) fn split(&mut self, io: &mut Io<D>, at: u32) {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    pub(super) fn split(&mut self, io: &mut HostContext<D>, at: u32) {
         reached("split: applied");
         self.abandon_capture(io);
         let state = self.state.as_mut().expect("it applies entries");
@@ -45,10 +45,10 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         // The parent may have heard of later members, whose IDs the child will give to others.
         let mut starts = self.starts.clone();
         starts.retain(|id| state.membership.includes(id));
-        self.births.push(Birth {
+        self.births.push(SplitChild {
             group: self.group.child(at),
             parent: Some(self.group),
-            state: State::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
+            state: AppliedState::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
             starts,
             should_lead: self.serving.is_some(),
         });
@@ -62,9 +62,9 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Fills this replica, if it is still blank.
-    pub fn take_birth(&mut self, io: &mut Io<D>, birth: Birth<M>) {
-        let is_blank = self.state.is_none() && self.removed.is_none() && !self.is_installing();
-        if !is_blank || !birth.state.membership.includes(self.id) {
+    pub fn take_birth(&mut self, io: &mut HostContext<D>, birth: SplitChild<M>) {
+        let is_uninitialized = self.state.is_none() && self.removed.is_none() && !self.is_installing();
+        if !is_uninitialized || !birth.state.membership.includes(self.id) {
             return reached("split: the child was already here");
         }
         let (leader, index) = (self.raft.raft.leader_id, birth.state.applied.index);
@@ -103,15 +103,15 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// For when the child has committed an entry. Does nothing unless this replica leads.
-    pub fn close_split(&mut self, io: &Io<D>) {
+    pub fn close_split(&mut self, io: &HostContext<D>) {
         self.stop_serving_if_deposed(io);
         if self.serving.is_some() && !self.raft.raft.has_pending_conf() {
-            self.propose_change(Change::Born);
+            self.propose_change(GroupEntry::Born);
         }
     }
 
     /// Takes the checkpoint's open split as committed. Returns whether it is in this log, and yet to be applied.
-    pub(super) fn commit_open_split(&mut self, header: &Header) -> bool {
+    pub(super) fn commit_open_split(&mut self, header: &CheckpointHeader) -> bool {
         let Some(OpenSplit { position, .. }) = header.open_split else {
             return false;
         };
@@ -127,18 +127,18 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Notes the range, once every entry that was committed before this start of the node is applied.
-    pub(super) fn note_unsplit_range(&self, io: &mut Io<D>) {
+    pub(super) fn note_unsplit_range(&self, io: &mut HostContext<D>) {
         if let Some(state) = &self.state
             && self.group != GroupId::DIRECTORY
-            && self.standing.is_news(state.applied.index + 1)
+            && self.recovery.is_news(state.applied.index + 1)
         {
             io.unsplit.entry(self.group).or_insert((state.range, self.own_start()));
         }
     }
 
     /// A shard that was split off during this start of the node has no earlier start whose promises it could forget.
-    pub fn skip_rejoin_if_new(&mut self, io: &Io<D>) {
-        if !self.standing.has_joined() && io.start_before_split(self.group).is_some() {
+    pub fn skip_rejoin_if_new(&mut self, io: &HostContext<D>) {
+        if !self.recovery.has_joined() && io.start_before_split(self.group).is_some() {
             self.skip_rejoin();
         }
     }

@@ -4,22 +4,22 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::ReplicaId;
 
 use super::{Replica, Unsynced};
-use crate::Machine;
+use crate::StateMachine;
 use crate::disk::Disk;
-use crate::io::Io;
-use crate::message::{Content, Letter};
+use crate::io::HostContext;
+use crate::message::{Envelope, Payload};
 use crate::starts::Start;
 
-impl<M: Machine, D: Disk> Replica<M, D> {
+impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Learns the starts that a letter names. Returns whether the rest of it counts.
-    pub fn admit(&mut self, io: &mut Io<D>, letter: &Letter) -> bool {
+    pub fn admit(&mut self, io: &mut HostContext<D>, envelope: &Envelope) -> bool {
         if planted(Bug::TrustTwins) {
             return true;
         }
         let mut has_changed = false;
-        for (id, start) in letter.starts.iter() {
+        for (id, start) in envelope.starts.iter() {
             has_changed |= match id == self.id {
-                true => self.meet_own_start(io, start, letter.from),
+                true => self.meet_own_start(io, start, envelope.from),
                 false => self.learn_start(io, id, start),
             };
         }
@@ -29,23 +29,23 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         }
         // A letter that names no start is not from a replica that votes.
         let is_outranked =
-            letter.starts.of(letter.from).is_some_and(|it| Some(it) < self.starts.of(letter.from));
-        if is_outranked && !matches!(letter.content, Content::Outranked) {
+            envelope.starts.of(envelope.from).is_some_and(|it| Some(it) < self.starts.of(envelope.from));
+        if is_outranked && !matches!(envelope.payload, Payload::Outranked) {
             reached("starts: a letter of a lower start refused");
-            self.send(io, letter.from, Content::Outranked);
+            self.send(io, envelope.from, Payload::Outranked);
         }
         !is_outranked && io.superseded.is_none()
     }
 
     /// Takes a generation above `other`'s. All replicas of a lane aim for the same, so that a shard and its child agree.
-    pub(super) fn claim_start(&mut self, io: &mut Io<D>, other: Option<Start>) {
+    pub(super) fn claim_start(&mut self, io: &mut HostContext<D>, other: Option<Start>) {
         io.generation = io.generation.max(other.map_or(0, |other| other.generation + 1));
         self.starts.set(self.id, Start { generation: io.generation, incarnation: io.incarnation });
     }
 
     /// Questions and answers wait for the log job that holds the table, as votes and acknowledgements do.
-    pub(super) fn hold_letters_until_saved(&mut self, io: &Io<D>) {
-        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, letters: Vec::new() });
+    pub(super) fn hold_letters_until_saved(&mut self, io: &HostContext<D>) {
+        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }
 
     pub(super) fn own_start(&self) -> Start {
@@ -53,7 +53,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
     }
 
     /// Returns whether the table has changed.
-    fn meet_own_start(&mut self, io: &mut Io<D>, start: Start, witness: ReplicaId) -> bool {
+    fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, witness: ReplicaId) -> bool {
         let own = self.own_start();
         if start == own || start.generation < own.generation {
             return false;
@@ -63,7 +63,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
             self.starts.set(self.id, start);
             return true;
         }
-        if self.standing.has_joined() {
+        if self.recovery.has_joined() {
             if start > own {
                 io.superseded.get_or_insert(crate::Superseded { group: self.group, witness: witness.node });
             }
@@ -79,7 +79,7 @@ impl<M: Machine, D: Disk> Replica<M, D> {
         true
     }
 
-    fn learn_start(&mut self, io: &Io<D>, id: ReplicaId, start: Start) -> bool {
+    fn learn_start(&mut self, io: &HostContext<D>, id: ReplicaId, start: Start) -> bool {
         let known = self.starts.of(id);
         if Some(start) <= known || self.heard.has_removed(id) {
             return false;

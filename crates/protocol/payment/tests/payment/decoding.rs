@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::{collection::vec, prelude::*, sample::Index};
-use tollgate_payment::{Kind, Payment, Placement, PublicKey};
+use tollgate_payment::{Payment, PaymentKind, Placement, PublicKey};
 
 use super::*;
 
@@ -24,9 +24,9 @@ fn obeys_the_rules(draft: &Draft) -> bool {
     let outputs: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
     let coins: BTreeSet<_> = draft.inputs.iter().map(|input| input.coin).collect();
     let fits_its_kind = match draft.kind {
-        Kind::Transfer => inputs > 0 && inputs == outputs,
-        Kind::Mint => inputs == 0 && outputs > 0 && draft.placement == Placement::Scatter,
-        Kind::Redeem => inputs > outputs,
+        PaymentKind::Transfer => inputs > 0 && inputs == outputs,
+        PaymentKind::Mint => inputs == 0 && outputs > 0 && draft.placement == Placement::Scatter,
+        PaymentKind::Redeem => inputs > outputs,
     };
     fits_its_kind
         && coins.len() == draft.inputs.len()
@@ -43,7 +43,7 @@ fn any_draft() -> impl Strategy<Value = Draft> {
     let input = (0..3u8, 0..3u16, output.clone()).prop_map(|(parent, index, Output { owner, amount })| {
         Input { coin: PaymentId([parent; 32]).coin(index), owner, amount }
     });
-    let kind = prop::sample::select(&[Kind::Transfer, Kind::Mint, Kind::Redeem][..]);
+    let kind = prop::sample::select(&[PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][..]);
     let placement = prop::sample::select(&[Placement::Scatter, Placement::Follow][..]);
     (kind, placement, any::<u64>(), vec(input, 0..4), vec(output, 0..4), vec(any::<u8>(), 0..70)).prop_map(
         |(kind, placement, nonce, inputs, outputs, reference)| Draft {

@@ -2,8 +2,8 @@
 
 use tollgate_payment::InvalidPayment::*;
 use tollgate_payment::{
-    Amount, CoinId, Draft, InvalidPayment, Kind, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
-    MAX_SIGNED_BYTES, Placement, PublicKey, SignError, SignedPayment,
+    Amount, CoinId, Draft, InvalidPayment, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_SIGNED_BYTES,
+    PaymentKind, Placement, PublicKey, SignError, SignedPayment,
 };
 
 use super::*;
@@ -104,7 +104,7 @@ fn only_wide_payouts_scatter() {
 fn each_owner_signs_once_in_order_of_appearance_and_the_issuer_last() {
     let inputs = vec![input(0, BOB, 1), input(1, ALICE, 1), input(2, BOB, 1)];
     let redemption = Draft::redeem(inputs, vec![]).seal().unwrap();
-    assert_eq!(redemption.kind(), Kind::Redeem);
+    assert_eq!(redemption.kind(), PaymentKind::Redeem);
     assert!(redemption.signers(&ledger()).eq([BOB, ALICE, ISSUER].map(|who| key(who).public())));
     for wrong in [0, 2, 4] {
         assert_eq!(redemption.with_signatures(&vec![[0; 64]; wrong]), Err(SignatureCount { expected: 3 }));

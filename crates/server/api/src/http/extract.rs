@@ -10,15 +10,15 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_proto::MAX_BATCH_BYTES;
 
-use super::Shared;
+use super::HttpState;
 use crate::{ApiError, Caller, anonymous::Spent, auth::Payer};
 
 const MOST_DISCARDED_BYTES: usize = 16 * MAX_BATCH_BYTES;
 
 /// The `{id}` of a route.
-pub struct Id<T>(pub T);
+pub struct PathId<T>(pub T);
 
-impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
+impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathId<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
@@ -31,12 +31,12 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
 }
 
 /// A JSON body, and who sent it. The content type is not checked, so that a bare `curl -d` works.
-pub struct Body<T>(pub Caller, pub T);
+pub struct JsonBody<T>(pub Caller, pub T);
 
-impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
+impl<T: DeserializeOwned> FromRequest<HttpState> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(mut request: Request, shared: &Shared) -> Result<Self, ApiError> {
+    async fn from_request(mut request: Request, shared: &HttpState) -> Result<Self, ApiError> {
         let caller = request.extract_parts::<Payer>().await;
         let Spent(spent) = request.extensions_mut().remove().expect("the server adds it to every request");
         let is_http2 = request.version() == Version::HTTP_2;
@@ -54,7 +54,7 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     }
 }
 
-async fn read(body: &mut RawBody, caller: Caller, shared: &Shared) -> Result<Bytes, ApiError> {
+async fn read(body: &mut RawBody, caller: Caller, shared: &HttpState) -> Result<Bytes, ApiError> {
     let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
     let size = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     if size > MAX_BATCH_BYTES {

@@ -10,20 +10,20 @@ use std::sync::Arc;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use tollgate_payment::{Answer, CoinId, CoinStatus, PaymentId, Question, Status};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinId, CoinStatus, PaymentId, PaymentStatus};
 use tollgate_proto::MAX_BATCH_QUESTIONS;
 use tollgate_topology::ClientId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::extract::{Body, Id};
+use self::extract::{JsonBody, PathId};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply};
 use self::submission::{Batch, Submission};
 use crate::{ApiError, Limits, Service, auth::Payer, quota::Quota};
 
 #[derive(Clone)]
-struct Shared {
+struct HttpState {
     service: Arc<dyn Service>,
     body_bytes: Quota<ClientId>,
 }
@@ -44,7 +44,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
         .routes(routes!(submit_batch))
         .routes(routes!(get_payment))
         .routes(routes!(get_coin))
-        .with_state(Shared { service, body_bytes: Quota::new(limits.body_bytes_per_client) })
+        .with_state(HttpState { service, body_bytes: Quota::new(limits.body_bytes_per_client) })
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -91,7 +91,7 @@ enum Failures {
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]
-async fn get_ledger(_: Payer, State(shared): State<Shared>) -> Json<LedgerReply> {
+async fn get_ledger(_: Payer, State(shared): State<HttpState>) -> Json<LedgerReply> {
     Json(shared.service.ledger().into())
 }
 
@@ -105,11 +105,11 @@ async fn get_ledger(_: Payer, State(shared): State<Shared>) -> Json<LedgerReply>
     Failures,
 ))]
 async fn submit(
-    State(shared): State<Shared>,
-    Body(caller, submission): Body<Submission>,
+    State(shared): State<HttpState>,
+    JsonBody(caller, submission): JsonBody<Submission>,
 ) -> Result<Json<PaymentReply>, ApiError> {
     let payment = submission.into_payment()?;
-    let answer = shared.service.ask_one(caller, Question::Submit(payment.bytes().clone())).await;
+    let answer = shared.service.ask_one(caller, ClientRequest::Submit(payment.bytes().clone())).await;
     replies::accepted(answer)?;
     Ok(Json(PaymentReply::accepted(payment.id())))
 }
@@ -123,14 +123,14 @@ async fn submit(
     Failures,
 ))]
 async fn submit_batch(
-    State(shared): State<Shared>,
-    Body(caller, batch): Body<Batch>,
+    State(shared): State<HttpState>,
+    JsonBody(caller, batch): JsonBody<Batch>,
 ) -> Result<Json<BatchReply>, ApiError> {
     if batch.payments.len() > MAX_BATCH_QUESTIONS {
         return Err(ApiError::too_large(MAX_BATCH_QUESTIONS, "payments").at_field("payments"));
     }
     let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
-    let questions = payments.iter().flatten().map(|payment| Question::Submit(payment.bytes().clone()));
+    let questions = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));
     let mut answers = shared.service.ask_all(caller, questions.collect()).await.into_iter();
     let outcomes = payments.into_iter().map(|payment| match payment {
         Ok(payment) => {
@@ -149,13 +149,13 @@ async fn submit_batch(
 ))]
 async fn get_payment(
     Payer(caller): Payer,
-    State(shared): State<Shared>,
-    Id(id): Id<PaymentId>,
+    State(shared): State<HttpState>,
+    PathId(id): PathId<PaymentId>,
 ) -> Result<Json<PaymentReply>, ApiError> {
-    match shared.service.ask_one(caller, Question::Status(id)).await {
-        Answer::Status(Status::Accepted) => Ok(Json(PaymentReply::accepted(id))),
-        Answer::Status(Status::NotFound) => Ok(Json(PaymentReply::not_found(id))),
-        Answer::Status(Status::Unavailable(retry)) => Err(retry.into()),
+    match shared.service.ask_one(caller, ClientRequest::Status(id)).await {
+        ClientResponse::Status(PaymentStatus::Accepted) => Ok(Json(PaymentReply::accepted(id))),
+        ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
+        ClientResponse::Status(PaymentStatus::Unavailable(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another question"),
     }
 }
@@ -167,16 +167,16 @@ async fn get_payment(
 ))]
 async fn get_coin(
     Payer(caller): Payer,
-    State(shared): State<Shared>,
-    Id(id): Id<CoinId>,
+    State(shared): State<HttpState>,
+    PathId(id): PathId<CoinId>,
 ) -> Result<Json<CoinReply>, ApiError> {
-    match shared.service.ask_one(caller, Question::Coin(id)).await {
-        Answer::Coin(CoinStatus::Unspent(output)) => {
+    match shared.service.ask_one(caller, ClientRequest::Coin(id)).await {
+        ClientResponse::Coin(CoinStatus::Unspent(output)) => {
             Ok(Json(CoinReply::Unspent { id, owner: output.owner, amount: output.amount }))
         }
-        Answer::Coin(CoinStatus::Spent) => Ok(Json(CoinReply::Spent { id })),
-        Answer::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
-        Answer::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
+        ClientResponse::Coin(CoinStatus::Spent) => Ok(Json(CoinReply::Spent { id })),
+        ClientResponse::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
+        ClientResponse::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another question"),
     }
 }

@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use tollgate_payment::{
-    Amount, Answer, CoinId, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PaymentId,
-    PublicKey, Verdict,
+    Amount, ClientResponse, CoinId, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
+    PaymentId, PublicKey, Verdict,
 };
 use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS};
 use utoipa::ToSchema;
@@ -131,11 +131,11 @@ impl Outcome {
 }
 
 /// Over HTTP, any verdict but "accepted" is an error.
-pub fn accepted(answer: Answer) -> Result<(), ApiError> {
+pub fn accepted(answer: ClientResponse) -> Result<(), ApiError> {
     match answer {
-        Answer::Submit(Verdict::Accepted) => Ok(()),
-        Answer::Submit(Verdict::Rejected(rejection)) => Err(rejection.into()),
-        Answer::Submit(Verdict::Retry(retry)) => Err(retry.into()),
+        ClientResponse::Submit(Verdict::Accepted) => Ok(()),
+        ClientResponse::Submit(Verdict::Rejected(rejection)) => Err(rejection.into()),
+        ClientResponse::Submit(Verdict::Retry(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another question"),
     }
 }

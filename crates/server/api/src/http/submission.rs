@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use tollgate_payment::{
-    Amount, CoinId, Draft, Input, InvalidPayment, Kind, Output, Placement, PublicKey, RejectReason,
+    Amount, CoinId, Draft, Input, InvalidPayment, Output, PaymentKind, Placement, PublicKey, RejectReason,
     Rejection, SignedPayment,
 };
 use utoipa::ToSchema;
@@ -32,7 +32,7 @@ pub enum Submission {
 pub struct Fields {
     #[schema(value_type = String, pattern = "^(transfer|mint|redeem)$", example = "transfer")]
     #[serde(deserialize_with = "from_name")]
-    kind: Kind,
+    kind: PaymentKind,
     #[schema(value_type = String, pattern = "^(scatter|follow)$", example = "follow")]
     #[serde(deserialize_with = "from_name")]
     placement: Placement,

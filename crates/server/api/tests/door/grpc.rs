@@ -13,7 +13,7 @@ use tonic_reflection::pb::v1::{ServerReflectionRequest, server_reflection_reques
 
 use super::*;
 
-async fn channel(door: &Door) -> Channel {
+async fn channel(door: &TestServer) -> Channel {
     Channel::from_shared(door.endpoint().url().to_owned()).unwrap().connect().await.unwrap()
 }
 
@@ -25,21 +25,24 @@ fn authorized<T>(message: T) -> Request<T> {
 
 #[tokio::test]
 async fn a_parked_payment_does_not_hold_up_its_batch() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let (questions, mut answers) = door.stream().await;
     let batch = vec![
         submission(10, 100),
         submission(11, 200),
-        (12, Question::Status(ID)),
-        (13, Question::Coin(ID.coin(7))),
+        (12, ClientRequest::Status(ID)),
+        (13, ClientRequest::Coin(ID.coin(7))),
     ];
     questions.send(batch.clone()).await.unwrap();
     drop(questions);
 
     let (asked, replier) = door.next_asked().await;
     assert_eq!(asked, batch);
-    let quick =
-        vec![(13, Answer::Coin(CoinStatus::Spent)), (11, ACCEPTED), (12, Answer::Status(Status::NotFound))];
+    let quick = vec![
+        (13, ClientResponse::Coin(CoinStatus::Spent)),
+        (11, ACCEPTED),
+        (12, ClientResponse::Status(PaymentStatus::NotFound)),
+    ];
     replier.send(quick.clone());
     assert_eq!(answers.next().await.unwrap(), quick);
 
@@ -50,7 +53,7 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
 
 #[tokio::test]
 async fn a_busy_stream_holds_no_answer_back_for_the_sake_of_later_ones() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let (questions, mut answers) = door.stream().await;
     questions.send((0..100).map(|tag| submission(tag, 10))).await.unwrap();
     let (_, replier) = door.next_asked().await;
@@ -62,7 +65,7 @@ async fn a_busy_stream_holds_no_answer_back_for_the_sake_of_later_ones() {
 
 #[tokio::test]
 async fn unary_calls_get_the_same_answers() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let mut grpc = TollgateClient::new(channel(&door).await);
 
     let request = authorized(v1::SubmitRequest { payment: vec![1; MAX_SIGNED_BYTES].into() });
@@ -70,12 +73,15 @@ async fn unary_calls_get_the_same_answers() {
     assert_eq!(reply.unwrap().into_inner(), Verdict::Accepted.into());
 
     let request = authorized(v1::StatusRequest { payment_id: vec![1; 32].into() });
-    let (reply, ()) =
-        tokio::join!(grpc.get_status(request), door.answer(&[Answer::Status(Status::NotFound)]));
-    assert_eq!(reply.unwrap().into_inner(), Status::NotFound.into());
+    let (reply, ()) = tokio::join!(
+        grpc.get_status(request),
+        door.answer(&[ClientResponse::Status(PaymentStatus::NotFound)])
+    );
+    assert_eq!(reply.unwrap().into_inner(), PaymentStatus::NotFound.into());
 
     let request = authorized(v1::CoinRequest { coin_id: vec![1; 34].into() });
-    let (reply, ()) = tokio::join!(grpc.get_coin(request), door.answer(&[Answer::Coin(CoinStatus::Spent)]));
+    let (reply, ()) =
+        tokio::join!(grpc.get_coin(request), door.answer(&[ClientResponse::Coin(CoinStatus::Spent)]));
     assert_eq!(reply.unwrap().into_inner(), CoinStatus::Spent.into());
 
     let short = grpc.get_coin(authorized(v1::CoinRequest { coin_id: vec![1; 33].into() })).await;
@@ -86,7 +92,8 @@ async fn unary_calls_get_the_same_answers() {
 
 #[tokio::test]
 async fn a_clients_unary_calls_hold_only_so_many_bytes_until_they_are_answered() {
-    let mut door = Door::with_limits(Limits { body_bytes_per_client: 150 << 10, ..Limits::default() }).await;
+    let mut door =
+        TestServer::with_limits(Limits { body_bytes_per_client: 150 << 10, ..Limits::default() }).await;
     let grpc = TollgateClient::new(channel(&door).await);
     let submit = || {
         let (mut grpc, payment) = (grpc.clone(), vec![1; 100 << 10].into());
@@ -103,7 +110,7 @@ async fn a_clients_unary_calls_hold_only_so_many_bytes_until_they_are_answered()
 
 #[tokio::test]
 async fn a_misshapen_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let misshapen = v1::Questions { submit_tags: vec![1], ..Default::default() };
     let oversized =
         v1::Questions { payments: vec![0; tollgate_proto::MAX_BATCH_BYTES].into(), ..Default::default() };
@@ -117,7 +124,7 @@ async fn a_misshapen_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
 
 #[tokio::test]
 async fn a_bad_credential_opens_nothing() {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     let anonymous = Connection::open(&door.endpoint()).await.unwrap();
     for connection in [anonymous, door.connect("guess").await, door.connect("old").await] {
         assert!(matches!(connection.ledger().await, Err(ConnectionError::Denied(_))));
@@ -127,7 +134,7 @@ async fn a_bad_credential_opens_nothing() {
 
 #[tokio::test]
 async fn revoking_a_credential_ends_its_open_stream() {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     let (_questions, mut answers) = door.stream().await;
     door.node.revoked.store(true, SeqCst);
     assert_eq!(answers.next().await, Err(ConnectionError::Denied(Denied::Revoked.to_string())));
@@ -136,7 +143,7 @@ async fn revoking_a_credential_ends_its_open_stream() {
 #[tokio::test]
 async fn stopping_takes_no_new_work_and_answers_what_is_in_flight() {
     let mut door =
-        Door::with_limits(Limits { stop_timeout: Duration::from_secs(600), ..Limits::default() }).await;
+        TestServer::with_limits(Limits { stop_timeout: Duration::from_secs(600), ..Limits::default() }).await;
     let (questions, mut answers) = door.stream().await;
     questions.send([submission(1, 10)]).await.unwrap();
     let (_, replier) = door.next_asked().await;
@@ -155,7 +162,7 @@ async fn stopping_takes_no_new_work_and_answers_what_is_in_flight() {
 
 #[tokio::test]
 async fn health_and_reflection_need_no_credential() {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     let request = HealthCheckRequest { service: "tollgate.v1.Tollgate".into() };
     let health = HealthClient::new(channel(&door).await).check(request).await.unwrap();
     assert_eq!(health.get_ref().status(), ServingStatus::Serving);
@@ -173,7 +180,7 @@ async fn health_and_reflection_need_no_credential() {
 #[tokio::test]
 async fn a_stranger_has_only_so_many_health_and_reflection_streams() {
     let limits = Limits { health_calls_per_address: 1, reflections_per_address: 1, ..Limits::default() };
-    let door = Door::with_limits(limits).await;
+    let door = TestServer::with_limits(limits).await;
     let watch = async || HealthClient::new(channel(&door).await).watch(HealthCheckRequest::default()).await;
     let hang_up = CancellationToken::new();
     let reflect = async || {
@@ -197,7 +204,7 @@ async fn with_tls_a_client_must_speak_it_and_trust_the_authority() {
     let authority = Authority::generate().unwrap();
     let expires = SystemTime::now() + Duration::from_secs(3600);
     let identity = Identity::new(&authority.issue("node", &["127.0.0.1".into()], expires).unwrap()).unwrap();
-    let door = Door::with(|server| server.tls(identity.api_server_config())).await;
+    let door = TestServer::with(|server| server.tls(identity.api_server_config())).await;
 
     let trusting = async |authority: &Authority| {
         let endpoint = Endpoint::new(&format!("https://{}", door.address)).unwrap();

@@ -12,17 +12,23 @@ fn retry(reason: RetryReason) -> Retry {
     Retry { reason, after_ms: 1200 }
 }
 
-async fn answered(door: &mut Door, line: &str, body: &Value, answers: &[Answer]) -> Response {
+async fn answered(
+    door: &mut TestServer,
+    line: &str,
+    body: &Value,
+    answers: &[ClientResponse],
+) -> RawResponse {
     let body = if body.is_null() { String::new() } else { body.to_string() };
     tokio::join!(call(door.address, Some("client"), line, &body), door.answer(answers)).0
 }
 
 #[tokio::test]
 async fn each_verdict_has_its_status_and_says_whether_to_retry() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let (id, body) = mint(1);
-    let mut submit =
-        async |verdict| answered(&mut door, "POST /v1/payments", &body, &[Answer::Submit(verdict)]).await;
+    let mut submit = async |verdict| {
+        answered(&mut door, "POST /v1/payments", &body, &[ClientResponse::Submit(verdict)]).await
+    };
 
     let accepted = submit(Verdict::Accepted).await;
     assert_eq!((accepted.status, accepted.json), (200, json!({ "id": id, "status": "accepted" })));
@@ -42,10 +48,10 @@ async fn each_verdict_has_its_status_and_says_whether_to_retry() {
 
 #[tokio::test]
 async fn a_batch_has_an_outcome_for_each_payment_in_order() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let [(first, good), (last, held)] = [mint(1), mint(2)];
     let body = json!({ "payments": [good, { "encoded": "00" }, held] });
-    let answers = [ACCEPTED, Answer::Submit(Verdict::Retry(retry(RetryReason::InputHeld)))];
+    let answers = [ACCEPTED, ClientResponse::Submit(Verdict::Retry(retry(RetryReason::InputHeld)))];
     let outcomes = &answered(&mut door, "POST /v1/batches", &body, &answers).await.json["outcomes"];
     assert_eq!(outcomes[0], json!({ "id": first, "status": "accepted" }));
     assert_eq!(
@@ -57,12 +63,13 @@ async fn a_batch_has_an_outcome_for_each_payment_in_order() {
 
 #[tokio::test]
 async fn unavailable_is_never_mistaken_for_not_found() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let line = format!("GET /v1/payments/{ID}");
-    let absent = answered(&mut door, &line, &Value::Null, &[Answer::Status(Status::NotFound)]).await;
+    let absent =
+        answered(&mut door, &line, &Value::Null, &[ClientResponse::Status(PaymentStatus::NotFound)]).await;
     assert_eq!((absent.status, absent.json), (200, json!({ "id": ID, "status": "not_found" })));
 
-    let unavailable = Answer::Status(Status::Unavailable(retry(RetryReason::NoMajority)));
+    let unavailable = ClientResponse::Status(PaymentStatus::Unavailable(retry(RetryReason::NoMajority)));
     assert_eq!(answered(&mut door, &line, &Value::Null, &[unavailable]).await.error(), (503, "no_majority"));
 
     let dropped =
@@ -72,17 +79,18 @@ async fn unavailable_is_never_mistaken_for_not_found() {
 
 #[tokio::test]
 async fn amounts_are_strings() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let coin = CoinStatus::Unspent(Output { owner: LEDGER.issuer, amount: Amount::new(u64::MAX).unwrap() });
     let response =
-        answered(&mut door, &format!("GET /v1/coins/{ID}:3"), &Value::Null, &[Answer::Coin(coin)]).await;
+        answered(&mut door, &format!("GET /v1/coins/{ID}:3"), &Value::Null, &[ClientResponse::Coin(coin)])
+            .await;
     let expected = json!({ "id": ID.coin(3), "status": "unspent", "owner": LEDGER.issuer, "amount": "18446744073709551615" });
     assert_eq!(response.json, expected);
 }
 
 #[tokio::test]
 async fn mistakes_get_a_specific_error_and_reach_nobody() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     for (line, body, expected) in [
         ("GET /v1/payments/xyz", "", (400, "bad_request")),
         ("GET /v1/coins/%ff", "", (400, "bad_request")),
@@ -102,7 +110,7 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
 
 #[tokio::test]
 async fn every_route_refuses_a_bad_credential() {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     let description = call(door.address, None, "GET /v1/openapi.json", "").await.json;
     let paths = description["paths"].as_object().unwrap();
     let line = |(path, item): (&String, &Value)| {
@@ -135,7 +143,7 @@ async fn every_route_refuses_a_bad_credential() {
 
 #[tokio::test]
 async fn a_client_cannot_make_admin_calls() {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     assert_eq!(call(door.address, Some("client"), "GET /admin", "").await.error(), (403, "scope_missing"));
     assert_eq!(call(door.address, Some("admin"), "GET /admin", "").await.status, 200);
 }

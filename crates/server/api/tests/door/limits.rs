@@ -15,7 +15,7 @@ fn impatient() -> Limits {
 
 #[tokio::test]
 async fn a_stream_is_not_read_while_too_much_is_unanswered() {
-    let mut door = Door::with_limits(Limits { stream_questions: 2, ..Limits::default() }).await;
+    let mut door = TestServer::with_limits(Limits { stream_questions: 2, ..Limits::default() }).await;
     let (greedy, _answers) = door.stream().await;
     greedy.send([submission(1, 10), submission(2, 10)]).await.unwrap();
     greedy.send([submission(3, 10)]).await.unwrap();
@@ -32,7 +32,7 @@ async fn a_stream_is_not_read_while_too_much_is_unanswered() {
 
 #[tokio::test]
 async fn one_parked_payment_counts_for_the_whole_batch_that_it_keeps_in_memory() {
-    let mut door = Door::with_limits(Limits { stream_bytes: 1000, ..Limits::default() }).await;
+    let mut door = TestServer::with_limits(Limits { stream_bytes: 1000, ..Limits::default() }).await;
     let (questions, _answers) = door.stream().await;
     questions.send([submission(1, 10), submission(2, 990)]).await.unwrap();
     questions.send([submission(3, 10)]).await.unwrap();
@@ -47,7 +47,7 @@ async fn one_parked_payment_counts_for_the_whole_batch_that_it_keeps_in_memory()
 
 #[tokio::test]
 async fn a_client_that_does_not_read_is_not_read_either() {
-    let mut door = Door::open().await;
+    let mut door = TestServer::open().await;
     let (questions, mut answers) = door.stream().await;
     tokio::spawn(
         async move { while questions.send((0..10_000).map(|tag| submission(tag, 0))).await.is_ok() {} },
@@ -66,7 +66,7 @@ async fn a_client_that_does_not_read_is_not_read_either() {
 
 #[tokio::test]
 async fn each_client_has_only_so_many_streams() {
-    let door = Door::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
     let first = door.stream().await;
     let connection = door.connect("client").await;
     assert!(connection.stream().await.unwrap_err().to_string().contains("too many streams"));
@@ -80,14 +80,14 @@ async fn each_client_has_only_so_many_streams() {
 
 #[tokio::test]
 async fn each_address_has_only_so_many_connections() {
-    let door = Door::with_limits(Limits { connections_per_address: 1, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { connections_per_address: 1, ..Limits::default() }).await;
     let _first = door.stream().await;
     assert_eq!(exchange(door.address, "GET /v1/ledger HTTP/1.1\r\n\r\n").await, "");
 }
 
 #[tokio::test]
 async fn connections_that_never_finish_a_request_are_closed_and_make_room() {
-    let door = Door::with_limits(Limits { connections: 1, ..impatient() }).await;
+    let door = TestServer::with_limits(Limits { connections: 1, ..impatient() }).await;
     let http2_preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     let stalled = ["", "GET /v1/led", POST, http2_preface].map(|start| exchange(door.address, start));
     futures::future::join_all(stalled).await;
@@ -95,7 +95,7 @@ async fn connections_that_never_finish_a_request_are_closed_and_make_room() {
 
 #[tokio::test]
 async fn headers_that_trickle_in_do_not_keep_a_connection() {
-    let door = Door::with_limits(impatient()).await;
+    let door = TestServer::with_limits(impatient()).await;
     let mut socket = TcpStream::connect(door.address).await.unwrap();
     socket.write_all(b"GET / HTTP/1.1\r\nSlow: ").await.unwrap();
     for _ in 0..1000 {
@@ -109,7 +109,7 @@ async fn headers_that_trickle_in_do_not_keep_a_connection() {
 
 #[tokio::test]
 async fn a_quiet_stream_keeps_its_connection() {
-    let mut door = Door::with_limits(Limits {
+    let mut door = TestServer::with_limits(Limits {
         idle_timeout: 3 * A_WHILE,
         stop_timeout: Duration::ZERO,
         ..Limits::default()
@@ -123,20 +123,20 @@ async fn a_quiet_stream_keeps_its_connection() {
 
 #[tokio::test]
 async fn a_body_that_never_comes_times_out() {
-    let door = Door::with_limits(Limits { request_timeout: A_WHILE, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { request_timeout: A_WHILE, ..Limits::default() }).await;
     let response = exchange(door.address, &format!("{POST}Content-Length: 10\r\n\r\n{{")).await;
-    assert_eq!(Response::parse(&response).error(), (408, "timeout"));
+    assert_eq!(RawResponse::parse(&response).error(), (408, "timeout"));
 }
 
 #[tokio::test]
 async fn oversized_requests_are_refused() {
-    let door = Door::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
     let announced = exchange(door.address, &format!("{POST}Content-Length: 5000000\r\n\r\n")).await;
-    assert_eq!(Response::parse(&announced).error(), (413, "too_large"));
+    assert_eq!(RawResponse::parse(&announced).error(), (413, "too_large"));
 
     let chunk = " ".repeat((4 << 20) + 1);
     let chunked = format!("{POST}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{chunk}", chunk.len());
-    assert_eq!(Response::parse(&exchange(door.address, &chunked).await).error(), (413, "too_large"));
+    assert_eq!(RawResponse::parse(&exchange(door.address, &chunked).await).error(), (413, "too_large"));
 
     let long_header =
         exchange(door.address, &format!("GET /v1/openapi.json HTTP/1.1\r\nLong: {chunk}\r\n\r\n")).await;
@@ -155,7 +155,7 @@ async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
 
 /// Sends 16 chunks. Returns the status, unless the stream was reset first.
 async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
-    let door = Door::open().await;
+    let door = TestServer::open().await;
     let url = format!("http://{}/v1/payments", door.address);
     let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
     let (mut chunks, body) = channel::<std::io::Result<Bytes>>(0);
@@ -172,7 +172,7 @@ async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
 
 #[tokio::test]
 async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
-    let door = Door::with_limits(Limits { body_bytes_per_client: 100, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { body_bytes_per_client: 100, ..Limits::default() }).await;
     let mut holder = TcpStream::connect(door.address).await.unwrap();
     holder
         .write_all(format!("{POST}Expect: 100-continue\r\nContent-Length: 100\r\n\r\n").as_bytes())
@@ -192,7 +192,7 @@ async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
 
 #[tokio::test]
 async fn one_client_cannot_take_all_the_connections() {
-    let door = Door::with_limits(Limits { connections_per_client: 2, ..Limits::default() }).await;
+    let door = TestServer::with_limits(Limits { connections_per_client: 2, ..Limits::default() }).await;
     let streams = [door.stream().await, door.stream().await];
     let ask = async |token| call(door.address, Some(token), "GET /v1/ledger", "").await;
     assert_eq!(ask("client").await.error(), (429, "rate_limited"));

@@ -15,26 +15,26 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::{sync::mpsc, task::JoinHandle};
 use tokio_util::sync::CancellationToken;
-use tollgate_api::{Caller, Denied, Limits, Replier, Scope, Server, Service, Tag, require};
-use tollgate_client::{Answers, Connection, Endpoint, Questions};
+use tollgate_api::{ApiServer, Caller, Denied, Limits, Replier, Scope, Service, Tag, require};
+use tollgate_client::{Connection, Endpoint, RequestSender, ResponseReceiver};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
 
 const LEDGER: Ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
 const ID: PaymentId = PaymentId([3; 32]);
-const ACCEPTED: Answer = Answer::Submit(Verdict::Accepted);
+const ACCEPTED: ClientResponse = ClientResponse::Submit(Verdict::Accepted);
 
 /// Long enough to be fairly sure that something does not happen.
 const A_WHILE: Duration = Duration::from_millis(300);
 
-type Asked = (Vec<(Tag, Question<Bytes>)>, Replier);
+type ReceivedBatch = (Vec<(Tag, ClientRequest<Bytes>)>, Replier);
 
-struct Node {
-    asked: mpsc::UnboundedSender<Asked>,
+struct StubService {
+    asked: mpsc::UnboundedSender<ReceivedBatch>,
     revoked: AtomicBool,
 }
 
-impl Service for Node {
+impl Service for StubService {
     fn ledger(&self) -> Ledger {
         LEDGER
     }
@@ -50,20 +50,20 @@ impl Service for Node {
         }
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
         let _ = self.asked.send((questions, replier));
     }
 }
 
-struct Door {
+struct TestServer {
     address: SocketAddr,
-    node: Arc<Node>,
-    asked: mpsc::UnboundedReceiver<Asked>,
+    node: Arc<StubService>,
+    asked: mpsc::UnboundedReceiver<ReceivedBatch>,
     stop: CancellationToken,
     serving: JoinHandle<()>,
 }
 
-impl Door {
+impl TestServer {
     async fn open() -> Self {
         Self::with(|server| server).await
     }
@@ -72,13 +72,13 @@ impl Door {
         Self::with(|server| server.limits(limits)).await
     }
 
-    async fn with(configure: impl FnOnce(Server) -> Server) -> Self {
+    async fn with(configure: impl FnOnce(ApiServer) -> ApiServer) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, stop) = (listener.local_addr().unwrap(), CancellationToken::new());
         let (sender, asked) = mpsc::unbounded_channel();
-        let node = Arc::new(Node { asked: sender, revoked: false.into() });
-        let server =
-            Server::new(node.clone()).routes(require(Scope::Admin, Router::new().route("/admin", get("{}"))));
+        let node = Arc::new(StubService { asked: sender, revoked: false.into() });
+        let server = ApiServer::new(node.clone())
+            .routes(require(Scope::Admin, Router::new().route("/admin", get("{}"))));
         let serving = tokio::spawn(configure(server).serve(listener, stop.clone().cancelled_owned()));
         Self { address, node, asked, stop, serving }
     }
@@ -91,16 +91,16 @@ impl Door {
         Connection::open(&self.endpoint().with_token(token).unwrap()).await.unwrap()
     }
 
-    async fn stream(&self) -> (Questions, Answers) {
+    async fn stream(&self) -> (RequestSender, ResponseReceiver) {
         self.connect("client").await.stream().await.unwrap()
     }
 
-    async fn next_asked(&mut self) -> Asked {
+    async fn next_asked(&mut self) -> ReceivedBatch {
         self.asked.recv().await.unwrap()
     }
 
     /// Gives the next questions these answers, in order.
-    async fn answer(&mut self, answers: &[Answer]) {
+    async fn answer(&mut self, answers: &[ClientResponse]) {
         let (questions, replier) = self.next_asked().await;
         assert_eq!(questions.len(), answers.len());
         replier.send(questions.iter().zip(answers).map(|((tag, _), answer)| (*tag, *answer)).rev().collect());
@@ -120,13 +120,13 @@ async fn exchange(address: SocketAddr, request: &str) -> String {
     String::from_utf8_lossy(&response).into()
 }
 
-struct Response {
+struct RawResponse {
     status: u16,
     head: String,
     json: Value,
 }
 
-impl Response {
+impl RawResponse {
     fn parse(text: &str) -> Self {
         let (head, body) = text.split_once("\r\n\r\n").unwrap();
         Self {
@@ -142,13 +142,13 @@ impl Response {
 }
 
 /// `line` is a method and a path.
-async fn call(address: SocketAddr, token: Option<&str>, line: &str, body: &str) -> Response {
+async fn call(address: SocketAddr, token: Option<&str>, line: &str, body: &str) -> RawResponse {
     let authorization = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
     let head =
         format!("{line} HTTP/1.1\r\n{authorization}Connection: close\r\nContent-Length: {}", body.len());
-    Response::parse(&exchange(address, &format!("{head}\r\n\r\n{body}")).await)
+    RawResponse::parse(&exchange(address, &format!("{head}\r\n\r\n{body}")).await)
 }
 
-fn submission(tag: Tag, bytes: usize) -> (Tag, Question<Bytes>) {
-    (tag, Question::Submit(vec![0; bytes].into()))
+fn submission(tag: Tag, bytes: usize) -> (Tag, ClientRequest<Bytes>) {
+    (tag, ClientRequest::Submit(vec![0; bytes].into()))
 }

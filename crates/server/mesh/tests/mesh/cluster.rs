@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::sleep};
-use tollgate_mesh::{Config, Handler, Mesh, Message, Options, Routing, Tuning};
+use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshTuning, Routing, SendOptions};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Credentials, Identity};
 use tollgate_topology::NodeId;
@@ -19,26 +19,26 @@ use tollgate_topology::NodeId;
 use crate::proxy::Proxy;
 
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
-pub const REPLICATION: Options = Options { urgent: true, may_relay: false };
-pub const REQUEST: Options = Options { urgent: true, may_relay: true };
-pub const LAZY: Options = Options { urgent: false, may_relay: false };
+pub const REPLICATION: SendOptions = SendOptions { urgent: true, may_relay: false };
+pub const REQUEST: SendOptions = SendOptions { urgent: true, may_relay: true };
+pub const LAZY: SendOptions = SendOptions { urgent: false, may_relay: false };
 /// Only a guard against hanging: these tests say what happens, not how fast.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Node {
+pub struct MeshTestNode {
     pub id: NodeId,
     pub mesh: Mesh,
     pub identity: Identity,
     pub listener: SocketAddr,
     pub proxy: Proxy,
-    inbox: Arc<Inbox>,
+    inbox: Arc<ReceivedMessages>,
 }
 
 #[derive(Default)]
-struct Inbox(Mutex<Vec<Message>>);
+struct ReceivedMessages(Mutex<Vec<MeshMessage>>);
 
-impl Handler for Inbox {
-    fn deliver(&self, messages: vec::Drain<'_, Message>) {
+impl Handler for ReceivedMessages {
+    fn deliver(&self, messages: vec::Drain<'_, MeshMessage>) {
         self.0.lock().extend(messages);
     }
 
@@ -52,14 +52,14 @@ pub fn credentials(authority: &Authority, name: &str) -> Credentials {
 }
 
 /// Nodes 1 to `N`, which know each other.
-pub async fn cluster<const N: usize>(routing: Routing) -> (Authority, [Node; N]) {
+pub async fn cluster<const N: usize>(routing: Routing) -> (Authority, [MeshTestNode; N]) {
     let authority = Authority::generate().unwrap();
     let mut nodes = Vec::new();
     for id in 1..=N {
-        nodes.push(Node::start(&authority, LEDGER, id as u8, routing).await);
+        nodes.push(MeshTestNode::start(&authority, LEDGER, id as u8, routing).await);
     }
     for node in &nodes {
-        node.mesh.set_addresses(nodes.iter().map(Node::entry));
+        node.mesh.set_addresses(nodes.iter().map(MeshTestNode::entry));
         node.identity.set_names(nodes.iter().map(|it| (it.id, it.identity.certificate().name)));
     }
     (authority, nodes.try_into().ok().unwrap())
@@ -73,7 +73,7 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-impl Node {
+impl MeshTestNode {
     pub async fn start(authority: &Authority, ledger: LedgerId, id: u8, routing: Routing) -> Self {
         Self::start_with(&credentials(authority, &format!("n{id}")), ledger, id, routing).await
     }
@@ -83,9 +83,9 @@ impl Node {
         let (id, listener) = (NodeId(id.into()), socket.local_addr().unwrap());
         let proxy = Proxy::start(listener).await;
         let identity = Identity::new(credentials).unwrap();
-        let tuning = Tuning { routing, ..Tuning::default() };
-        let config = Config { ledger, node: id, address: proxy.address.clone(), tuning };
-        let inbox = Arc::<Inbox>::default();
+        let tuning = MeshTuning { routing, ..MeshTuning::default() };
+        let config = MeshConfig { ledger, node: id, address: proxy.address.clone(), tuning };
+        let inbox = Arc::<ReceivedMessages>::default();
         let mesh = Mesh::start(config, socket, identity.clone(), inbox.clone()).unwrap();
         Self { id, mesh, identity, listener, proxy, inbox }
     }
@@ -94,21 +94,21 @@ impl Node {
         (self.id, self.proxy.address.clone())
     }
 
-    pub fn send(&self, to: &Node, options: Options, payload: &[u8]) {
+    pub fn send(&self, to: &MeshTestNode, options: SendOptions, payload: &[u8]) {
         self.mesh.send(to.id, 0, options, |bytes| bytes.extend_from_slice(payload));
     }
 
-    pub fn take_messages(&self) -> Vec<Message> {
+    pub fn take_messages(&self) -> Vec<MeshMessage> {
         std::mem::take(&mut self.inbox.0.lock())
     }
 
-    pub async fn receive(&self, count: usize) -> Vec<Message> {
+    pub async fn receive(&self, count: usize) -> Vec<MeshMessage> {
         until("messages arrive", || self.inbox.0.lock().len() >= count).await;
         self.take_messages()
     }
 
     /// Repeats a new message until it arrives.
-    pub async fn reach(&self, to: &Node, options: Options) {
+    pub async fn reach(&self, to: &MeshTestNode, options: SendOptions) {
         let payload = rand::random::<[u8; 16]>();
         until("a message gets through", || {
             self.send(to, options, &payload);
@@ -118,7 +118,7 @@ impl Node {
     }
 
     /// Repeats a message until it is dropped, and checks that no copy arrived.
-    pub async fn fail_to_reach(&self, to: NodeId, listener: &Node) {
+    pub async fn fail_to_reach(&self, to: NodeId, listener: &MeshTestNode) {
         let before = self.mesh.stats().messages_dropped;
         until("a message is dropped", || {
             self.mesh.send(to, 0, REPLICATION, |bytes| bytes.extend(b"unwelcome"));
@@ -128,7 +128,7 @@ impl Node {
         assert!(listener.take_messages().iter().all(|got| got.payload != "unwelcome"));
     }
 
-    pub fn cut_from(&self, other: &Node) {
+    pub fn cut_from(&self, other: &MeshTestNode) {
         self.proxy.cut(other.listener.ip());
         other.proxy.cut(self.listener.ip());
     }

@@ -3,12 +3,12 @@
 use std::{thread, time::Duration};
 
 use tokio::time::sleep;
-use tollgate_mesh::{MAX_MESSAGE_BYTES, Message, Routing, call};
+use tollgate_mesh::{MAX_MESSAGE_BYTES, MeshMessage, Routing, call};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
 
-use crate::cluster::{LAZY, LEDGER, Node, REPLICATION, REQUEST, cluster, credentials, until};
+use crate::cluster::{LAZY, LEDGER, MeshTestNode, REPLICATION, REQUEST, cluster, credentials, until};
 
 #[tokio::test]
 async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
@@ -18,7 +18,7 @@ async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
         batch.send(b.id, lane_key, [LAZY, REQUEST][usize::from(lane_key % 2)], |bytes| bytes.push(lane_key));
     }
     drop(batch);
-    let sent = (0..100).map(|lane_key| Message {
+    let sent = (0..100).map(|lane_key| MeshMessage {
         from: a.id,
         relayed: false,
         lane_key,
@@ -64,9 +64,9 @@ async fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
 async fn crossed_dials_lose_nothing_and_leave_one_link() {
     let (_, [a, b]) = cluster(Routing::Direct).await;
     // With no host name to look up on another thread, both dials begin before either can finish.
-    let book = [&a, &b].map(|node| (node.id, node.proxy.address.replace("localhost", "127.0.0.1")));
-    a.mesh.set_addresses(book.clone());
-    b.mesh.set_addresses(book);
+    let peer_table = [&a, &b].map(|node| (node.id, node.proxy.address.replace("localhost", "127.0.0.1")));
+    a.mesh.set_addresses(peer_table.clone());
+    b.mesh.set_addresses(peer_table);
     a.send(&b, REPLICATION, b"to b");
     b.send(&a, REPLICATION, b"to a");
     assert_eq!(a.receive(1).await[0].payload, "to a");
@@ -116,7 +116,7 @@ async fn a_receiver_that_keeps_its_messages_holds_the_sender_back() {
 #[tokio::test]
 async fn a_stranger_is_answered_at_the_address_that_it_gave() {
     let (authority, [a]) = cluster(Routing::Direct).await;
-    let stranger = Node::start(&authority, LEDGER, 9, Routing::Direct).await;
+    let stranger = MeshTestNode::start(&authority, LEDGER, 9, Routing::Direct).await;
     a.fail_to_reach(stranger.id, &stranger).await;
     stranger.mesh.set_addresses([a.entry()]);
     stranger.reach(&a, REPLICATION).await;
@@ -129,7 +129,7 @@ async fn a_stranger_is_answered_at_the_address_that_it_gave() {
 #[tokio::test]
 async fn another_node_or_ledger_at_the_address_hears_nothing() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
-    let foreign = Node::start(&authority, LedgerId([8; 16]), 4, Routing::Direct).await;
+    let foreign = MeshTestNode::start(&authority, LedgerId([8; 16]), 4, Routing::Direct).await;
     a.mesh.set_addresses([(NodeId(3), b.proxy.address.clone()), foreign.entry()]);
     a.fail_to_reach(foreign.id, &foreign).await;
     a.fail_to_reach(NodeId(3), &b).await;
@@ -141,7 +141,7 @@ async fn a_node_that_moves_is_found_by_the_new_book() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
     a.reach(&b, REPLICATION).await;
     // Started first, or it might be given the very port that the old one frees.
-    let moved = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
+    let moved = MeshTestNode::start(&authority, LEDGER, 2, Routing::Direct).await;
     drop(b);
     until("the link closes", || a.links_up() == 0).await;
     let b = moved;
@@ -162,7 +162,7 @@ async fn a_call_needs_only_a_certificate() {
 #[tokio::test]
 async fn a_node_that_moves_just_after_it_was_dialled_is_reached_by_its_own_link() {
     let (authority, [a, hung]) = cluster(Routing::Direct).await;
-    let moved = Node::start(&authority, LEDGER, 2, Routing::Direct).await;
+    let moved = MeshTestNode::start(&authority, LEDGER, 2, Routing::Direct).await;
     moved.mesh.set_addresses([a.entry()]);
     a.reach(&hung, REPLICATION).await;
     hung.proxy.cut(a.listener.ip());

@@ -21,10 +21,14 @@ use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, Authority, Credentials, Identity, NODE_FILE, NODE_KEY_FILE,
 };
 
-use crate::cluster::{LEDGER, Node, PATIENCE, REPLICATION, cluster, credentials, until};
+use crate::cluster::{LEDGER, MeshTestNode, PATIENCE, REPLICATION, cluster, credentials, until};
 
 /// Trusts the cluster and shows whatever it is given, which an `Identity` would refuse to do.
-async fn connect(node: &Node, cluster: &Authority, shown: Option<&Credentials>) -> TlsStream<TcpStream> {
+async fn connect(
+    node: &MeshTestNode,
+    cluster: &Authority,
+    shown: Option<&Credentials>,
+) -> TlsStream<TcpStream> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(cluster.certificate_pem().as_bytes()).unwrap()).unwrap();
     let provider = node.identity.peer_client_config().crypto_provider().clone();
@@ -59,7 +63,12 @@ async fn last_words(stream: &mut (impl AsyncRead + Unpin)) -> String {
     format!("{} {end:?}", String::from_utf8_lossy(&words))
 }
 
-async fn reply_to(bytes: &[u8], node: &Node, cluster: &Authority, shown: Option<&Credentials>) -> String {
+async fn reply_to(
+    bytes: &[u8],
+    node: &MeshTestNode,
+    cluster: &Authority,
+    shown: Option<&Credentials>,
+) -> String {
     let mut stream = connect(node, cluster, shown).await;
     _ = stream.write_all(bytes).await;
     last_words(&mut stream).await
@@ -196,7 +205,7 @@ async fn the_key_of_the_public_api_does_not_open_the_port() {
 #[tokio::test]
 async fn a_certificate_can_neither_speak_nor_listen_for_another_node() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
-    let impostor = Node::start_with(&credentials(&authority, "n3"), LEDGER, 2, Routing::Direct).await;
+    let impostor = MeshTestNode::start_with(&credentials(&authority, "n3"), LEDGER, 2, Routing::Direct).await;
     impostor.mesh.set_addresses([a.entry()]);
     impostor.fail_to_reach(a.id, &a).await;
 
@@ -207,7 +216,7 @@ async fn a_certificate_can_neither_speak_nor_listen_for_another_node() {
 #[tokio::test]
 async fn a_stranger_loses_its_link_once_its_id_proves_to_be_anothers() {
     let (authority, [a]) = cluster(Routing::Direct).await;
-    let stranger = Node::start(&authority, LEDGER, 9, Routing::Direct).await;
+    let stranger = MeshTestNode::start(&authority, LEDGER, 9, Routing::Direct).await;
     stranger.mesh.set_addresses([a.entry()]);
     stranger.reach(&a, REPLICATION).await;
     a.identity.set_names([(stranger.id, "another".to_owned())]);

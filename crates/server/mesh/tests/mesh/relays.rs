@@ -2,13 +2,13 @@
 
 use tollgate_mesh::Routing;
 
-use crate::cluster::{Node, REPLICATION, REQUEST, cluster, until};
+use crate::cluster::{MeshTestNode, REPLICATION, REQUEST, cluster, until};
 
-fn relayed(node: &Node) -> u64 {
+fn relayed(node: &MeshTestNode) -> u64 {
     node.mesh.stats().messages_relayed
 }
 
-async fn reach_by(relay: &Node, from: &Node, to: &Node) {
+async fn reach_by(relay: &MeshTestNode, from: &MeshTestNode, to: &MeshTestNode) {
     let before = relayed(relay);
     until("the relay is used", || {
         from.send(to, REQUEST, b"relayed");

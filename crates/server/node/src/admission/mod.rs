@@ -11,8 +11,8 @@
 //! Turns come as fast as the signature threads ask for work, and those wait when a lane falls behind. So
 //! nothing here needs to know the node's capacity. The lanes of other nodes have their say through `strain`.
 
+mod fair_queue;
 mod queue;
-mod rota;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -22,75 +22,75 @@ use std::{sync::Arc, time::Instant};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tollgate_api::{Replier, Tag};
-use tollgate_payment::{Answer, Question, Retry};
+use tollgate_payment::{ClientRequest, ClientResponse, Retry};
 use tollgate_topology::ClientId;
 
+use self::fair_queue::FairQueue;
 pub use self::queue::OVERLOADED;
-use self::queue::{Lately, Queue, Taken};
-use self::rota::Rota;
-use self::stream::Account;
-pub use self::stream::Stream;
+use self::queue::{DecayingRate, StreamQueue, Taken};
+pub use self::stream::AdmittedStream;
+use self::stream::MemoryAccount;
 use crate::access::ANYONE;
-use crate::{meters::Meters, pace::Pace};
+use crate::{meters::Meters, pace::BatchPacer};
 
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
 /// A client may hold this many times the free room, and one of its streams just the free room.
 const CLIENT_SHARE: u64 = 4;
 
-pub type Asked = (Tag, Question<Bytes>);
+pub type TaggedRequest = (Tag, ClientRequest<Bytes>);
 
 /// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
-pub fn cost(question: &Question<Bytes>) -> u64 {
-    match question {
-        Question::Submit(bytes) => 256 + bytes.len() as u64,
-        Question::Status(_) | Question::Coin(_) => 96,
+pub fn cost(client_request: &ClientRequest<Bytes>) -> u64 {
+    match client_request {
+        ClientRequest::Submit(bytes) => 256 + bytes.len() as u64,
+        ClientRequest::Status(_) | ClientRequest::Coin(_) => 96,
     }
 }
 
 /// One stream's share of a batch.
-pub struct Part {
-    pub stream: Arc<Stream>,
+pub struct StreamBatch {
+    pub stream: Arc<AdmittedStream>,
     /// Lately its stream has asked for a third more than it was served, or worse.
     pub is_flood: bool,
     /// It is a flood's, and that has had enough to be kept off [strained](crate::strain) shards.
     pub gives_way: bool,
     pub arrived: Instant,
-    pub questions: Vec<Asked>,
+    pub requests: Vec<TaggedRequest>,
 }
 
 pub struct Admission {
-    state: Mutex<State>,
+    state: Mutex<AdmissionState>,
     has_work: Condvar,
     room: u64,
-    account: Arc<Account>,
+    account: Arc<MemoryAccount>,
     meters: Arc<Meters>,
 }
 
-struct State {
-    clients: Rota<ClientId, Client>,
+struct AdmissionState {
+    clients: FairQueue<ClientId, ClientQueues>,
     /// The cost of all that waits its turn.
     queued: u64,
-    lately: Lately,
-    pace: Pace,
+    decaying_rate: DecayingRate,
+    pace: BatchPacer,
     /// A batch that is not full starts no sooner.
     next_batch: Instant,
     streams_opened: u64,
 }
 
-struct Client {
-    streams: Rota<Replier, Queue>,
-    account: Arc<Account>,
+struct ClientQueues {
+    streams: FairQueue<Replier, StreamQueue>,
+    account: Arc<MemoryAccount>,
 }
 
 impl Admission {
     pub fn new(room: u64, lanes: usize, meters: Arc<Meters>) -> Self {
         let now = Instant::now();
-        let state = State {
-            clients: Rota::default(),
+        let state = AdmissionState {
+            clients: FairQueue::default(),
             queued: 0,
-            lately: Lately::new(now),
-            pace: Pace::new(now, lanes),
+            decaying_rate: DecayingRate::new(now),
+            pace: BatchPacer::new(now, lanes),
             next_batch: now,
             streams_opened: 0,
         };
@@ -98,21 +98,27 @@ impl Admission {
     }
 
     /// Queues as many of the questions as may come in, and answers the rest.
-    pub fn offer(&self, now: Instant, client_id: ClientId, mut questions: Vec<Asked>, replier: &Replier) {
+    pub fn offer(
+        &self,
+        now: Instant,
+        client_id: ClientId,
+        mut requests: Vec<TaggedRequest>,
+        replier: &Replier,
+    ) {
         let state = &mut *self.state.lock();
-        let client = state.clients.enter(&client_id, Client::new);
+        let client = state.clients.enter(&client_id, ClientQueues::new);
         let queue = client.streams.enter(replier, || {
             state.streams_opened += 1;
-            Queue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
+            StreamQueue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
         });
-        let is_moving = queue.admits(now, questions.len());
+        let is_moving = queue.admits(now, requests.len());
         state.queued -= queue.shed(now);
-        let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &questions) } else { (0, 0) };
-        state.lately.offer(now, questions.len());
-        self.refuse(questions.split_off(fitting), queue.retry(&state.lately), replier);
+        let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &requests) } else { (0, 0) };
+        state.decaying_rate.offer(now, requests.len());
+        self.refuse(requests.split_off(fitting), queue.retry(&state.decaying_rate), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
-            queue.push(now, questions);
+            queue.push(now, requests);
             state.queued += cost;
             if state.queued == cost || state.queued >= BATCH_COST {
                 self.has_work.notify_one();
@@ -121,16 +127,16 @@ impl Admission {
     }
 
     /// Answers questions that were never let in.
-    pub fn refuse(&self, questions: Vec<Asked>, retry: Retry, replier: &Replier) {
-        if !questions.is_empty() {
-            let answers = defer(questions, retry);
-            self.meters.count(&answers);
-            replier.send(answers);
+    pub fn refuse(&self, requests: Vec<TaggedRequest>, retry: Retry, replier: &Replier) {
+        if !requests.is_empty() {
+            let responses = defer(requests, retry);
+            self.meters.count(&responses);
+            replier.send(responses);
         }
     }
 
     /// Waits for the next batch.
-    pub fn next_batch(&self) -> Vec<Part> {
+    pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
         loop {
             let (now, next_batch) = (Instant::now(), state.next_batch);
@@ -150,7 +156,7 @@ impl Admission {
 
     /// Sheds from queues that nobody has looked at, and forgets those that are no longer used.
     pub fn sweep(&self, now: Instant) {
-        let State { clients, queued, .. } = &mut *self.state.lock();
+        let AdmissionState { clients, queued, .. } = &mut *self.state.lock();
         clients.retain(|client| {
             client.streams.retain(|queue| {
                 *queued -= queue.shed(now);
@@ -170,12 +176,18 @@ impl Admission {
         self.account.held()
     }
 
-    fn open(&self, number: u64, client: ClientId, account: &Arc<Account>, replier: &Replier) -> Stream {
-        let stream = Stream {
+    fn open(
+        &self,
+        number: u64,
+        client: ClientId,
+        account: &Arc<MemoryAccount>,
+        replier: &Replier,
+    ) -> AdmittedStream {
+        let stream = AdmittedStream {
             number,
             party: if client == ANYONE { ClientId(rand::random()) } else { client },
             replier: replier.clone(),
-            own: Account::default(),
+            own: MemoryAccount::default(),
             turned_away: 0.into(),
             client: account.clone(),
             node: self.account.clone(),
@@ -186,45 +198,45 @@ impl Admission {
     }
 
     /// How many of the first questions there is room for, and their cost.
-    fn fitting(&self, stream: &Stream, questions: &[Asked]) -> (usize, u64) {
+    fn fitting(&self, stream: &AdmittedStream, requests: &[TaggedRequest]) -> (usize, u64) {
         let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
         let mut total = 0;
-        for (count, (_, question)) in questions.iter().enumerate() {
+        for (count, (_, client_request)) in requests.iter().enumerate() {
             let free = self.room.saturating_sub(all + total);
             if own + total >= free || client + total >= CLIENT_SHARE * free {
                 return (count, total);
             }
-            total += cost(question);
+            total += cost(client_request);
         }
-        (questions.len(), total)
+        (requests.len(), total)
     }
 }
 
-impl State {
-    fn take_batch(&mut self, now: Instant) -> Vec<Part> {
+impl AdmissionState {
+    fn take_batch(&mut self, now: Instant) -> Vec<StreamBatch> {
         let (mut taken, clients) = (Taken::default(), self.clients.len());
         while taken.served_cost < BATCH_COST {
-            let serve = |Client { streams, .. }: &mut Client| {
-                let least_share = self.lately.least_share(clients * streams.len());
+            let serve = |ClientQueues { streams, .. }: &mut ClientQueues| {
+                let least_share = self.decaying_rate.least_share(clients * streams.len());
                 streams.turn(|queue| queue.serve(now, least_share, &mut taken))
             };
             if self.clients.turn(serve).is_none() {
                 break;
             }
         }
-        self.lately.serve(taken.parts.iter().map(|part| part.questions.len()).sum());
+        self.decaying_rate.serve(taken.parts.iter().map(|part| part.requests.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;
         self.next_batch = self.pace.next_round(now, taken.served_cost);
         taken.parts
     }
 }
 
-impl Client {
+impl ClientQueues {
     fn new() -> Self {
-        Self { streams: Rota::default(), account: Arc::default() }
+        Self { streams: FairQueue::default(), account: Arc::default() }
     }
 }
 
-fn defer(questions: impl IntoIterator<Item = Asked>, retry: Retry) -> Vec<(Tag, Answer)> {
-    questions.into_iter().map(|(tag, question)| (tag, question.deferred(retry))).collect()
+fn defer(requests: impl IntoIterator<Item = TaggedRequest>, retry: Retry) -> Vec<(Tag, ClientResponse)> {
+    requests.into_iter().map(|(tag, client_request)| (tag, client_request.deferred(retry))).collect()
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_payment::{Retry, RetryReason};
 
-use super::{Asked, Part, Stream, cost, defer};
+use super::{AdmittedStream, StreamBatch, TaggedRequest, cost, defer};
 
 const PATIENCE: Duration = Duration::from_millis(100);
 const PATIENCE_AFTER_REFUSAL: Duration = Duration::from_millis(20);
@@ -33,18 +33,18 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
 const LONGEST_RETRY_MS: u64 = 1_500;
 /// A stream that has offered little is no flood, even if none of it has been served.
-const FEW_QUESTIONS: u64 = 500;
+const FEW_REQUESTS: u64 = 500;
 
-pub struct Queue {
-    pub stream: Arc<Stream>,
-    arrivals: VecDeque<(Instant, std::vec::IntoIter<Asked>)>,
+pub struct StreamQueue {
+    pub stream: Arc<AdmittedStream>,
+    arrivals: VecDeque<(Instant, std::vec::IntoIter<TaggedRequest>)>,
     refused_at: Option<Instant>,
     last_arrival: Instant,
-    lately: Lately,
+    decaying_rate: DecayingRate,
 }
 
 /// Counts of questions, which fade.
-pub struct Lately {
+pub struct DecayingRate {
     offered: u64,
     served: u64,
     halved_at: Instant,
@@ -53,21 +53,22 @@ pub struct Lately {
 /// What has been taken out of queues, to be worked on or turned away.
 #[derive(Default)]
 pub struct Taken {
-    pub parts: Vec<Part>,
+    pub parts: Vec<StreamBatch>,
     pub served_cost: u64,
     pub shed_cost: u64,
 }
 
-impl Queue {
-    pub fn new(stream: Stream, now: Instant) -> Self {
-        let (stream, lately) = (Arc::new(stream), Lately::new(now));
-        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, lately }
+impl StreamQueue {
+    pub fn new(stream: AdmittedStream, now: Instant) -> Self {
+        let (stream, decaying_rate) = (Arc::new(stream), DecayingRate::new(now));
+        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, decaying_rate }
     }
 
     /// Whether these newcomers may join. A no counts as a refusal.
     pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
-        self.lately.served = self.lately.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
-        self.lately.offer(now, newcomers);
+        self.decaying_rate.served =
+            self.decaying_rate.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
+        self.decaying_rate.offer(now, newcomers);
         let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
         let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
         if is_behind {
@@ -83,52 +84,56 @@ impl Queue {
     /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
     /// to work it off, so the delay grows with the square of the excess. A stream that gets little only
     /// because others go first is no such burden, so the excess of the whole `node` counts if it is less.
-    pub fn retry(&self, node: &Lately) -> Retry {
-        let excess = self.lately.excess().min(node.excess());
+    pub fn retry(&self, node: &DecayingRate) -> Retry {
+        let excess = self.decaying_rate.excess().min(node.excess());
         let after_ms = u64::from(OVERLOADED.after_ms) * excess.clamp(1, 10).pow(2);
         Retry { after_ms: after_ms.min(LONGEST_RETRY_MS) as u32, ..OVERLOADED }
     }
 
-    pub fn push(&mut self, now: Instant, questions: Vec<Asked>) {
+    pub fn push(&mut self, now: Instant, requests: Vec<TaggedRequest>) {
         self.last_arrival = now;
-        self.arrivals.push_back((now, questions.into_iter()));
+        self.arrivals.push_back((now, requests.into_iter()));
     }
 
     /// Moves the oldest question that is still worth answering, and returns what to charge for it.
     pub fn serve(&mut self, now: Instant, least_share: u64, taken: &mut Taken) -> Option<u64> {
         taken.shed_cost += self.shed(now);
-        let (arrived, questions) = self.arrivals.front_mut()?;
-        let asked = questions.next().expect("an empty arrival is removed");
-        let (cost, is_flood) = (cost(&asked.1), self.lately.is_flood());
+        let (arrived, requests) = self.arrivals.front_mut()?;
+        let asked = requests.next().expect("an empty arrival is removed");
+        let (cost, is_flood) = (cost(&asked.1), self.decaying_rate.is_flood());
         match taken.parts.last_mut() {
-            Some(part) if part.stream.number == self.stream.number => part.questions.push(asked),
+            Some(part) if part.stream.number == self.stream.number => part.requests.push(asked),
             _ => {
-                let mut part = Vec::with_capacity(questions.len().min(64) + 1);
+                let mut part = Vec::with_capacity(requests.len().min(64) + 1);
                 part.push(asked);
-                taken.parts.push(Part {
+                taken.parts.push(StreamBatch {
                     stream: self.stream.clone(),
                     is_flood,
-                    gives_way: is_flood && self.lately.served >= least_share,
+                    gives_way: is_flood && self.decaying_rate.served >= least_share,
                     arrived: *arrived,
-                    questions: part,
+                    requests: part,
                 });
             }
         }
-        if questions.len() == 0 {
+        if requests.len() == 0 {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
-        self.lately.serve(1);
-        Some(self.lately.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
+        self.decaying_rate.serve(1);
+        Some(self.decaying_rate.charge(if self.stream.is_suspect() {
+            cost * SUSPECT_SURCHARGE
+        } else {
+            cost
+        }))
     }
 
     /// Turns away what has waited too long, and returns its cost.
     pub fn shed(&mut self, now: Instant) -> u64 {
-        let is_excess = self.lately.is_flood() && self.was_refused(now);
+        let is_excess = self.decaying_rate.is_flood() && self.was_refused(now);
         let (longest, mut shed) = (if is_excess { LONGEST_FLOOD_WAIT } else { LONGEST_WAIT }, 0);
-        while let Some((_, questions)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
-            let cost = questions.as_slice().iter().map(|(_, question)| cost(question)).sum();
-            self.stream.dismiss(defer(questions, OVERLOADED), cost);
+        while let Some((_, requests)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
+            let cost = requests.as_slice().iter().map(|(_, client_request)| cost(client_request)).sum();
+            self.stream.dismiss(defer(requests, OVERLOADED), cost);
             shed += cost;
         }
         shed
@@ -139,18 +144,18 @@ impl Queue {
     }
 }
 
-impl Lately {
+impl DecayingRate {
     pub fn new(now: Instant) -> Self {
         Self { offered: 0, served: 0, halved_at: now }
     }
 
-    pub fn offer(&mut self, now: Instant, questions: usize) {
+    pub fn offer(&mut self, now: Instant, requests: usize) {
         self.fade(now);
-        self.offered += questions as u64;
+        self.offered += requests as u64;
     }
 
-    pub fn serve(&mut self, questions: usize) {
-        self.served += questions as u64;
+    pub fn serve(&mut self, requests: usize) {
+        self.served += requests as u64;
     }
 
     /// What one of so many `streams` may have, however much it asks for.
@@ -159,7 +164,7 @@ impl Lately {
     }
 
     fn excess(&self) -> u64 {
-        self.offered / self.served.max(FEW_QUESTIONS) / 2
+        self.offered / self.served.max(FEW_REQUESTS) / 2
     }
 
     fn fade(&mut self, now: Instant) {
@@ -171,11 +176,11 @@ impl Lately {
     }
 
     fn is_flood(&self) -> bool {
-        3 * self.offered > 4 * (self.served + FEW_QUESTIONS)
+        3 * self.offered > 4 * (self.served + FEW_REQUESTS)
     }
 
     /// The cost of a question that is served, and of its share of those that were not.
     fn charge(&self, cost: u64) -> u64 {
-        (cost * self.offered / (self.served + FEW_QUESTIONS)).clamp(cost, MOST_SURCHARGE * cost)
+        (cost * self.offered / (self.served + FEW_REQUESTS)).clamp(cost, MOST_SURCHARGE * cost)
     }
 }

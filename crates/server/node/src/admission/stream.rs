@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tollgate_api::{Replier, Tag};
-use tollgate_payment::{Answer, RetryReason};
+use tollgate_payment::{ClientResponse, RetryReason};
 use tollgate_topology::ClientId;
 
 use crate::meters::Meters;
@@ -16,13 +16,13 @@ const MOST_DISTRUST: u64 = 16 * FORGERY;
 
 /// What the node holds for a stream, a client, or all of them.
 #[derive(Default)]
-pub struct Account {
+pub struct MemoryAccount {
     /// The cost of the questions that were let in and are not yet answered.
     held: AtomicU64,
     distrust: AtomicU64,
 }
 
-impl Account {
+impl MemoryAccount {
     pub fn held(&self) -> u64 {
         self.held.load(Relaxed)
     }
@@ -34,36 +34,36 @@ impl Account {
 }
 
 /// One gRPC stream, or one single request.
-pub struct Stream {
+pub struct AdmittedStream {
     /// Unique in this process.
     pub number: u64,
     /// Under this name shards share their queues.
     pub party: ClientId,
     pub(super) replier: Replier,
-    pub(super) own: Account,
+    pub(super) own: MemoryAccount,
     /// Questions that had their turn in vain, and that its queue still counts as served.
     pub(super) turned_away: AtomicU64,
-    pub(super) client: Arc<Account>,
-    pub(super) node: Arc<Account>,
+    pub(super) client: Arc<MemoryAccount>,
+    pub(super) node: Arc<MemoryAccount>,
     pub(super) meters: Arc<Meters>,
 }
 
-impl Stream {
+impl AdmittedStream {
     /// Answers questions that have had their turn, at this cost in all. Those that were then turned away were not
     /// served, or a flood that is refused quickly enough would pass for a stream that is served in full.
-    pub fn answer(&self, answers: Vec<(Tag, Answer)>, cost: u64) {
-        let retries = answers.iter().filter_map(|(_, answer)| answer.retry());
+    pub fn answer(&self, responses: Vec<(Tag, ClientResponse)>, cost: u64) {
+        let retries = responses.iter().filter_map(|(_, answer)| answer.retry());
         let turned_away = retries.filter(|retry| retry.reason == RetryReason::Overloaded).count();
         self.turned_away.fetch_add(turned_away as u64, Relaxed);
-        self.dismiss(answers, cost);
+        self.dismiss(responses, cost);
     }
 
     /// Answers questions that were let in, whether or not they have had their turn.
-    pub(super) fn dismiss(&self, answers: Vec<(Tag, Answer)>, cost: u64) {
-        if !answers.is_empty() {
+    pub(super) fn dismiss(&self, responses: Vec<(Tag, ClientResponse)>, cost: u64) {
+        if !responses.is_empty() {
             self.accounts().for_each(|account| _ = account.held.fetch_sub(cost, Relaxed));
-            self.meters.count(&answers);
-            self.replier.send(answers);
+            self.meters.count(&responses);
+            self.replier.send(responses);
         }
     }
 
@@ -87,7 +87,7 @@ impl Stream {
         self.accounts().for_each(|account| _ = account.held.fetch_add(cost, Relaxed));
     }
 
-    fn accounts(&self) -> impl Iterator<Item = &Account> {
+    fn accounts(&self) -> impl Iterator<Item = &MemoryAccount> {
         [&self.own, &*self.client, &*self.node].into_iter()
     }
 }

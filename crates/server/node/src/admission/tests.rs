@@ -8,34 +8,34 @@ use super::{queue::OVERLOADED, *};
 const PAYMENT_COST: u64 = 512;
 const MS: Duration = Duration::from_millis(1);
 
-struct Asker {
+struct TestClient {
     client: ClientId,
     bytes: Bytes,
     replier: Replier,
-    replies: UnboundedReceiver<Vec<(Tag, Answer)>>,
+    replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
 }
 
-impl Asker {
+impl TestClient {
     fn of(client: u32) -> Self {
         let (replier, replies) = Replier::channel();
         Self { client: ClientId(client), bytes: vec![0; 256].into(), replier, replies }
     }
 
     fn ask(&self, admission: &Admission, now: Instant, payments: usize) {
-        let questions = vec![(0, Question::Submit(self.bytes.clone())); payments];
-        admission.offer(now, self.client, questions, &self.replier);
+        let requests = vec![(0, ClientRequest::Submit(self.bytes.clone())); payments];
+        admission.offer(now, self.client, requests, &self.replier);
     }
 
     /// How many were turned away for this reason since it last looked.
     fn refused(&mut self, reason: RetryReason) -> usize {
-        let answers = std::iter::from_fn(|| self.replies.try_recv().ok()).flatten();
-        answers
-            .filter(|(_, it)| matches!(it, Answer::Submit(Verdict::Retry(it)) if it.reason == reason))
+        let responses = std::iter::from_fn(|| self.replies.try_recv().ok()).flatten();
+        responses
+            .filter(|(_, it)| matches!(it, ClientResponse::Submit(Verdict::Retry(it)) if it.reason == reason))
             .count()
     }
 
-    fn share_of(&self, parts: &[Part]) -> usize {
-        parts.iter().filter(|part| part.stream.replier == self.replier).map(|part| part.questions.len()).sum()
+    fn share_of(&self, parts: &[StreamBatch]) -> usize {
+        parts.iter().filter(|part| part.stream.replier == self.replier).map(|part| part.requests.len()).sum()
     }
 }
 
@@ -43,19 +43,20 @@ fn with_room_for(payments: u64) -> (Admission, Instant) {
     (Admission::new(payments * PAYMENT_COST, 1, Arc::default()), Instant::now())
 }
 
-fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<Part> {
+fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<StreamBatch> {
     (0..batches).flat_map(|_| admission.state.lock().take_batch(now)).collect()
 }
 
-fn turn_away(Part { stream, questions, .. }: Part) {
-    let cost = questions.len() as u64 * PAYMENT_COST;
-    stream.answer(defer(questions, OVERLOADED), cost);
+fn turn_away(StreamBatch { stream, requests, .. }: StreamBatch) {
+    let cost = requests.len() as u64 * PAYMENT_COST;
+    stream.answer(defer(requests, OVERLOADED), cost);
 }
 
 #[test]
 fn clients_share_equally_however_many_streams_they_open() {
     let (admission, now) = with_room_for(100_000);
-    let (greedy, modest) = ([Asker::of(1), Asker::of(1), Asker::of(1), Asker::of(1)], Asker::of(2));
+    let (greedy, modest) =
+        ([TestClient::of(1), TestClient::of(1), TestClient::of(1), TestClient::of(1)], TestClient::of(2));
     greedy.iter().chain([&modest]).for_each(|asker| asker.ask(&admission, now, 5000));
 
     let parts = take(&admission, now, 8);
@@ -66,7 +67,8 @@ fn clients_share_equally_however_many_streams_they_open() {
 #[test]
 fn wide_payments_are_charged_for_their_width() {
     let (admission, now) = with_room_for(100_000);
-    let (wide, narrow) = (Asker { bytes: vec![0; (64 << 10) - 256].into(), ..Asker::of(1) }, Asker::of(2));
+    let (wide, narrow) =
+        (TestClient { bytes: vec![0; (64 << 10) - 256].into(), ..TestClient::of(1) }, TestClient::of(2));
     wide.ask(&admission, now, 100);
     narrow.ask(&admission, now, 200);
 
@@ -81,11 +83,11 @@ fn wide_payments_are_charged_for_their_width() {
 #[test]
 fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
     let (admission, now) = with_room_for(100_000);
-    let (forger, honest) = (Asker::of(1), Asker::of(2));
+    let (forger, honest) = (TestClient::of(1), TestClient::of(2));
     forger.ask(&admission, now, 10);
     take(&admission, now, 1)[0].stream.judge(0, 10);
 
-    let forger = Asker::of(1);
+    let forger = TestClient::of(1);
     forger.ask(&admission, now, 5000);
     honest.ask(&admission, now, 5000);
     let parts = take(&admission, now, 10);
@@ -95,7 +97,7 @@ fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
 #[test]
 fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
     let (admission, start) = with_room_for(100_000);
-    let (flood, modest) = (Asker::of(1), Asker::of(1));
+    let (flood, modest) = (TestClient::of(1), TestClient::of(1));
     let shares_at = |now| {
         let parts = take(&admission, now, 4);
         [&flood, &modest].map(|asker| asker.share_of(&parts))
@@ -116,7 +118,7 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
 #[test]
 fn a_flood_is_known_before_any_of_it_is_refused() {
     let (admission, now) = with_room_for(100_000);
-    let (mut flood, modest) = (Asker::of(1), Asker::of(1));
+    let (mut flood, modest) = (TestClient::of(1), TestClient::of(1));
     flood.ask(&admission, now, 5000);
     modest.ask(&admission, now, 500);
     let parts = take(&admission, now, 2);
@@ -127,7 +129,7 @@ fn a_flood_is_known_before_any_of_it_is_refused() {
 #[test]
 fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
     let (admission, now) = with_room_for(100_000);
-    let asker = Asker::of(1);
+    let asker = TestClient::of(1);
     let next_part = || {
         asker.ask(&admission, now, 100);
         take(&admission, now, 1).remove(0)
@@ -141,7 +143,7 @@ fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
 #[test]
 fn a_burst_gives_way_only_once_it_has_had_some_share() {
     let (admission, now) = with_room_for(100_000);
-    let (greedy, bursty) = (Asker::of(1), Asker::of(2));
+    let (greedy, bursty) = (TestClient::of(1), TestClient::of(2));
     for _ in 0..80 {
         greedy.ask(&admission, now, 100);
         assert!(!take(&admission, now, 1)[0].is_flood);
@@ -157,14 +159,14 @@ fn a_burst_gives_way_only_once_it_has_had_some_share() {
 #[test]
 fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
     let (admission, start) = with_room_for(100_000);
-    let mut flood = Asker::of(1);
+    let mut flood = TestClient::of(1);
     flood.ask(&admission, start, 1100);
     take(&admission, start, 7);
     flood.ask(&admission, start + 80 * MS, 1);
     let delays_ms = [1000, 2000, 2500, 50_000].map(|payments| {
         flood.ask(&admission, start + 110 * MS, payments);
         match std::iter::from_fn(|| flood.replies.try_recv().ok()).last().unwrap()[0] {
-            (_, Answer::Submit(Verdict::Retry(retry))) => retry.after_ms,
+            (_, ClientResponse::Submit(Verdict::Retry(retry))) => retry.after_ms,
             (_, answer) => panic!("{answer:?}"),
         }
     });
@@ -174,7 +176,7 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
 #[test]
 fn what_a_flood_slips_into_its_empty_queue_is_soon_turned_away() {
     let (admission, start) = with_room_for(100_000);
-    let mut flood = Asker::of(1);
+    let mut flood = TestClient::of(1);
     let mut refused_at = |ms, payments| {
         flood.ask(&admission, start + ms * MS, payments);
         flood.refused(RetryReason::Overloaded)
@@ -186,7 +188,7 @@ fn what_a_flood_slips_into_its_empty_queue_is_soon_turned_away() {
 #[test]
 fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
     let (admission, start) = with_room_for(100_000);
-    let mut asker = Asker::of(1);
+    let mut asker = TestClient::of(1);
     let mut refused_at = |ms| {
         asker.ask(&admission, start + ms * MS, 10);
         asker.refused(RetryReason::Overloaded)
@@ -207,12 +209,12 @@ fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
 #[test]
 fn work_that_stays_unanswered_always_leaves_room_for_others() {
     let (admission, now) = with_room_for(1000);
-    let mut flood: Vec<Asker> = (0..50).map(|_| Asker::of(1)).collect();
+    let mut flood: Vec<TestClient> = (0..50).map(|_| TestClient::of(1)).collect();
     flood.iter().for_each(|asker| asker.ask(&admission, now, 1000));
     assert_eq!(flood[0].refused(RetryReason::Overloaded), 500);
     let parked = take(&admission, now, 20);
 
-    let mut other = Asker::of(2);
+    let mut other = TestClient::of(2);
     other.ask(&admission, now, 100);
     assert_eq!(other.refused(RetryReason::Overloaded), 0);
 

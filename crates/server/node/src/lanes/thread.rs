@@ -6,22 +6,22 @@ use std::time::{Instant, SystemTime};
 
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
-use tollgate_directory::{Genesis, Origin, Outcome};
-use tollgate_lane::{Config, Inspection, Lane, Message, Output, Superseded};
-use tollgate_mesh::Options;
+use tollgate_directory::{CommandOutcome, Genesis, Origin};
+use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, Superseded};
+use tollgate_mesh::SendOptions;
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
-use super::{Ask, Asks, Input, unanswered::Unanswered};
-use crate::{node::Node, pace::Pace, process};
+use super::{CheckedBatch, CheckedRequest, LaneInput, open_requests::OpenRequests};
+use crate::{node::Node, pace::BatchPacer, process};
 
-struct Runner<'a> {
+struct LaneThread<'a> {
     node: &'a Node,
     lane: Lane<LaneDisk>,
-    output: Output,
-    unanswered: Unanswered,
-    commands: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    output: LaneOutput,
+    open_requests: OpenRequests,
+    commands: BTreeMap<u64, oneshot::Sender<CommandOutcome>>,
     inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
     last_tag: u64,
 }
@@ -32,21 +32,21 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
         let _ = tollgate_storage::mark_damaged(&node.config.data_dir, &corrupt.0);
         process::die_of(corrupt.into())
     });
-    let mut runner = Runner {
+    let mut runner = LaneThread {
         node,
         lane,
-        output: Output::default(),
-        unanswered: Unanswered::default(),
+        output: LaneOutput::default(),
+        open_requests: OpenRequests::default(),
         commands: BTreeMap::new(),
         inspections: BTreeMap::new(),
         last_tag: 0,
     };
-    let (mut inputs, mut pace) = (Vec::new(), Pace::new(Instant::now(), node.lanes.count()));
+    let (mut inputs, mut pace) = (Vec::new(), BatchPacer::new(Instant::now(), node.lanes.count()));
     loop {
-        let is_strained = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
-        runner.lane.set_strained(is_strained);
+        let has_backpressure = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
+        runner.lane.set_backpressure(has_backpressure);
         let now = Instant::now();
-        let next_round = pace.next_round(now, inputs.iter().map(Input::bytes).sum());
+        let next_round = pace.next_round(now, inputs.iter().map(LaneInput::bytes).sum());
         inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
         runner.poll();
         node.lanes.0[index].gather(next_round);
@@ -55,8 +55,8 @@ pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
 
 fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
     let (lanes, count) = (node.lanes.clone(), node.lanes.count());
-    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([Input::Disk(done)]));
-    let config = Config {
+    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([LaneInput::Disk(done)]));
+    let config = LaneConfig {
         origin: Origin {
             node: node.id,
             incarnation: node.incarnation,
@@ -71,44 +71,49 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
     Lane::start(config, &known, genesis, disk, node.started.elapsed())
 }
 
-impl Runner<'_> {
-    fn take(&mut self, now: Now, input: Input) {
+impl LaneThread<'_> {
+    fn take(&mut self, now: Now, input: LaneInput) {
         match input {
-            Input::Asks(asks) => self.ask(now, asks),
-            Input::FromPeer(message) => match decode(&message) {
+            LaneInput::Asks(asks) => self.ask(now, asks),
+            LaneInput::FromPeer(message) => match decode(&message) {
                 Ok(decoded) => self.lane.receive(now, message.from, decoded),
                 Err(error) => tracing::warn!(from = %message.from, %error, "dropping a message"),
             },
-            Input::FromLane(message) => self.lane.receive(now, self.node.id, message),
-            Input::Disk(done) => self.lane.disk_done(now, done),
-            Input::Command(command, reply) => {
+            LaneInput::FromLane(message) => self.lane.receive(now, self.node.id, message),
+            LaneInput::Disk(done) => self.lane.disk_done(now, done),
+            LaneInput::Command(command, reply) => {
                 self.last_tag += 1;
                 self.commands.insert(self.last_tag, reply);
                 self.lane.command(now, self.last_tag, *command);
             }
-            Input::Inspect(node, group, reply) => {
+            LaneInput::Inspect(node, group, reply) => {
                 self.last_tag += 1;
                 self.inspections.retain(|_, earlier| !earlier.is_closed());
                 self.inspections.insert(self.last_tag, reply);
                 self.lane.inspect(self.last_tag, node, group);
             }
-            Input::Stats(reply) => _ = reply.send(self.lane.stats()),
-            Input::Memory(memory) => self.lane.set_memory(memory),
-            Input::Traffic(traffic) => self.lane.set_traffic(*traffic),
-            Input::Vouch(duration) => self.lane.vouch(now, duration),
-            Input::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
-            Input::HandOver => self.lane.hand_over(),
+            LaneInput::Stats(reply) => _ = reply.send(self.lane.stats()),
+            LaneInput::Memory(memory) => self.lane.set_memory(memory),
+            LaneInput::Traffic(traffic) => self.lane.set_traffic(*traffic),
+            LaneInput::Vouch(duration) => self.lane.vouch(now, duration),
+            LaneInput::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
+            LaneInput::HandOver => self.lane.hand_over(),
         }
     }
 
-    fn ask(&mut self, now: Now, Asks { stream, arrived, started, asks, .. }: Asks) {
+    fn ask(&mut self, now: Now, CheckedBatch { stream, arrived, started, asks, .. }: CheckedBatch) {
         let waited = (self.node.started + now).saturating_duration_since(started);
         self.node.meters.signatures.lock().record(waited, asks.len());
         let arrived = arrived.saturating_duration_since(self.node.started);
         let (number, party) = (stream.number, stream.party);
-        self.unanswered.expect(stream, asks.len());
-        for Ask { tag, cost, question } in asks {
-            self.lane.ask(now, self.unanswered.add(now, arrived, number, tag, cost), party, question);
+        self.open_requests.expect(stream, asks.len());
+        for CheckedRequest { tag, cost, client_request } in asks {
+            self.lane.ask(
+                now,
+                self.open_requests.add(now, arrived, number, tag, cost),
+                party,
+                client_request,
+            );
         }
     }
 
@@ -120,13 +125,13 @@ impl Runner<'_> {
             process::step_aside(format_args!("{witness} has heard from it in group {group}"));
         }
         self.send_messages();
-        self.unanswered.answer(now, &mut self.output.answers, &self.node.meters);
+        self.open_requests.answer(now, &mut self.output.responses, &self.node.meters);
         if !self.output.contested.is_empty() {
             let mut spent = self.node.spent.write();
             self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
         }
-        for shard in self.output.strained.drain(..) {
-            self.node.strained.write().hear(self.node.started + now, shard);
+        for shard in self.output.backpressure.drain(..) {
+            self.node.backpressure.write().hear(self.node.started + now, shard);
         }
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
@@ -140,9 +145,9 @@ impl Runner<'_> {
         let mut batch = mesh.batch();
         for (to, message) in self.output.messages.drain(..) {
             if to == *id {
-                lanes.0[lanes.index_of(message.lane_key())].post([Input::FromLane(message)]);
+                lanes.0[lanes.index_of(message.lane_key())].post([LaneInput::FromLane(message)]);
             } else {
-                let options = Options { urgent: message.is_urgent(), may_relay: message.may_relay() };
+                let options = SendOptions { urgent: message.is_urgent(), may_relay: message.may_relay() };
                 let write = |bytes: &mut Vec<u8>| message.serialize(bytes).expect("a vector takes any bytes");
                 batch.send(to, message.lane_key(), options, write);
             }
@@ -163,8 +168,8 @@ impl Runner<'_> {
 }
 
 /// Only a direct link proves who sent a message, so votes and log entries must not come any other way.
-fn decode(message: &tollgate_mesh::Message) -> anyhow::Result<Message> {
-    let decoded: Message = borsh::from_slice(&message.payload)?;
+fn decode(message: &tollgate_mesh::MeshMessage) -> anyhow::Result<LaneMessage> {
+    let decoded: LaneMessage = borsh::from_slice(&message.payload)?;
     anyhow::ensure!(!message.relayed || decoded.may_relay(), "one of this kind is never relayed");
     Ok(decoded)
 }
@@ -183,13 +188,13 @@ mod tests {
 
     #[test]
     fn a_relay_cannot_pass_on_what_only_travels_directly() {
-        let is_taken = |message: &Message, relayed| {
+        let is_taken = |message: &LaneMessage, relayed| {
             let payload = borsh::to_vec(message).unwrap().into();
-            decode(&tollgate_mesh::Message { from: NodeId(2), relayed, lane_key: 0, payload }).is_ok()
+            decode(&tollgate_mesh::MeshMessage { from: NodeId(2), relayed, lane_key: 0, payload }).is_ok()
         };
         let group = GroupId::shard(0, 0);
-        assert!(is_taken(&Message::Probe { group, term: 1, lane: 0 }, true));
-        assert!(is_taken(&Message::Full(group), false));
-        assert!(!is_taken(&Message::Full(group), true));
+        assert!(is_taken(&LaneMessage::Probe { group, term: 1, lane: 0 }, true));
+        assert!(is_taken(&LaneMessage::Full(group), false));
+        assert!(!is_taken(&LaneMessage::Full(group), true));
     }
 }

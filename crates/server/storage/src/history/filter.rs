@@ -12,14 +12,14 @@ const BITS_PER_ROW: u64 = 16;
 /// An ID sets one bit in each word of one line.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
-struct Line([u64; 8]);
+struct FilterBlock([u64; 8]);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Filter(Vec<Line>);
+pub struct Filter(Vec<FilterBlock>);
 
 impl Filter {
     pub fn new(rows: u64) -> Self {
-        Self(vec![Line::default(); (rows * BITS_PER_ROW / 512 + 1) as usize])
+        Self(vec![FilterBlock::default(); (rows * BITS_PER_ROW / 512 + 1) as usize])
     }
 
     pub fn add(&mut self, keys: impl Iterator<Item = Key> + Clone) {

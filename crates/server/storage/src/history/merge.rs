@@ -18,7 +18,7 @@ use super::{
     run::RunWriter,
     runs::Runs,
 };
-use crate::{Shared, failure::Result};
+use crate::{SharedStorage, failure::Result};
 
 /// Runs are of one tier if their sizes lie between the same two powers of this. So many are merged.
 const FAN_IN: u64 = 32;
@@ -33,7 +33,7 @@ const STEP_TIME: Duration = Duration::from_millis(50);
 const TOO_MANY_RUNS: usize = 160;
 
 /// Looks for work at the start and at each message. Ends when `changes` closes, even in mid-merge.
-pub fn serve(shared: &Shared, changes: &Receiver<()>) -> Result<()> {
+pub fn serve(shared: &SharedStorage, changes: &Receiver<()>) -> Result<()> {
     loop {
         let flow = match shared.history.begin_merge(choose) {
             Some((number, inputs)) => merge(shared, number, inputs, changes)?,
@@ -57,7 +57,12 @@ fn choose(all: &Runs) -> Option<Runs> {
     Some(Runs { runs, forgotten: all.forgotten.clone() })
 }
 
-fn merge(shared: &Shared, number: u64, inputs: Runs, changes: &Receiver<()>) -> Result<ControlFlow<()>> {
+fn merge(
+    shared: &SharedStorage,
+    number: u64,
+    inputs: Runs,
+    changes: &Receiver<()>,
+) -> Result<ControlFlow<()>> {
     let history = &shared.history;
     let expected_rows = inputs.runs.iter().map(|run| inputs.rows_left(run)).sum();
     let mut writer = RunWriter::create(&history.dir, number, expected_rows)?;

@@ -1,6 +1,6 @@
 //! One accepted payment, as it is stored.
 
-use tollgate_multiraft::disk::Record;
+use tollgate_multiraft::disk::HistoryRecord;
 use tollgate_payment::PaymentId;
 
 /// A payment ID as four numbers, which sort as its bytes do, only faster.
@@ -33,7 +33,7 @@ pub struct Row {
 impl Row {
     pub const BYTES: usize = 40;
 
-    pub fn new(id: &PaymentId, Record { serial, outputs }: Record) -> Self {
+    pub fn new(id: &PaymentId, HistoryRecord { serial, outputs }: HistoryRecord) -> Self {
         assert!(serial >> 48 == 0, "serial {serial} does not fit in a row");
         Self { key: key(id), record: serial << 16 | u64::from(outputs) }
     }
@@ -42,8 +42,8 @@ impl Row {
         PaymentId(*self.to_bytes().first_chunk().expect("a row starts with its ID"))
     }
 
-    pub fn record(&self) -> Record {
-        Record { serial: self.record >> 16, outputs: self.record as u16 }
+    pub fn record(&self) -> HistoryRecord {
+        HistoryRecord { serial: self.record >> 16, outputs: self.record as u16 }
     }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {

@@ -22,7 +22,7 @@ const BLOCK_ROWS: u64 = 128;
 const BLOCK_BYTES: usize = BLOCK_ROWS as usize * Row::BYTES;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Summary {
+struct RunSummary {
     number: u64,
     rows: u64,
     first_keys: Vec<Key>,
@@ -35,12 +35,12 @@ pub fn path_of(dir: &Path, number: u64) -> PathBuf {
 
 pub struct Run {
     file: SealedFile,
-    summary: Summary,
+    summary: RunSummary,
 }
 
 impl Run {
     pub fn open(dir: &Path, number: u64) -> Result<Self> {
-        let (file, summary) = SealedFile::open::<Summary>(&path_of(dir, number), FORMAT_VERSION)?;
+        let (file, summary) = SealedFile::open::<RunSummary>(&path_of(dir, number), FORMAT_VERSION)?;
         if summary.number != number {
             return Err(file.damage(&format!("it is run {}", summary.number)));
         }
@@ -126,7 +126,7 @@ impl RunReader<'_> {
 
 pub struct RunWriter {
     writer: Writer,
-    summary: Summary,
+    summary: RunSummary,
     block: Vec<u8>,
 }
 
@@ -135,7 +135,7 @@ impl RunWriter {
     pub fn create(dir: &Path, number: u64, expected_rows: u64) -> Result<Self> {
         let writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?;
         let first_keys = Vec::with_capacity(expected_rows.div_ceil(BLOCK_ROWS) as usize);
-        let summary = Summary { number, rows: 0, first_keys, filter: Filter::new(expected_rows) };
+        let summary = RunSummary { number, rows: 0, first_keys, filter: Filter::new(expected_rows) };
         Ok(Self { writer, summary, block: Vec::with_capacity(BLOCK_BYTES) })
     }
 

@@ -3,7 +3,7 @@
 //! The engine is trusted with bytes, but not with saying what exists. After a restart it may bring back
 //! entries that were dropped, and it does not notice a lost file. So each write also stores, atomically:
 //!
-//! - an [`Outline`] of each group that it touches: its state, and which entries it has, with their terms;
+//! - an [`RegionSummary`] of each group that it touches: its state, and which entries it has, with their terms;
 //! - the roster of groups, if that changed;
 //! - a digest of all outlines, which holds only if every group is as it was at one and the same write;
 //! - a [`Stamp`] with the write's number.
@@ -32,7 +32,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use raft_engine::{Config, Error, MessageExt, ReadableSize, RecoveryMode};
-use tollgate_multiraft::disk::{Corrupt, Entry, Stored};
+use tollgate_multiraft::disk::{Corrupt, Entry, StoredGroup};
 use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
 
@@ -58,13 +58,13 @@ const STAMP: &[u8] = b"stamp";
 const OUTLINE: &[u8] = b"outline";
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Roster {
+struct RegionTable {
     regions: BTreeMap<GroupId, u64>,
     last_region: u64,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Outline {
+struct RegionSummary {
     state: Option<Vec<u8>>,
     indexes: Range<u64>,
     /// Roughly the size of those entries.
@@ -74,7 +74,7 @@ struct Outline {
     terms: Vec<(u64, u64)>,
 }
 
-impl Outline {
+impl RegionSummary {
     /// Notes the terms of entries that replace all from the first one's index on.
     fn note_terms(&mut self, entries: &[Entry]) {
         self.terms.retain(|&(first, _)| first < entries[0].index);
@@ -121,15 +121,15 @@ impl MessageExt for RaftEntry {
 }
 
 /// The reading side of the log.
-pub struct Log {
+pub struct LogReader {
     engine: Engine,
     /// As of the last finished write.
-    roster: RwLock<Roster>,
+    roster: RwLock<RegionTable>,
     synced: SyncedFile,
     pub torn: TornWrites,
 }
 
-impl Log {
+impl LogReader {
     pub fn open(data_dir: &Path, file_bytes: u64, is_new: bool) -> Result<(Self, LogWriter)> {
         let (dir, torn) = (&data_dir.join(LOG), TornWrites(data_dir.join(TORN)));
         let (synced, last_synced) = SyncedFile::open(&data_dir.join(SYNCED), is_new)?;
@@ -162,11 +162,13 @@ impl Log {
     }
 
     /// The groups that have a state, without their checkpoints.
-    pub fn stored(&self) -> std::result::Result<Vec<Stored>, Corrupt> {
+    pub fn stored(&self) -> std::result::Result<Vec<StoredGroup>, Corrupt> {
         let mut stored = Vec::new();
         for (&group, &region) in &self.roster.read().regions {
-            if let Some(Outline { state: Some(state), indexes, .. }) = load(&self.engine, region, OUTLINE)? {
-                stored.push(Stored { group, state, last_index: indexes.last(), checkpoint: None });
+            if let Some(RegionSummary { state: Some(state), indexes, .. }) =
+                load(&self.engine, region, OUTLINE)?
+            {
+                stored.push(StoredGroup { group, state, last_index: indexes.last(), checkpoint: None });
             }
         }
         Ok(stored)
@@ -193,7 +195,7 @@ impl Log {
             }
             entries => entries.at(self.engine.path().as_ref())?,
         };
-        let outline: Outline = load(&self.engine, region, OUTLINE)?.unwrap_or_default();
+        let outline: RegionSummary = load(&self.engine, region, OUTLINE)?.unwrap_or_default();
         if let Some(stale) = entries.iter().find(|entry| outline.contradicts(entry)) {
             let message = format!("group {group} has lost entry {}, and an older one is back", stale.index);
             return Err(Failure::corrupt(message)).at(self.engine.path().as_ref());

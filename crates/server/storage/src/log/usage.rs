@@ -11,9 +11,9 @@ struct Extent {
 
 /// An estimate, good enough to choose what to purge. Nothing is lost if it is wrong.
 #[derive(Default)]
-pub struct Usage(VecDeque<Extent>);
+pub struct LogUsage(VecDeque<Extent>);
 
-impl Usage {
+impl LogUsage {
     pub fn add(&mut self, indexes: Range<u64>, file: u64, bytes: u64) {
         match self.0.back_mut() {
             _ if indexes.is_empty() => {}

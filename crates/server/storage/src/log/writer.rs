@@ -10,15 +10,15 @@ use std::{
 
 use crossbeam_channel::{Receiver, bounded};
 use raft_engine::{Command, LogBatch, internals::LogQueue};
-use tollgate_multiraft::disk::{Done, Entry, LogWrite};
+use tollgate_multiraft::disk::{DiskDone, Entry, LogWrite};
 use tollgate_topology::GroupId;
 
 use super::{
-    DIGEST, HEAD, Log, OUTLINE, Outline, ROSTER, RaftEntry, Roster, STAMP, Stamp, digest_of, load,
-    purge::Purge, usage::Usage,
+    DIGEST, HEAD, LogReader, OUTLINE, ROSTER, RaftEntry, RegionSummary, RegionTable, STAMP, Stamp, digest_of,
+    load, purge::Purge, usage::LogUsage,
 };
 use crate::{
-    OnDone, Shared,
+    OnDone, SharedStorage,
     alarm::{Worker, catch_panic},
     failure::{At, Failure, Result},
     sealed::encode,
@@ -43,17 +43,17 @@ pub struct LogJob {
 
 #[derive(Default)]
 struct Region {
-    outline: Outline,
+    outline: RegionSummary,
     /// Its part of the log's digest, as last written.
     digest: u32,
-    usage: Usage,
+    usage: LogUsage,
 }
 
 #[derive(Default)]
 pub struct LogWriter {
     /// Of the last write.
     stamp: Stamp,
-    roster: Roster,
+    roster: RegionTable,
     regions: BTreeMap<u64, Region>,
     digest: u32,
     active_file: u64,
@@ -69,7 +69,7 @@ pub struct LogWriter {
 
 impl LogWriter {
     /// Checks that the engine has every synced write and all that the outlines name, and drops whatever else it has.
-    pub(super) fn recover(log: &Log, is_new: bool, last_synced: u64) -> Result<Self> {
+    pub(super) fn recover(log: &LogReader, is_new: bool, last_synced: u64) -> Result<Self> {
         let (engine, roster) = (&log.engine, log.roster.read().clone());
         let (first_file, active_file) = engine.file_span(LogQueue::Append);
         let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(Stamp::of_new_log);
@@ -84,7 +84,7 @@ impl LogWriter {
 
         for (&group, &number) in &roster.regions {
             let lost = |what| Failure::corrupt(format!("group {group} has lost {what}"));
-            let outline: Outline = load(engine, number, OUTLINE)?.ok_or_else(|| lost("its state"))?;
+            let outline: RegionSummary = load(engine, number, OUTLINE)?.ok_or_else(|| lost("its state"))?;
             let indexes = outline.indexes.clone();
             if indexes.is_empty() {
                 writer.batch.add_command(number, DROP_ALL_ENTRIES);
@@ -95,7 +95,7 @@ impl LogWriter {
             } else {
                 return Err(lost("entries"));
             }
-            let (digest, mut usage) = (digest_of(number, &encode(&outline)), Usage::default());
+            let (digest, mut usage) = (digest_of(number, &encode(&outline)), LogUsage::default());
             usage.add(indexes, first_file, outline.bytes);
             writer.digest ^= digest;
             writer.regions.insert(number, Region { outline, digest, usage });
@@ -122,7 +122,7 @@ impl LogWriter {
         Ok(writer)
     }
 
-    pub fn serve(mut self, shared: Arc<Shared>, jobs: Receiver<LogJob>) -> Result<()> {
+    pub fn serve(mut self, shared: Arc<SharedStorage>, jobs: Receiver<LogJob>) -> Result<()> {
         // Dropped in the reverse order: the senders first, which ends the thread.
         let _syncer;
         let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
@@ -160,7 +160,7 @@ impl LogWriter {
             let mut told = HashSet::new();
             for (on_done, sequence) in taken.iter().rev() {
                 if told.insert(Arc::as_ptr(on_done).addr()) {
-                    on_done(Done::Logged { sequence: *sequence });
+                    on_done(DiskDone::Logged { sequence: *sequence });
                 }
             }
 
@@ -237,7 +237,7 @@ impl LogWriter {
     }
 
     /// Writes and syncs what is staged, and returns its size.
-    fn commit(&mut self, log: &Log) -> Result<u64> {
+    fn commit(&mut self, log: &LogReader) -> Result<u64> {
         for number in mem::take(&mut self.touched) {
             let region = self.regions.get_mut(&number).expect("a touched region exists");
             region.outline.bytes = region.usage.bytes();
@@ -268,7 +268,7 @@ impl LogWriter {
         Ok(bytes as u64)
     }
 
-    fn start_purge(&self, shared: &Arc<Shared>) -> Worker {
+    fn start_purge(&self, shared: &Arc<SharedStorage>) -> Worker {
         let mut live = BTreeMap::new();
         for (file, bytes) in self.regions.values().flat_map(|region| region.usage.by_file()) {
             *live.entry(file).or_default() += bytes;

@@ -15,35 +15,36 @@ use std::{
 use crossbeam_channel::{Receiver, select, unbounded};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tollgate_multiraft::disk::{
-    Cursor, Disk, Done, Entry, Header, History, Job, LogWrite, Piece, Position, Record,
+    CheckpointHeader, Cursor, Disk, DiskDone, DiskJob, Entry, History, HistoryRecord, LogWrite, Piece,
+    Position,
 };
 use tollgate_payment::PaymentId;
-use tollgate_storage::{Failure, LaneDisk, Options, Storage};
+use tollgate_storage::{Failure, LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
 /// Small enough for a test to fill many files.
-pub const TINY: Options = Options { log_file_bytes: 8 << 10, history_buffer_rows: 150 };
+pub const TINY: StorageOptions = StorageOptions { log_file_bytes: 8 << 10, history_buffer_rows: 150 };
 
-pub struct Node {
+pub struct TestStorage {
     pub storage: Storage,
     pub disk: LaneDisk,
-    pub done: Receiver<Done>,
+    pub done: Receiver<DiskDone>,
     pub failures: Receiver<Failure>,
 }
 
-impl Node {
+impl TestStorage {
     pub fn open(dir: &Path) -> Result<Self, Failure> {
         Self::open_with(dir, TINY)
     }
 
-    pub fn open_with(dir: &Path, options: Options) -> Result<Self, Failure> {
+    pub fn open_with(dir: &Path, options: StorageOptions) -> Result<Self, Failure> {
         let ((on_failure, failures), (on_done, done)) = (unbounded(), unbounded());
         let storage = Storage::open(dir, options, move |failure| on_failure.send(failure).unwrap())?;
         let disk = storage.lane(0, 1, move |done| drop(on_done.send(done)));
         Ok(Self { storage, disk, done, failures })
     }
 
-    pub fn run(&self, job: Job) -> Result<Done, Failure> {
+    pub fn run(&self, job: DiskJob) -> Result<DiskDone, Failure> {
         self.disk.submit(job);
         select! {
             recv(self.done) -> done => Ok(done.unwrap()),
@@ -52,7 +53,7 @@ impl Node {
     }
 
     pub fn log(&self, writes: Vec<LogWrite>) -> Result<(), Failure> {
-        assert_eq!(self.run(Job::Log { sequence: 7, writes })?, Done::Logged { sequence: 7 });
+        assert_eq!(self.run(DiskJob::Log { sequence: 7, writes })?, DiskDone::Logged { sequence: 7 });
         Ok(())
     }
 
@@ -61,18 +62,23 @@ impl Node {
         self.log(vec![LogWrite::State(group, vec![1])]).unwrap();
     }
 
-    pub fn checkpoint(&self, group: GroupId, header: Header, pieces: &[Piece]) -> Result<(), Failure> {
-        self.disk.submit(Job::BeginCheckpoint(group, header));
+    pub fn checkpoint(
+        &self,
+        group: GroupId,
+        header: CheckpointHeader,
+        pieces: &[Piece],
+    ) -> Result<(), Failure> {
+        self.disk.submit(DiskJob::BeginCheckpoint(group, header));
         for (token, piece) in (0..).zip(pieces.iter().cloned()) {
             assert_eq!(
-                self.run(Job::WritePiece { group, piece, token })?,
-                Done::PieceWritten { group, token }
+                self.run(DiskJob::WritePiece { group, piece, token })?,
+                DiskDone::PieceWritten { group, token }
             );
         }
         let token = 99;
         assert_eq!(
-            self.run(Job::FinishCheckpoint { group, token })?,
-            Done::CheckpointFinished { group, token }
+            self.run(DiskJob::FinishCheckpoint { group, token })?,
+            DiskDone::CheckpointFinished { group, token }
         );
         Ok(())
     }
@@ -81,8 +87,8 @@ impl Node {
     pub fn snapshot(&self, group: GroupId, index: u64) -> Result<Vec<Piece>, Failure> {
         let (mut pieces, mut next) = (Vec::new(), Some(Cursor::State(0)));
         while let Some(cursor) = next {
-            let done = self.run(Job::ReadPiece { group, index, cursor, token: 0 })?;
-            let Done::PieceRead { read, .. } = done else { panic!("unexpected {done:?}") };
+            let done = self.run(DiskJob::ReadPiece { group, index, cursor, token: 0 })?;
+            let DiskDone::PieceRead { read, .. } = done else { panic!("unexpected {done:?}") };
             let Some((piece, after)) = read else { break };
             pieces.push(piece);
             next = after;
@@ -90,17 +96,17 @@ impl Node {
         Ok(pieces)
     }
 
-    pub fn insert(&self, rows: &[(PaymentId, Record)]) {
+    pub fn insert(&self, rows: &[(PaymentId, HistoryRecord)]) {
         rows.iter().for_each(|&(id, record)| self.disk.insert(id, record));
     }
 
-    pub fn count_held(&self, rows: &[(PaymentId, Record)]) -> usize {
+    pub fn count_held(&self, rows: &[(PaymentId, HistoryRecord)]) -> usize {
         let found = rows.iter().filter_map(|(id, record)| Some((self.disk.get(id)?, record)));
         found.inspect(|(found, record)| assert_eq!(found, *record)).count()
     }
 
     /// Whether the log holds just what the model does.
-    pub fn has_log(&self, model: &Model) -> bool {
+    pub fn has_log(&self, model: &ExpectedLog) -> bool {
         let stored = self.disk.stored().unwrap();
         let outlines =
             model.0.iter().map(|(group, (state, log))| (group, state, log.last().map(|e| e.index)));
@@ -113,9 +119,9 @@ impl Node {
 
 /// Each group's state and entries.
 #[derive(Clone, Default)]
-pub struct Model(pub BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>);
+pub struct ExpectedLog(pub BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>);
 
-impl Model {
+impl ExpectedLog {
     /// Makes a few random writes, and returns them. Some groups are far busier than others.
     pub fn step(&mut self, random: &mut SmallRng) -> Vec<LogWrite> {
         let mut writes = Vec::new();
@@ -164,8 +170,8 @@ pub fn entry(index: u64, fill: u8, bytes: usize) -> Entry {
     Entry { index, term: fill.into(), data: vec![fill; bytes].into(), ..Entry::default() }
 }
 
-pub fn header(index: u64, range: IdRange) -> Header {
-    Header {
+pub fn header(index: u64, range: IdRange) -> CheckpointHeader {
+    CheckpointHeader {
         position: Position { term: 1, index },
         range,
         membership: Membership::default(),
@@ -177,9 +183,9 @@ pub fn state(fill: u8, bytes: usize) -> Piece {
     Piece::State(vec![fill; bytes].into())
 }
 
-pub fn rows(seed: u64, count: u64) -> Vec<(PaymentId, Record)> {
+pub fn rows(seed: u64, count: u64) -> Vec<(PaymentId, HistoryRecord)> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let record = |serial| Record { serial: (1 << 48) - 1 - serial, outputs: serial as u16 };
+    let record = |serial| HistoryRecord { serial: (1 << 48) - 1 - serial, outputs: serial as u16 };
     (0..count).map(|serial| (PaymentId(random.random()), record(serial))).collect()
 }
 

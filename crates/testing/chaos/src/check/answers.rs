@@ -3,21 +3,21 @@
 use tollgate_payment::{RejectReason, Rejection, RetryReason};
 
 use super::{Facts, Judgement, Promise};
-use crate::record::{Asked, Coin, Exchange, Micros, Reply, Tag};
+use crate::record::{Micros, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
 type Ruling = Result<(), (Promise, &'static str)>;
 
-pub fn judge(facts: &Facts, part: usize, exchange: &Exchange, judgement: &mut Judgement) {
-    let case = Case { facts, part, exchange };
+pub fn judge(facts: &Facts, part: usize, exchange: &RecordedExchange, judgement: &mut Judgement) {
+    let case = ExchangeCheck { facts, part, exchange };
     let ruling = match &exchange.question {
-        Asked::Submit { payment, inputs, forged: false } => case.submission(payment, inputs),
-        Asked::Submit { payment, inputs, forged: true } => case.forgery(payment, inputs),
-        Asked::Status(payment) => {
+        RecordedRequest::Submit { payment, inputs, forged: false } => case.submission(payment, inputs),
+        RecordedRequest::Submit { payment, inputs, forged: true } => case.forgery(payment, inputs),
+        RecordedRequest::Status(payment) => {
             let probed = !exchange.reply.is_open() && case.knew(facts.acked(part, payment));
             judgement.acks_probed += u64::from(probed);
             case.status(payment)
         }
-        Asked::Coin(coin) => case.coin(coin),
+        RecordedRequest::Coin(coin) => case.coin(coin),
     };
     judgement.exchanges += 1;
     if let Err((promise, why)) = ruling {
@@ -25,16 +25,16 @@ pub fn judge(facts: &Facts, part: usize, exchange: &Exchange, judgement: &mut Ju
     }
 }
 
-struct Case<'a> {
+struct ExchangeCheck<'a> {
     facts: &'a Facts,
     part: usize,
-    exchange: &'a Exchange,
+    exchange: &'a RecordedExchange,
 }
 
-impl Case<'_> {
-    fn submission(&self, payment: &Tag, inputs: &[Coin]) -> Ruling {
+impl ExchangeCheck<'_> {
+    fn submission(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> Ruling {
         match self.exchange.reply {
-            Reply::Accepted => {
+            RecordedReply::Accepted => {
                 let is_false = self.facts.misstated.contains_key(payment);
                 forbid(is_false, Promise::AllOrNothing, "accepted with a wrong amount")?;
                 let since = self.facts.earliest(self.part, payment);
@@ -43,26 +43,26 @@ impl Case<'_> {
                 let orphan = inputs.iter().any(|coin| !self.was_sent(&coin.parent));
                 forbid(orphan, Promise::AllOrNothing, "accepted before its parent was sent")
             }
-            Reply::Rejected(rejection) => {
+            RecordedReply::Rejected(rejection) => {
                 forbid(self.facts.is_accepted(payment), Promise::FinalAnswersStay, "accepted and rejected")?;
                 self.rejection(payment, inputs, rejection)
             }
-            Reply::NotNow(RetryReason::ParentUnseen) => {
+            RecordedReply::NotNow(RetryReason::ParentUnseen) => {
                 let all_made = inputs.iter().all(|coin| self.knew(self.facts.acked(self.part, &coin.parent)));
                 forbid(all_made, self.forgetting(), "every parent had been acked")
             }
-            Reply::NotNow(_) | Reply::Lost => Ok(()),
-            Reply::NotFound | Reply::Unspent | Reply::Spent => Err(MISFIT),
+            RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
+            RecordedReply::NotFound | RecordedReply::Unspent | RecordedReply::Spent => Err(MISFIT),
         }
     }
 
-    fn forgery(&self, payment: &Tag, inputs: &[Coin]) -> Ruling {
+    fn forgery(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> Ruling {
         match self.exchange.reply {
-            Reply::Accepted => {
+            RecordedReply::Accepted => {
                 let genuine = self.was_sent(payment) && self.facts.is_accepted(payment);
                 forbid(!genuine, Promise::OnlySignedPayments, "a forgery was accepted")
             }
-            Reply::Rejected(rejection) if rejection.reason != RejectReason::BadSignature => {
+            RecordedReply::Rejected(rejection) if rejection.reason != RejectReason::BadSignature => {
                 self.rejection(payment, inputs, rejection)
             }
             _ => Ok(()),
@@ -71,7 +71,7 @@ impl Case<'_> {
 
     /// Clients here send nothing invalid but forgeries and wrong amounts, and record both. The one other good
     /// reason is another's spend.
-    fn rejection(&self, payment: &Tag, inputs: &[Coin], rejection: Rejection) -> Ruling {
+    fn rejection(&self, payment: &ShortId, inputs: &[ShortCoinId], rejection: Rejection) -> Ruling {
         let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
         let is_false = blamed.is_some_and(|coin| self.facts.misstated.get(payment) == Some(coin));
         if is_false && rejection.reason == RejectReason::WrongAmount {
@@ -83,46 +83,46 @@ impl Case<'_> {
         forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }
 
-    fn status(&self, payment: &Tag) -> Ruling {
+    fn status(&self, payment: &ShortId) -> Ruling {
         match self.exchange.reply {
-            Reply::Accepted => {
+            RecordedReply::Accepted => {
                 forbid(!self.was_sent(payment), Promise::OnlySignedPayments, "it was not sent")
             }
-            Reply::NotFound => {
+            RecordedReply::NotFound => {
                 let acked = self.knew(self.facts.acked(self.part, payment));
                 forbid(acked, self.forgetting(), "it had been acked")?;
                 self.had_majority(payment, self.exchange.asked)
             }
-            Reply::NotNow(_) | Reply::Lost => Ok(()),
-            Reply::Rejected(_) | Reply::Unspent | Reply::Spent => Err(MISFIT),
+            RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
+            RecordedReply::Rejected(_) | RecordedReply::Unspent | RecordedReply::Spent => Err(MISFIT),
         }
     }
 
-    fn coin(&self, coin: &Coin) -> Ruling {
+    fn coin(&self, coin: &ShortCoinId) -> Ruling {
         match self.exchange.reply {
-            Reply::Spent => {
+            RecordedReply::Spent => {
                 let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
                 forbid(!spent, Promise::AllOrNothing, "no accepted payment had spent it")
             }
-            Reply::Unspent => {
+            RecordedReply::Unspent => {
                 let made = self.facts.is_accepted(&coin.parent) && self.was_sent(&coin.parent);
                 forbid(!made, Promise::AllOrNothing, "its parent was not accepted")?;
                 let spent = self.knew(self.facts.known_spent(self.part, coin));
                 forbid(spent, self.forgetting(), "it was known to be spent")?;
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
-            Reply::NotFound => {
+            RecordedReply::NotFound => {
                 let made = self.knew(self.facts.acked(self.part, &coin.parent));
                 forbid(made, self.forgetting(), "its parent had been acked")?;
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
-            Reply::NotNow(_) | Reply::Lost => Ok(()),
-            Reply::Accepted | Reply::Rejected(_) => Err(MISFIT),
+            RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
+            RecordedReply::Accepted | RecordedReply::Rejected(_) => Err(MISFIT),
         }
     }
 
     /// The shard of `id` must have had a majority at some moment between `since` and the answer.
-    fn had_majority(&self, id: &Tag, since: Micros) -> Ruling {
+    fn had_majority(&self, id: &ShortId, since: Micros) -> Ruling {
         let guessed = self.facts.parts[self.part].outages.iter().any(|outage| {
             outage.is_certain
                 && outage.from < since
@@ -138,7 +138,7 @@ impl Case<'_> {
     }
 
     /// Whether the cluster can have seen the payment before it answered.
-    fn was_sent(&self, payment: &Tag) -> bool {
+    fn was_sent(&self, payment: &ShortId) -> bool {
         self.facts.earliest(self.part, payment) <= self.exchange.answered
     }
 

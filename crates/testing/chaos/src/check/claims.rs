@@ -13,39 +13,40 @@ use std::{fmt::Display, ops::Range};
 use hashbrown::HashMap;
 use tollgate_payment::RetryReason;
 
-use super::{Judgement, Promise, facts::Part};
-use crate::record::{Asked, Coin, Exchange, Micros, Outage, Reply, Tag};
+use super::{Judgement, Promise, facts::RecordFacts};
+use crate::record::{Micros, Outage, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
 const LONGEST_CLAIM_S: f64 = 10.0;
 /// If a refused client stays away for longer, the coin may have been free meanwhile.
 const LONGEST_ABSENCE: Micros = 1_500_000;
 
 pub struct Claims<'a> {
-    part: &'a Part,
+    part: &'a RecordFacts,
     /// Every submission that names a contested coin.
-    attempts: HashMap<Coin, Vec<Attempt>>,
-    refusals: Vec<(Attempt, Vec<Coin>)>,
+    attempts: HashMap<ShortCoinId, Vec<RecordedAttempt>>,
+    refusals: Vec<(RecordedAttempt, Vec<ShortCoinId>)>,
 }
 
 #[derive(Clone, Copy)]
-struct Attempt {
-    payment: Tag,
+struct RecordedAttempt {
+    payment: ShortId,
     asked: Micros,
     answered: Micros,
 }
 
 impl<'a> Claims<'a> {
-    pub fn new(part: &'a Part) -> Self {
+    pub fn new(part: &'a RecordFacts) -> Self {
         Self { part, attempts: HashMap::new(), refusals: Vec::new() }
     }
 
-    pub fn watch(&mut self, exchange: &Exchange) {
-        let Asked::Submit { payment, inputs, forged: false } = &exchange.question else { return };
-        let attempt = Attempt { payment: *payment, asked: exchange.asked, answered: exchange.answered };
+    pub fn watch(&mut self, exchange: &RecordedExchange) {
+        let RecordedRequest::Submit { payment, inputs, forged: false } = &exchange.question else { return };
+        let attempt =
+            RecordedAttempt { payment: *payment, asked: exchange.asked, answered: exchange.answered };
         for coin in inputs.iter().filter(|coin| self.part.contested.contains(*coin)) {
             self.attempts.entry(*coin).or_default().push(attempt);
         }
-        if exchange.reply == Reply::NotNow(RetryReason::InputHeld) {
+        if exchange.reply == RecordedReply::NotNow(RetryReason::InputHeld) {
             self.refusals.push((attempt, inputs.clone()));
         }
     }
@@ -54,7 +55,7 @@ impl<'a> Claims<'a> {
         self.attempts.values_mut().for_each(|attempts| attempts.sort_by_key(|attempt| attempt.asked));
         self.refusals.sort_by_key(|(refused, _)| refused.asked);
         // For each payment, when its latest unbroken run of refusals began and ended.
-        let mut waits: HashMap<Tag, Range<Micros>> = HashMap::new();
+        let mut waits: HashMap<ShortId, Range<Micros>> = HashMap::new();
         for (refused, inputs) in &self.refusals {
             let wait = waits.entry(refused.payment).or_insert(refused.asked..refused.answered);
             if refused.asked > wait.end + LONGEST_ABSENCE {
@@ -82,7 +83,11 @@ impl<'a> Claims<'a> {
     }
 
     /// The submissions of other payments for the coin that left before `refused` was answered, latest first.
-    fn rivals(&self, coin: &Coin, refused: &Attempt) -> impl Iterator<Item = &Attempt> {
+    fn rivals(
+        &self,
+        coin: &ShortCoinId,
+        refused: &RecordedAttempt,
+    ) -> impl Iterator<Item = &RecordedAttempt> {
         let attempts = &self.attempts[coin];
         let before = &attempts[..attempts.partition_point(|attempt| attempt.asked <= refused.answered)];
         before.iter().rev().filter(|attempt| attempt.payment != refused.payment)
@@ -90,7 +95,7 @@ impl<'a> Claims<'a> {
 
     /// When a client was last waiting on a rival of `refused` for the coin; with none, when the coin was
     /// first named.
-    fn last_rival(&self, coin: &Coin, refused: &Attempt) -> Micros {
+    fn last_rival(&self, coin: &ShortCoinId, refused: &RecordedAttempt) -> Micros {
         let mut last = self.attempts[coin][0].asked;
         for rival in self.rivals(coin, refused) {
             last = last.max(rival.answered);

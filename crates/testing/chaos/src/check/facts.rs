@@ -4,25 +4,27 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_payment::{RejectReason, RetryReason};
 
 use super::{Judgement, Promise};
-use crate::record::{Asked, Coin, Entry, Exchange, Micros, Outage, Reply, Tag};
+use crate::record::{
+    Micros, Outage, RecordEntry, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId,
+};
 
 pub const NEVER: Micros = Micros::MAX;
 
 pub struct Facts {
-    pub parts: Vec<Part>,
+    pub parts: Vec<RecordFacts>,
     /// The accepted payment that spent each coin.
-    spenders: HashMap<Coin, Tag>,
+    spenders: HashMap<ShortCoinId, ShortId>,
     /// The input that each of these payments lies about.
-    pub misstated: HashMap<Tag, Coin>,
+    pub misstated: HashMap<ShortId, ShortCoinId>,
 }
 
 /// What one record establishes, on its own clock.
-pub struct Part {
-    payments: HashMap<Tag, Story>,
+pub struct RecordFacts {
+    payments: HashMap<ShortId, PaymentHistory>,
     /// When an answer first called the coin spent.
-    called_spent: HashMap<Coin, Micros>,
+    called_spent: HashMap<ShortCoinId, Micros>,
     /// The inputs of payments that were refused because an input was held.
-    pub contested: HashSet<Coin>,
+    pub contested: HashSet<ShortCoinId>,
     pub outages: Vec<Outage>,
     pub faults_known: bool,
     /// When each answer came that blamed a missing majority, to a tenth of a second.
@@ -33,7 +35,7 @@ pub struct Part {
 
 /// What became of one payment. A time is [`NEVER`] if the thing did not happen, and zero for a starting mint.
 #[derive(Clone, Copy)]
-struct Story {
+struct PaymentHistory {
     /// When its true bytes first left.
     sent: Micros,
     /// When an answer first called it accepted.
@@ -45,7 +47,7 @@ struct Story {
 
 impl Facts {
     pub fn new(parts: usize) -> Self {
-        let part = |_| Part {
+        let part = |_| RecordFacts {
             payments: HashMap::new(),
             called_spent: HashMap::new(),
             contested: HashSet::new(),
@@ -58,26 +60,30 @@ impl Facts {
         Self { parts: (0..parts).map(part).collect(), spenders: HashMap::new(), misstated: HashMap::new() }
     }
 
-    pub fn learn(&mut self, part: usize, entry: &Entry) {
+    pub fn learn(&mut self, part: usize, entry: &RecordEntry) {
         let part = &mut self.parts[part];
         match entry {
-            Entry::Exchange(exchange) => part.learn(exchange),
-            Entry::Minted(mint) => {
+            RecordEntry::Exchange(exchange) => part.learn(exchange),
+            RecordEntry::Minted(mint) => {
                 let story = part.story(*mint);
                 (story.sent, story.acked) = (0, 0);
             }
-            Entry::FaultsUnknown => part.faults_known = false,
-            Entry::Outage(outage) => part.outages.push(outage.clone()),
-            Entry::Closing(at) => part.closing = *at,
-            Entry::End => part.ended = true,
-            Entry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
-            Entry::Claim { .. } | Entry::Failure(..) => {}
+            RecordEntry::FaultsUnknown => part.faults_known = false,
+            RecordEntry::Outage(outage) => part.outages.push(outage.clone()),
+            RecordEntry::Closing(at) => part.closing = *at,
+            RecordEntry::End => part.ended = true,
+            RecordEntry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
+            RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
         }
     }
 
     /// Needs every record to have been through [`Facts::learn`].
-    pub fn learn_spends(&mut self, part: usize, entry: &Entry, judgement: &mut Judgement) {
-        let Entry::Exchange(Exchange { question: Asked::Submit { payment, inputs, .. }, .. }) = entry else {
+    pub fn learn_spends(&mut self, part: usize, entry: &RecordEntry, judgement: &mut Judgement) {
+        let RecordEntry::Exchange(RecordedExchange {
+            question: RecordedRequest::Submit { payment, inputs, .. },
+            ..
+        }) = entry
+        else {
             return;
         };
         if self.acked(part, payment) == NEVER && !self.is_accepted(payment) {
@@ -113,28 +119,28 @@ impl Facts {
     }
 
     /// Whether any answer ever said so.
-    pub fn is_accepted(&self, payment: &Tag) -> bool {
+    pub fn is_accepted(&self, payment: &ShortId) -> bool {
         (0..self.parts.len()).any(|part| self.acked(part, payment) != NEVER)
     }
 
     /// When `part` first heard that it was accepted.
-    pub fn acked(&self, part: usize, payment: &Tag) -> Micros {
+    pub fn acked(&self, part: usize, payment: &ShortId) -> Micros {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
     }
 
     /// When `part` first knew that the coin was spent.
-    pub fn known_spent(&self, part: usize, coin: &Coin) -> Micros {
+    pub fn known_spent(&self, part: usize, coin: &ShortCoinId) -> Micros {
         let acked = self.spender(coin).map_or(NEVER, |spender| self.acked(part, &spender));
         acked.min(self.parts[part].called_spent.get(coin).copied().unwrap_or(NEVER))
     }
 
-    pub fn spender(&self, coin: &Coin) -> Option<Tag> {
+    pub fn spender(&self, coin: &ShortCoinId) -> Option<ShortId> {
         self.spenders.get(coin).copied()
     }
 
     /// The earliest time on the clock of `part` at which the cluster can have seen the payment.
-    pub fn earliest(&self, part: usize, payment: &Tag) -> Micros {
-        let elsewhere = |(index, other): (usize, &Part)| index != part && other.sent(payment) != NEVER;
+    pub fn earliest(&self, part: usize, payment: &ShortId) -> Micros {
+        let elsewhere = |(index, other): (usize, &RecordFacts)| index != part && other.sent(payment) != NEVER;
         if self.parts.iter().enumerate().any(elsewhere) {
             return 0;
         }
@@ -142,51 +148,51 @@ impl Facts {
     }
 }
 
-impl Part {
-    fn learn(&mut self, exchange: &Exchange) {
-        let Exchange { asked, answered, reply, .. } = *exchange;
-        if reply == Reply::NotNow(RetryReason::NoMajority) {
+impl RecordFacts {
+    fn learn(&mut self, exchange: &RecordedExchange) {
+        let RecordedExchange { asked, answered, reply, .. } = *exchange;
+        if reply == RecordedReply::NotNow(RetryReason::NoMajority) {
             self.no_majority.insert(answered.next_multiple_of(100_000));
         }
         match &exchange.question {
-            Asked::Submit { payment, inputs, forged: false } => {
+            RecordedRequest::Submit { payment, inputs, forged: false } => {
                 let story = self.story(*payment);
                 lower(&mut story.sent, asked);
                 match reply {
-                    Reply::Accepted => lower(&mut story.acked, answered),
-                    Reply::Rejected(rejection) => {
+                    RecordedReply::Accepted => lower(&mut story.acked, answered),
+                    RecordedReply::Rejected(rejection) => {
                         lower(&mut story.rejected, answered);
                         let input = rejection.input.and_then(|position| inputs.get(usize::from(position)));
                         if let (RejectReason::InputSpent, Some(coin)) = (rejection.reason, input) {
                             self.call_spent(*coin, answered);
                         }
                     }
-                    Reply::NotNow(RetryReason::InputHeld) => self.contested.extend(inputs),
+                    RecordedReply::NotNow(RetryReason::InputHeld) => self.contested.extend(inputs),
                     _ => {}
                 }
             }
-            Asked::Status(payment) if reply == Reply::Accepted => {
+            RecordedRequest::Status(payment) if reply == RecordedReply::Accepted => {
                 lower(&mut self.story(*payment).acked, answered);
             }
-            Asked::Status(payment) if reply == Reply::NotFound => {
+            RecordedRequest::Status(payment) if reply == RecordedReply::NotFound => {
                 let story = self.story(*payment);
                 story.last_not_found = story.last_not_found.max(asked);
             }
-            Asked::Coin(coin) if reply == Reply::Spent => self.call_spent(*coin, answered),
+            RecordedRequest::Coin(coin) if reply == RecordedReply::Spent => self.call_spent(*coin, answered),
             _ => {}
         }
     }
 
-    fn story(&mut self, payment: Tag) -> &mut Story {
-        let blank = Story { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0 };
+    fn story(&mut self, payment: ShortId) -> &mut PaymentHistory {
+        let blank = PaymentHistory { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0 };
         self.payments.entry(payment).or_insert(blank)
     }
 
-    fn sent(&self, payment: &Tag) -> Micros {
+    fn sent(&self, payment: &ShortId) -> Micros {
         self.payments.get(payment).map_or(NEVER, |story| story.sent)
     }
 
-    fn call_spent(&mut self, coin: Coin, at: Micros) {
+    fn call_spent(&mut self, coin: ShortCoinId, at: Micros) {
         lower(self.called_spent.entry(coin).or_insert(NEVER), at);
     }
 }

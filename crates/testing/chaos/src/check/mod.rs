@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use self::{claims::Claims, facts::Facts};
-use crate::record::{self, Entry};
+use crate::record::{self, RecordEntry};
 
 /// How many violations of each promise are described. All are counted.
 const EXAMPLES: u64 = 5;
@@ -122,14 +122,14 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
     for (part, path) in records.iter().enumerate() {
         let mut claims = Claims::new(&facts.parts[part]);
         record::read(path, |entry| match entry {
-            Entry::Exchange(exchange) => {
+            RecordEntry::Exchange(exchange) => {
                 answers::judge(&facts, part, exchange, &mut judgement);
                 claims.watch(exchange);
             }
-            Entry::Claim { from, until, needs } => {
+            RecordEntry::Claim { from, until, needs } => {
                 claims.judge_watched(*from..*until, *needs, &mut judgement)
             }
-            Entry::Failure(promise, description) => judgement.violation(*promise, description),
+            RecordEntry::Failure(promise, description) => judgement.violation(*promise, description),
             _ => {}
         })?;
         claims.judge_refusals(&mut judgement);

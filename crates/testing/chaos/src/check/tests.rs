@@ -5,74 +5,86 @@ use tollgate_topology::IdRange;
 
 use super::Promise::{self, *};
 use super::{Judgement, judge};
-use crate::record::Reply::{self, *};
-use crate::record::{Asked, Coin, Entry, Exchange, Micros, Outage, Recorder, Tag};
+use crate::record::RecordedReply::{self, *};
+use crate::record::{
+    Micros, Outage, RecordEntry, RecordedExchange, RecordedRequest, Recorder, ShortCoinId, ShortId,
+};
 
 const SECOND: Micros = 1_000_000;
 const MINT: u8 = 0;
-const SPENT: Reply = Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
-const FORGED: Reply = Rejected(Rejection { reason: RejectReason::BadSignature, input: Some(0) });
-const HELD: Reply = NotNow(RetryReason::InputHeld);
+const SPENT: RecordedReply = Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
+const FORGED: RecordedReply = Rejected(Rejection { reason: RejectReason::BadSignature, input: Some(0) });
+const HELD: RecordedReply = NotNow(RetryReason::InputHeld);
 
-fn tag(name: u8) -> Tag {
-    Tag([name; 10])
+fn tag(name: u8) -> ShortId {
+    ShortId([name; 10])
 }
 
-fn coin(parent: u8, index: u16) -> Coin {
-    Coin { parent: tag(parent), index }
+fn coin(parent: u8, index: u16) -> ShortCoinId {
+    ShortCoinId { parent: tag(parent), index }
 }
 
 /// Asked at second `at`, and answered half a second later.
-fn exchange(at: u64, question: Asked, reply: Reply) -> Entry {
+fn exchange(at: u64, question: RecordedRequest, reply: RecordedReply) -> RecordEntry {
     let asked = at * SECOND;
-    Entry::Exchange(Exchange { asked, answered: asked + SECOND / 2, endpoint: 0, question, reply })
+    RecordEntry::Exchange(RecordedExchange {
+        asked,
+        answered: asked + SECOND / 2,
+        endpoint: 0,
+        question,
+        reply,
+    })
 }
 
-fn pay(at: u64, name: u8, inputs: &[Coin], reply: Reply) -> Entry {
-    exchange(at, Asked::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: false }, reply)
+fn pay(at: u64, name: u8, inputs: &[ShortCoinId], reply: RecordedReply) -> RecordEntry {
+    exchange(
+        at,
+        RecordedRequest::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: false },
+        reply,
+    )
 }
 
-fn forge(at: u64, name: u8, inputs: &[Coin], reply: Reply) -> Entry {
-    exchange(at, Asked::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: true }, reply)
+fn forge(at: u64, name: u8, inputs: &[ShortCoinId], reply: RecordedReply) -> RecordEntry {
+    exchange(at, RecordedRequest::Submit { payment: tag(name), inputs: inputs.to_vec(), forged: true }, reply)
 }
 
-fn status(at: u64, name: u8, reply: Reply) -> Entry {
-    exchange(at, Asked::Status(tag(name)), reply)
+fn status(at: u64, name: u8, reply: RecordedReply) -> RecordEntry {
+    exchange(at, RecordedRequest::Status(tag(name)), reply)
 }
 
-fn look(at: u64, coin: Coin, reply: Reply) -> Entry {
-    exchange(at, Asked::Coin(coin), reply)
+fn look(at: u64, coin: ShortCoinId, reply: RecordedReply) -> RecordEntry {
+    exchange(at, RecordedRequest::Coin(coin), reply)
 }
 
 /// Of the shard that has these payments.
-fn outage(from: u64, until: u64, names: &[u8], is_certain: bool) -> Entry {
+fn outage(from: u64, until: u64, names: &[u8], is_certain: bool) -> RecordEntry {
     let range = |&name| IdRange { first: tag(name).prefix(), last: tag(name).prefix() };
     let ranges = names.iter().map(range).collect();
-    Entry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges, is_certain })
+    RecordEntry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges, is_certain })
 }
 
 /// The closing questions begin at second 100.
-fn judge_parts(parts: &[&[Entry]]) -> Judgement {
+fn judge_parts(parts: &[&[RecordEntry]]) -> Judgement {
     let folder = tempfile::tempdir().unwrap();
     let paths: Vec<_> = (0..parts.len()).map(|part| folder.path().join(part.to_string())).collect();
     for (entries, path) in parts.iter().zip(&paths) {
         let recorder = Recorder::create(path).unwrap();
-        recorder.write(&Entry::Minted(tag(MINT)));
+        recorder.write(&RecordEntry::Minted(tag(MINT)));
         entries.iter().for_each(|entry| recorder.write(entry));
-        recorder.write(&Entry::Closing(100 * SECOND));
+        recorder.write(&RecordEntry::Closing(100 * SECOND));
         recorder.finish().unwrap();
     }
     judge(&paths).unwrap()
 }
 
 #[track_caller]
-fn assert_breaks(entries: &[Entry], promises: &[Promise]) {
+fn assert_breaks(entries: &[RecordEntry], promises: &[Promise]) {
     let judgement = judge_parts(&[entries]);
     assert_eq!(judgement.broken.keys().copied().collect::<Vec<_>>(), promises, "{judgement}");
 }
 
-const A: Coin = Coin { parent: Tag([MINT; 10]), index: 0 };
-const B: Coin = Coin { parent: Tag([MINT; 10]), index: 1 };
+const A: ShortCoinId = ShortCoinId { parent: ShortId([MINT; 10]), index: 0 };
+const B: ShortCoinId = ShortCoinId { parent: ShortId([MINT; 10]), index: 1 };
 
 #[test]
 fn an_honest_history_passes() {
@@ -171,7 +183,7 @@ fn an_answer_without_a_majority() {
 #[test]
 fn a_wrong_amount_is_a_cause_only_where_one_was_sent() {
     let wrong = |input| Rejected(Rejection { reason: RejectReason::WrongAmount, input: Some(input) });
-    let lie = || Entry::Misstated(tag(1), B);
+    let lie = || RecordEntry::Misstated(tag(1), B);
     assert_breaks(&[lie(), pay(0, 1, &[A, B], wrong(1))], &[]);
     assert_breaks(&[lie(), pay(0, 1, &[A, B], wrong(0))], &[RejectionsHaveCauses]);
     assert_breaks(&[lie(), pay(0, 2, &[A, B], wrong(1))], &[RejectionsHaveCauses]);
@@ -200,7 +212,7 @@ fn a_claim_that_outlives_its_time() {
     };
     assert_breaks(&refused_at(11), &[]);
     assert_breaks(&refused_at(12), &[ClaimsEnd]);
-    let watched = |needs| Entry::Claim { from: 0, until: 29 * SECOND, needs };
+    let watched = |needs| RecordEntry::Claim { from: 0, until: 29 * SECOND, needs };
     assert_breaks(&[watched(None)], &[ClaimsEnd]);
     assert_breaks(&[watched(None), outage(2, 20, &[], false)], &[ClaimsEnd]);
 
@@ -214,7 +226,7 @@ fn a_claim_that_outlives_its_time() {
 
     let excuse = status(5, 1, NotNow(RetryReason::NoMajority));
     assert_breaks(&[refused_at(12), vec![excuse.clone()]].concat(), &[ClaimsEnd]);
-    assert_breaks(&[refused_at(12), vec![excuse, Entry::FaultsUnknown]].concat(), &[]);
+    assert_breaks(&[refused_at(12), vec![excuse, RecordEntry::FaultsUnknown]].concat(), &[]);
 }
 
 #[test]

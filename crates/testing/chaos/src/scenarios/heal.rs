@@ -3,23 +3,25 @@
 use anyhow::Result;
 
 use super::Scenario;
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 pub const SCENARIO: Scenario =
-    Scenario::new("heal", "Destroy nodes, and let the cluster repair itself", |stage| Box::pin(play(stage)));
+    Scenario::new("heal", "Destroy nodes, and let the cluster repair itself", |harness| {
+        Box::pin(play(harness))
+    });
 
 /// In place of a minute, which would only make the run longer.
 const GRACE_S: u32 = 5;
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    stage.operator.configure(|settings| settings.grace_s = GRACE_S).await?;
-    let first = stage.any_node();
-    let second = stage.any_of(&stage.all_but(&stage.zone_of(first)));
+async fn play(harness: &mut Harness) -> Result<()> {
+    harness.operator.configure(|settings| settings.grace_s = GRACE_S).await?;
+    let first = harness.any_node();
+    let second = harness.any_of(&harness.all_but(&harness.zone_of(first)));
     for node in [first, second] {
-        stage.destroy(&[node])?;
-        let seconds = stage.recover().await?;
-        stage.report.worst("repair_s", seconds - f64::from(GRACE_S));
-        stage.wait(2.0).await;
+        harness.destroy(&[node])?;
+        let seconds = harness.recover().await?;
+        harness.report.worst("repair_s", seconds - f64::from(GRACE_S));
+        harness.wait(2.0).await;
     }
     Ok(())
 }

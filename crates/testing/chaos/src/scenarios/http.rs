@@ -4,82 +4,86 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_payment::{PaymentId, Question};
+use tollgate_payment::{ClientRequest, PaymentId};
 use tollgate_topology::IdRange;
 
-use super::{Scenario, mixed::Fault};
-use crate::record::Reply;
-use crate::stage::Stage;
-use crate::witness::{Http, Witness, submit};
+use super::{Scenario, mixed::MixedFault};
+use crate::harness::Harness;
+use crate::record::RecordedReply;
+use crate::recording_client::{Http, RecordingClient, submit};
 
 pub const SCENARIO: Scenario =
-    Scenario::new("http", "Use the HTTP API while nodes are killed, paused and cut off", |stage| {
-        Box::pin(play(stage))
+    Scenario::new("http", "Use the HTTP API while nodes are killed, paused and cut off", |harness| {
+        Box::pin(play(harness))
     });
 
 const UNKNOWN: PaymentId = PaymentId([0x55; 32]);
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    stage.witness.use_http(Some(Http::new(&stage.traffic.endpoints)?));
+async fn play(harness: &mut Harness) -> Result<()> {
+    harness.recording_client.use_http(Some(Http::new(&harness.traffic.endpoints)?));
     loop {
-        for fault in [Fault::Kill, Fault::Pause] {
-            let node = stage.any_node();
-            fault.strike(stage, node)?;
-            stage.wait(3.0).await;
-            stage.recover().await?;
+        for fault in [MixedFault::Kill, MixedFault::Pause] {
+            let node = harness.any_node();
+            fault.strike(harness, node)?;
+            harness.wait(3.0).await;
+            harness.recover().await?;
         }
-        cut_off_one(stage).await?;
-        part_the_zones(stage).await?;
-        if !stage.goes_on() {
+        cut_off_one(harness).await?;
+        part_the_zones(harness).await?;
+        if !harness.goes_on() {
             break;
         }
     }
     // The closing questions are too many to have a connection each.
-    stage.witness.use_http(None);
+    harness.recording_client.use_http(None);
     Ok(())
 }
 
 /// A payment is acked behind a node's back. It says that it cannot tell, and once it is back it tells all.
-async fn cut_off_one(stage: &mut Stage) -> Result<()> {
-    let (node, witness) = (stage.any_node(), stage.witness.clone());
-    let coins = witness.mint(Witness::SCATTERED_INPUTS, 1).await?;
-    let (payment, rival) = (witness.scatter(&coins), witness.take(coins.clone()));
-    stage.isolate(&[node]);
-    let reply = witness.insist(submit(&payment)).await;
-    ensure!(reply == Reply::Accepted, "a payment was answered {reply:?}");
+async fn cut_off_one(harness: &mut Harness) -> Result<()> {
+    let (node, recording_client) = (harness.any_node(), harness.recording_client.clone());
+    let coins = recording_client.mint(RecordingClient::SCATTERED_INPUTS, 1).await?;
+    let (payment, rival) = (recording_client.scatter(&coins), recording_client.take(coins.clone()));
+    harness.isolate(&[node]);
+    let reply = recording_client.insist(submit(&payment)).await;
+    ensure!(reply == RecordedReply::Accepted, "a payment was answered {reply:?}");
 
     let questions = [
-        Question::Status(payment.id()),
-        Question::Status(UNKNOWN),
-        Question::Coin(coins[0].coin),
-        Question::Coin(payment.id().coin(0)),
-        Question::Coin(UNKNOWN.coin(0)),
+        ClientRequest::Status(payment.id()),
+        ClientRequest::Status(UNKNOWN),
+        ClientRequest::Coin(coins[0].coin),
+        ClientRequest::Coin(payment.id().coin(0)),
+        ClientRequest::Coin(UNKNOWN.coin(0)),
         submit(&payment),
         submit(&rival),
     ];
-    let replies = ask_all(&witness, node, &questions).await;
-    let is_unavailable = |reply: &Reply| matches!(reply, Reply::NotNow(_));
+    let replies = ask_all(&recording_client, node, &questions).await;
+    let is_unavailable = |reply: &RecordedReply| matches!(reply, RecordedReply::NotNow(_));
     ensure!(replies.iter().all(is_unavailable), "a node that was cut off answered {replies:?}");
 
-    stage.recover().await?;
-    for node in stage.running() {
-        let has_no_answer = async |_: &Stage| {
-            let replies = ask_all(&witness, node, &questions).await;
+    harness.recover().await?;
+    for node in harness.running() {
+        let has_no_answer = async |_: &Harness| {
+            let replies = ask_all(&recording_client, node, &questions).await;
             replies.iter().any(|reply| reply.is_open()).then(|| format!("a node answers {replies:?}"))
         };
-        stage.wait_until(has_no_answer).await?;
+        harness.wait_until(has_no_answer).await?;
     }
     Ok(())
 }
 
-async fn part_the_zones(stage: &mut Stage) -> Result<()> {
-    [0, 1].into_iter().for_each(|node| stage.isolate(&stage.zone_of(node)));
-    let cut = stage.now();
-    stage.wait(3.0).await;
-    stage.outage_since(cut, &[IdRange::ALL]);
-    stage.recover().await.map(drop)
+async fn part_the_zones(harness: &mut Harness) -> Result<()> {
+    [0, 1].into_iter().for_each(|node| harness.isolate(&harness.zone_of(node)));
+    let cut = harness.now();
+    harness.wait(3.0).await;
+    harness.outage_since(cut, &[IdRange::ALL]);
+    harness.recover().await.map(drop)
 }
 
-async fn ask_all(witness: &Witness, node: usize, questions: &[Question<Bytes>]) -> Vec<Reply> {
-    join_all(questions.iter().map(|question| witness.ask(node, question.clone()))).await
+async fn ask_all(
+    recording_client: &RecordingClient,
+    node: usize,
+    questions: &[ClientRequest<Bytes>],
+) -> Vec<RecordedReply> {
+    join_all(questions.iter().map(|question| recording_client.ask(node, question.clone()))).await
 }

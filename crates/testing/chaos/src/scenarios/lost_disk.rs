@@ -11,101 +11,105 @@ use tollgate_topology::IdRange;
 
 use super::Scenario;
 use crate::faults::disk;
-use crate::record::Reply;
-use crate::stage::Stage;
-use crate::witness::{at_once, submit};
+use crate::harness::Harness;
+use crate::record::RecordedReply;
+use crate::recording_client::{at_once, submit};
 
 pub const OLD: Scenario = Scenario {
     nodes: 3,
-    ..Scenario::new("old-disk", "Roll a disk back, also while the only other copy is cut off", |stage| {
-        Box::pin(play(stage, Disk::Old))
+    ..Scenario::new("old-disk", "Roll a disk back, also while the only other copy is cut off", |harness| {
+        Box::pin(play(harness, DiskLoss::Old))
     })
 };
 
 pub const EMPTY: Scenario = Scenario {
     nodes: 3,
-    ..Scenario::new("empty-disk", "Wipe a disk, also while the only other copy is cut off", |stage| {
-        Box::pin(play(stage, Disk::Empty))
+    ..Scenario::new("empty-disk", "Wipe a disk, also while the only other copy is cut off", |harness| {
+        Box::pin(play(harness, DiskLoss::Empty))
     })
 };
 
 #[derive(Clone, Copy, Debug)]
-enum Disk {
+enum DiskLoss {
     Old,
     Empty,
 }
 
-async fn play(stage: &mut Stage, disk: Disk) -> Result<()> {
+async fn play(harness: &mut Harness, disk: DiskLoss) -> Result<()> {
     loop {
-        easy_case(stage, disk).await?;
-        hard_case(stage, disk).await?;
-        if !stage.goes_on() {
+        easy_case(harness, disk).await?;
+        hard_case(harness, disk).await?;
+        if !harness.goes_on() {
             return Ok(());
         }
     }
 }
 
-async fn easy_case(stage: &mut Stage, disk: Disk) -> Result<()> {
-    let forgetful = stage.any_node();
-    let backup = back_up(stage, forgetful, disk).await?;
-    stage.wait(3.0).await;
-    stage.kill(&[forgetful]);
-    restore(stage, forgetful, backup.path(), disk)?;
-    let seconds = stage.recover().await?;
-    stage.report.worst("recovery_s", seconds);
-    stage.wait(2.0).await;
+async fn easy_case(harness: &mut Harness, disk: DiskLoss) -> Result<()> {
+    let forgetful = harness.any_node();
+    let backup = back_up(harness, forgetful, disk).await?;
+    harness.wait(3.0).await;
+    harness.kill(&[forgetful]);
+    restore(harness, forgetful, backup.path(), disk)?;
+    let seconds = harness.recover().await?;
+    harness.report.worst("recovery_s", seconds);
+    harness.wait(2.0).await;
     Ok(())
 }
 
-async fn hard_case(stage: &mut Stage, disk: Disk) -> Result<()> {
-    let (witness, mut nodes) = (stage.witness.clone(), [0, 1, 2]);
-    nodes.shuffle(&mut stage.random);
+async fn hard_case(harness: &mut Harness, disk: DiskLoss) -> Result<()> {
+    let (recording_client, mut nodes) = (harness.recording_client.clone(), [0, 1, 2]);
+    nodes.shuffle(&mut harness.random);
     let [holder, forgetful, ignorant] = nodes;
-    let backup = back_up(stage, forgetful, disk).await?;
-    stage.isolate(&[ignorant]);
+    let backup = back_up(harness, forgetful, disk).await?;
+    harness.isolate(&[ignorant]);
     // What is sent at first waits in the sockets, and would reach the ignorant node when the cut heals.
-    stage.wait(3.0).await;
-    let coins = witness.mint(200, 1).await?;
-    let payments: Vec<_> = coins.iter().map(|coin| witness.take([*coin])).collect();
-    let replies = at_once(&payments, |payment| witness.insist(submit(payment))).await;
-    ensure!(replies.iter().all(|reply| *reply == Reply::Accepted), "two of three nodes did not serve");
+    harness.wait(3.0).await;
+    let coins = recording_client.mint(200, 1).await?;
+    let payments: Vec<_> = coins.iter().map(|coin| recording_client.take([*coin])).collect();
+    let replies = at_once(&payments, |payment| recording_client.insist(submit(payment))).await;
+    ensure!(
+        replies.iter().all(|reply| *reply == RecordedReply::Accepted),
+        "two of three nodes did not serve"
+    );
 
-    stage.kill(&[forgetful]);
-    stage.isolate(&[holder]);
-    let lost = stage.now();
-    restore(stage, forgetful, backup.path(), disk)?;
-    stage.reconnect(&[forgetful, ignorant]);
-    stage.bring_back(&[forgetful])?;
-    while stage.seconds_since(lost) < 10.0 {
+    harness.kill(&[forgetful]);
+    harness.isolate(&[holder]);
+    let lost = harness.now();
+    restore(harness, forgetful, backup.path(), disk)?;
+    harness.reconnect(&[forgetful, ignorant]);
+    harness.bring_back(&[forgetful])?;
+    while harness.seconds_since(lost) < 10.0 {
         for endpoint in [forgetful, ignorant] {
-            at_once(&coins, |coin| witness.ask(endpoint, submit(&witness.take([*coin])))).await;
+            at_once(&coins, |coin| recording_client.ask(endpoint, submit(&recording_client.take([*coin]))))
+                .await;
         }
-        stage.wait(0.5).await;
+        harness.wait(0.5).await;
     }
-    stage.outage_since(lost, &[IdRange::ALL]);
-    stage.end_faults()?;
-    stage.wait_until_ready(&[holder, ignorant]).await?;
-    stage.possible_outage(lost..stage.now(), &[IdRange::ALL]);
-    stage.recover().await?;
-    stage.wait(2.0).await;
+    harness.outage_since(lost, &[IdRange::ALL]);
+    harness.end_faults()?;
+    harness.wait_until_ready(&[holder, ignorant]).await?;
+    harness.possible_outage(lost..harness.now(), &[IdRange::ALL]);
+    harness.recover().await?;
+    harness.wait(2.0).await;
     Ok(())
 }
 
 /// What the node's disk will be put back to.
-async fn back_up(stage: &mut Stage, node: usize, disk: Disk) -> Result<tempfile::TempDir> {
-    let backup = tempfile::tempdir_in(stage.cluster.dir())?;
-    if let Disk::Old = disk {
-        stage.pause(&[node]);
+async fn back_up(harness: &mut Harness, node: usize, disk: DiskLoss) -> Result<tempfile::TempDir> {
+    let backup = tempfile::tempdir_in(harness.cluster.dir())?;
+    if let DiskLoss::Old = disk {
+        harness.pause(&[node]);
         // A write that had begun may take a moment to end.
-        stage.wait(0.2).await;
-        disk::copy(&stage.cluster.node(node).data_dir(), backup.path())?;
-        stage.recover().await?;
+        harness.wait(0.2).await;
+        disk::copy(&harness.cluster.node(node).data_dir(), backup.path())?;
+        harness.recover().await?;
     }
     Ok(backup)
 }
 
-fn restore(stage: &mut Stage, node: usize, backup: &Path, disk: Disk) -> Result<()> {
-    disk::copy(backup, &stage.cluster.node(node).data_dir())?;
-    stage.fault(format_args!("{} gets its disk back: {disk:?}", stage.names(&[node])));
+fn restore(harness: &mut Harness, node: usize, backup: &Path, disk: DiskLoss) -> Result<()> {
+    disk::copy(backup, &harness.cluster.node(node).data_dir())?;
+    harness.fault(format_args!("{} gets its disk back: {disk:?}", harness.names(&[node])));
     Ok(())
 }

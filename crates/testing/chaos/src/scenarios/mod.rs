@@ -29,9 +29,9 @@ use anyhow::Result;
 use futures::future::LocalBoxFuture;
 use tollgate_local::Spec;
 
-pub use self::hot::Heat;
+pub use self::hot::HotArgs;
 pub use self::thousand::measure_rest;
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 pub const USUAL_SECONDS: u64 = 20;
 
@@ -68,7 +68,7 @@ pub const ALL: &[Scenario] = &[
     hot::hostile::SCENARIO,
 ];
 
-type Play = fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>;
+type Play = fn(&mut Harness) -> LocalBoxFuture<'_, Result<()>>;
 
 pub struct Scenario {
     pub name: &'static str,

@@ -3,11 +3,11 @@
 use anyhow::Result;
 
 use super::Scenario;
+use crate::harness::Harness;
 use crate::operator::numbers;
-use crate::stage::Stage;
 
 pub const SCENARIO: Scenario =
-    Scenario::new("partition", "Cut the network, both ways and one way", |stage| Box::pin(play(stage)));
+    Scenario::new("partition", "Cut the network, both ways and one way", |harness| Box::pin(play(harness)));
 
 #[derive(Clone, Copy)]
 enum Shape {
@@ -20,38 +20,38 @@ enum Shape {
     Zones,
 }
 
-async fn play(stage: &mut Stage) -> Result<()> {
+async fn play(harness: &mut Harness) -> Result<()> {
     loop {
         for shape in [Shape::Alone, Shape::Mute, Shape::Deaf, Shape::Bridge, Shape::Zones] {
-            partition(stage, shape).await?;
+            partition(harness, shape).await?;
         }
-        if !stage.goes_on() {
+        if !harness.goes_on() {
             return Ok(());
         }
     }
 }
 
-async fn partition(stage: &mut Stage, shape: Shape) -> Result<()> {
-    let status = stage.operator.status().await?;
+async fn partition(harness: &mut Harness, shape: Shape) -> Result<()> {
+    let status = harness.operator.status().await?;
     let leaders = numbers(&status, status.shards.iter().filter_map(|shard| shard.leader));
-    let leader = stage.any_of(&leaders);
-    let (others, zone) = (stage.all_but(&[leader]), stage.zone_of(leader));
-    let stranger = stage.any_of(&stage.all_but(&zone));
-    let other_zone = stage.zone_of(stranger);
+    let leader = harness.any_of(&leaders);
+    let (others, zone) = (harness.all_but(&[leader]), harness.zone_of(leader));
+    let stranger = harness.any_of(&harness.all_but(&zone));
+    let other_zone = harness.zone_of(stranger);
     match shape {
-        Shape::Alone => stage.isolate(&[leader]),
-        Shape::Mute => stage.cut_one_way(&[leader], &others),
-        Shape::Deaf => stage.cut_one_way(&others, &[leader]),
-        Shape::Bridge => stage.cut(&[leader], &other_zone),
-        Shape::Zones => [zone, other_zone].iter().for_each(|zone| stage.isolate(zone)),
+        Shape::Alone => harness.isolate(&[leader]),
+        Shape::Mute => harness.cut_one_way(&[leader], &others),
+        Shape::Deaf => harness.cut_one_way(&others, &[leader]),
+        Shape::Bridge => harness.cut(&[leader], &other_zone),
+        Shape::Zones => [zone, other_zone].iter().for_each(|zone| harness.isolate(zone)),
     }
-    let cut = stage.now();
+    let cut = harness.now();
     // Every shard keeps a majority across a bridge, so claims get no more time, and the cut outlasts theirs.
-    stage.wait(if let Shape::Bridge = shape { 13.0 } else { 5.0 }).await;
+    harness.wait(if let Shape::Bridge = shape { 13.0 } else { 5.0 }).await;
     if let Shape::Zones = shape {
-        stage.outage_since(cut, &[tollgate_topology::IdRange::ALL]);
+        harness.outage_since(cut, &[tollgate_topology::IdRange::ALL]);
     }
-    stage.recover().await?;
-    stage.wait(1.0).await;
+    harness.recover().await?;
+    harness.wait(1.0).await;
     Ok(())
 }

@@ -3,29 +3,29 @@
 use anyhow::Result;
 
 use super::Scenario;
+use crate::harness::Harness;
 use crate::operator::numbers;
-use crate::stage::Stage;
 
 pub const SCENARIO: Scenario =
-    Scenario::new("pause", "Freeze leaders for longer than every timeout", |stage| Box::pin(play(stage)));
+    Scenario::new("pause", "Freeze leaders for longer than every timeout", |harness| Box::pin(play(harness)));
 
 /// The longest timeout is the directory's grace period, so it is shortened to this.
 const GRACE_S: u32 = 10;
 /// Just past an election, and past everything: by then its replicas are being rebuilt elsewhere.
 const PAUSES_S: [f64; 2] = [2.0, 16.0];
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    stage.operator.configure(|settings| settings.grace_s = GRACE_S).await?;
+async fn play(harness: &mut Harness) -> Result<()> {
+    harness.operator.configure(|settings| settings.grace_s = GRACE_S).await?;
     loop {
         for seconds in PAUSES_S {
-            let status = stage.operator.status().await?;
-            let leader = stage.any_of(&status.shards).leader;
-            stage.pause(&numbers(&status, leader));
-            stage.wait(seconds).await;
-            stage.recover().await?;
-            stage.wait(1.0).await;
+            let status = harness.operator.status().await?;
+            let leader = harness.any_of(&status.shards).leader;
+            harness.pause(&numbers(&status, leader));
+            harness.wait(seconds).await;
+            harness.recover().await?;
+            harness.wait(1.0).await;
         }
-        if !stage.goes_on() {
+        if !harness.goes_on() {
             return Ok(());
         }
     }

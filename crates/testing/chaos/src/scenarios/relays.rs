@@ -2,31 +2,31 @@
 
 use anyhow::Result;
 
-use super::{Scenario, mixed::Fault};
-use crate::stage::Stage;
+use super::{Scenario, mixed::MixedFault};
+use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 9,
     adjust: |spec| spec.settings.push(("mesh.routing".into(), "grid".into())),
-    ..Scenario::new("relays", "Force requests through relays, and make relays fail", |stage| {
-        Box::pin(play(stage))
+    ..Scenario::new("relays", "Force requests through relays, and make relays fail", |harness| {
+        Box::pin(play(harness))
     })
 };
 
-async fn play(stage: &mut Stage) -> Result<()> {
+async fn play(harness: &mut Harness) -> Result<()> {
     loop {
-        for fault in [Fault::Kill, Fault::Pause, Fault::Mute] {
-            let relay = stage.any_node();
-            fault.strike(stage, relay)?;
-            stage.wait(4.0).await;
-            stage.recover().await?;
+        for fault in [MixedFault::Kill, MixedFault::Pause, MixedFault::Mute] {
+            let relay = harness.any_node();
+            fault.strike(harness, relay)?;
+            harness.wait(4.0).await;
+            harness.recover().await?;
         }
         // A zone is a whole column of a grid of nine, so some requests lose both of their corners.
-        let node = stage.any_node();
-        stage.kill(&stage.zone_of(node));
-        stage.wait(4.0).await;
-        stage.recover().await?;
-        if !stage.goes_on() {
+        let node = harness.any_node();
+        harness.kill(&harness.zone_of(node));
+        harness.wait(4.0).await;
+        harness.recover().await?;
+        if !harness.goes_on() {
             return Ok(());
         }
     }

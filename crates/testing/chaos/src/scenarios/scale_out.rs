@@ -3,34 +3,34 @@
 use anyhow::{Result, ensure};
 
 use super::Scenario;
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     spare_nodes: 9,
-    ..Scenario::new("scale-out", "Grow from 3 nodes to 12", |stage| Box::pin(play(stage)))
+    ..Scenario::new("scale-out", "Grow from 3 nodes to 12", |harness| Box::pin(play(harness)))
 };
 
 /// The directory's figures for load are averages, which need a while to follow the last move.
 const STEADY_S: f64 = 10.0;
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (newcomers, began) = (Vec::from_iter(3..12), stage.now());
-    stage.bring_back(&newcomers)?;
-    stage.wait_until_ready(&newcomers).await?;
-    stage.settle().await?;
-    stage.report.figure("rebalance_s", stage.seconds_since(began));
-    stage.wait(STEADY_S).await;
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (newcomers, began) = (Vec::from_iter(3..12), harness.now());
+    harness.bring_back(&newcomers)?;
+    harness.wait_until_ready(&newcomers).await?;
+    harness.settle().await?;
+    harness.report.figure("rebalance_s", harness.seconds_since(began));
+    harness.wait(STEADY_S).await;
 
-    let status = stage.operator.status().await?;
+    let status = harness.operator.status().await?;
     let loads = status.nodes.iter().map(|node| node.load as f64);
     let mean = loads.clone().sum::<f64>() / status.nodes.len() as f64;
-    stage.report.at_most("busiest_over_mean", loads.fold(0.0, f64::max) / mean, 1.2);
-    stage.report.figure("shards", status.shards.len() as f64);
-    let tally = stage.stop_load().await?;
-    stage.report.at_most("p99_ms", tally.window().quantile_ms(0.99), 200.0);
-    stage.report.figure("worst_second_p99_ms", tally.worst_p99_ms(1));
-    stage.demand_no_failed_payments(&tally);
+    harness.report.at_most("busiest_over_mean", loads.fold(0.0, f64::max) / mean, 1.2);
+    harness.report.figure("shards", status.shards.len() as f64);
+    let tally = harness.stop_load().await?;
+    harness.report.at_most("p99_ms", tally.window().quantile_ms(0.99), 200.0);
+    harness.report.figure("worst_second_p99_ms", tally.worst_p99_ms(1));
+    harness.demand_no_failed_payments(&tally);
     ensure!(status.nodes.iter().all(|node| node.replicas > 0), "a new node was given nothing to do");
     Ok(())
 }

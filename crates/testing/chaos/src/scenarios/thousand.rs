@@ -9,16 +9,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tollgate_admin::NodeStats;
 
-use super::{Scenario, mixed::Fault};
+use super::{Scenario, mixed::MixedFault};
+use crate::harness::Harness;
 use crate::operator::{Operator, numbers};
-use crate::report::Report;
-use crate::stage::Stage;
+use crate::report::ScenarioReport;
 
 pub const SCENARIO: Scenario = Scenario {
     is_large: true,
     adjust: |spec| spec.settings.insert(0, ("mesh.routing".into(), "grid".into())),
-    ..Scenario::new("thousand", "Measure a cluster of --nodes at rest, then harm it under load", |stage| {
-        Box::pin(play(stage))
+    ..Scenario::new("thousand", "Measure a cluster of --nodes at rest, then harm it under load", |harness| {
+        Box::pin(play(harness))
     })
 };
 
@@ -29,9 +29,9 @@ const CALM_AFTER: Duration = Duration::from_secs(3);
 const NODES_PER_VICTIM: usize = 50;
 
 /// Call it before any client connects.
-pub async fn measure_rest(operator: &Operator, report: &mut Report) -> Result<()> {
+pub async fn measure_rest(operator: &Operator, report: &mut ScenarioReport) -> Result<()> {
     tokio::time::sleep(CALM_AFTER).await;
-    let Usage { node, directory } = Usage::measure(operator).await?;
+    let ProcessUsage { node, directory } = ProcessUsage::measure(operator).await?;
     report.figure("idle_node_cpu_percent", node.cpu_percent);
     report.figure("idle_node_memory_mb", node.memory_mb);
     report.figure("idle_node_messages_per_s", node.messages_per_s);
@@ -42,41 +42,41 @@ pub async fn measure_rest(operator: &Operator, report: &mut Report) -> Result<()
     Ok(())
 }
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let Usage { node, directory } = Usage::measure(&stage.operator).await?;
-    stage.report.figure("busy_node_cpu_percent", node.cpu_percent);
-    stage.report.figure("busy_node_memory_mb", node.memory_mb);
-    stage.report.figure("busy_directory_cpu_percent", directory.cpu_percent);
-    stage.report.figure("busy_directory_bytes_per_s", directory.bytes_per_s);
+async fn play(harness: &mut Harness) -> Result<()> {
+    let ProcessUsage { node, directory } = ProcessUsage::measure(&harness.operator).await?;
+    harness.report.figure("busy_node_cpu_percent", node.cpu_percent);
+    harness.report.figure("busy_node_memory_mb", node.memory_mb);
+    harness.report.figure("busy_directory_cpu_percent", directory.cpu_percent);
+    harness.report.figure("busy_directory_bytes_per_s", directory.bytes_per_s);
     loop {
-        for fault in [Fault::Kill, Fault::Pause, Fault::Restart] {
-            for node in choose_victims(stage).await? {
-                fault.strike(stage, node)?;
+        for fault in [MixedFault::Kill, MixedFault::Pause, MixedFault::Restart] {
+            for node in choose_victims(harness).await? {
+                fault.strike(harness, node)?;
             }
-            stage.wait(5.0).await;
-            let seconds = stage.recover().await?;
-            stage.report.worst("recovery_s", seconds);
+            harness.wait(5.0).await;
+            let seconds = harness.recover().await?;
+            harness.report.worst("recovery_s", seconds);
         }
-        if !stage.goes_on() {
+        if !harness.goes_on() {
             return Ok(());
         }
     }
 }
 
 /// The directory's leader, and leaders of shards in its zone: so every group keeps its majority.
-async fn choose_victims(stage: &mut Stage) -> Result<BTreeSet<usize>> {
-    let status = stage.operator.status().await?;
+async fn choose_victims(harness: &mut Harness) -> Result<BTreeSet<usize>> {
+    let status = harness.operator.status().await?;
     let first = *numbers(&status, status.directory.leader).first().context("the directory has no leader")?;
-    let zone = stage.zone_of(first);
+    let zone = harness.zone_of(first);
     let mut leaders = numbers(&status, status.shards.iter().filter_map(|shard| shard.leader));
     leaders.retain(|node| zone.contains(node));
     leaders.push(first);
-    let others = (1..status.nodes.len().div_ceil(NODES_PER_VICTIM)).map(|_| stage.any_of(&leaders));
+    let others = (1..status.nodes.len().div_ceil(NODES_PER_VICTIM)).map(|_| harness.any_of(&leaders));
     Ok(others.chain([first]).collect())
 }
 
 /// What processes use, by their own account.
-struct Usage {
+struct ProcessUsage {
     /// The mean of all.
     node: Rates,
     /// The node that leads the directory, which also does any node's work.
@@ -93,7 +93,7 @@ struct Rates {
     bytes_per_s: f64,
 }
 
-impl Usage {
+impl ProcessUsage {
     async fn measure(operator: &Operator) -> Result<Self> {
         let leader = operator.status().await?.directory.leader.context("the directory has no leader")?;
         let before = operator.all_stats().await;

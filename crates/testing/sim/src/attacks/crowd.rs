@@ -6,12 +6,12 @@
 
 use std::{iter::repeat_with, ops::RangeInclusive, time::Duration};
 
-use tollgate_lane::{LedgerTuning, Message};
-use tollgate_ledger::{Op, Reply, Write};
-use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey, Question};
-use tollgate_topology::{NodeId, Step};
+use tollgate_lane::{LaneMessage, LedgerTuning};
+use tollgate_ledger::{Op, ShardReply, Write};
+use tollgate_payment::{Amount, ClientRequest, Draft, Input, Output, Payment, PaymentId, PublicKey};
+use tollgate_topology::{ChangeKind, NodeId};
 
-use super::stage::{MOMENT, SHARD, Stage};
+use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
 use crate::network::{Cut, Tap};
 
@@ -22,7 +22,7 @@ const STRETCH: usize = 6;
 const SLOT_WIDTH: u32 = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Blow {
+pub enum LeaderEvent {
     Crash,
     StepDown,
     Split,
@@ -34,79 +34,83 @@ pub fn make_room(mix: &mut Mix) {
     mix.most_lanes = 1;
 }
 
-pub fn play(stage: &mut Stage, blow: Blow) {
-    let ([leader, followers @ ..], validators) = (stage.members::<3>(), stage.outsiders::<3>());
+pub fn play(script: &mut AttackScript, blow: LeaderEvent) {
+    let ([leader, followers @ ..], validators) = (script.members::<3>(), script.outsiders::<3>());
     // Clients ask again only when the script does, or once it is over.
-    stage.world.clients.hushed = true;
-    let Crowd { rivals, family, chain } = Crowd::gather(stage);
+    script.world.clients.hushed = true;
+    let WaitingPayments { rivals, family, chain } = WaitingPayments::gather(script);
     let (parent, children) = family.split_at(1);
     let [before, meanwhile, after] = [0, 1, 2].map(|n| &chain[n * STRETCH..][..STRETCH]);
-    submit(stage, &validators[..1], before);
-    wait_for_answers(stage);
+    submit(script, &validators[..1], before);
+    wait_for_answers(script);
 
     // Either the followers never get the crowd's entries, or the leader never hears that they did.
     let ways = [(vec![leader], followers.to_vec()), (followers.to_vec(), vec![leader])];
-    let (from, to) = stage.world.dice.pick(&ways);
-    stage.world.cuts.push(Cut { from, to, only: Some(SHARD) });
-    if blow == Blow::Split {
+    let (from, to) = script.world.rng.pick(&ways);
+    script.world.cuts.push(Cut { from, to, only: Some(SHARD) });
+    if blow == LeaderEvent::Split {
         // The slot goes with the child, is torn in two, or stays.
-        let offset = stage.world.dice.pick(&[0, SLOT_WIDTH / 2, SLOT_WIDTH]);
-        stage.world.order(SHARD, Step::Split(u32::from(chain[0].id().slot()) * SLOT_WIDTH + offset));
+        let offset = script.world.rng.pick(&[0, SLOT_WIDTH / 2, SLOT_WIDTH]);
+        script.world.order(SHARD, ChangeKind::Split(u32::from(chain[0].id().slot()) * SLOT_WIDTH + offset));
     }
     let ends = [&validators[..], &[leader]].concat();
-    stage.world.tap = Some(Tap { way: Cut { from: ends.clone(), to: ends, only: None }, copies: Vec::new() });
-    submit(stage, &validators, &rivals);
-    submit(stage, &validators, children);
-    submit(stage, &validators[..1], meanwhile);
-    stage.wait(MOMENT);
+    script.world.tap =
+        Some(Tap { way: Cut { from: ends.clone(), to: ends, only: None }, copies: Vec::new() });
+    submit(script, &validators, &rivals);
+    submit(script, &validators, children);
+    submit(script, &validators[..1], meanwhile);
+    script.wait(MOMENT);
 
     let parked = |payments, for_parent| {
-        requests(stage, payments).iter().filter(|it| it.reply == Some(Reply::Parked { for_parent })).count()
+        requests(script, payments)
+            .iter()
+            .filter(|it| it.reply == Some(ShardReply::Parked { for_parent }))
+            .count()
     };
     assert_eq!(parked(&rivals, false), RIVALS - 1, "all rivals but one must wait behind it");
     assert_eq!(parked(children, true), CHILDREN, "the children must wait for their parents");
-    let sent = requests(stage, meanwhile).into_iter().map(|request| request.payment);
+    let sent = requests(script, meanwhile).into_iter().map(|request| request.payment);
     assert!(sent.eq(meanwhile.iter().map(Payment::id)), "the links must have gone in order");
-    assert_eq!(unaccepted(stage, meanwhile), meanwhile, "the log must be held up");
+    assert_eq!(unaccepted(script, meanwhile), meanwhile, "the log must be held up");
 
-    strike(stage, blow, leader);
-    submit(stage, &validators[..1], after);
-    submit(stage, &followers, parent);
-    wait_for_answers(stage);
+    strike(script, blow, leader);
+    submit(script, &validators[..1], after);
+    submit(script, &followers, parent);
+    wait_for_answers(script);
     // A leader that still sends heartbeats is replaced only after two timeouts, which is close to a call's deadline.
-    if blow != Blow::StepDown {
-        let left = [&rivals, &family, meanwhile].map(|payments| unaccepted(stage, payments).len());
+    if blow != LeaderEvent::StepDown {
+        let left = [&rivals, &family, meanwhile].map(|payments| unaccepted(script, payments).len());
         assert_eq!(left, [RIVALS - 1, 0, 0], "those who waited must not have to ask again");
     }
 
     let everyone = [rivals.clone(), family, chain].concat();
-    stage.repeat(
+    script.repeat(
         "one winner, all children and the whole chain",
-        |stage| submit(stage, &validators[..1], &unaccepted(stage, &everyone)),
-        |stage| unaccepted(stage, &everyone).len() == RIVALS - 1,
+        |script| submit(script, &validators[..1], &unaccepted(script, &everyone)),
+        |script| unaccepted(script, &everyone).len() == RIVALS - 1,
     );
-    stage.wait(stage.world.mix.tuning.ledger.patience + Duration::from_secs(1));
-    let is_forgotten = |request: &Request| matches!(request.reply, Some(Reply::Parked { .. }));
-    let forgotten = requests(stage, &everyone).into_iter().filter(is_forgotten).count();
-    assert!(forgotten == 0 || blow == Blow::Crash, "{forgotten} parked requests were never answered");
-    stage.untap();
+    script.wait(script.world.mix.tuning.ledger.patience + Duration::from_secs(1));
+    let is_forgotten = |request: &TappedRequest| matches!(request.reply, Some(ShardReply::Parked { .. }));
+    let forgotten = requests(script, &everyone).into_iter().filter(is_forgotten).count();
+    assert!(forgotten == 0 || blow == LeaderEvent::Crash, "{forgotten} parked requests were never answered");
+    script.untap();
 }
 
 /// Returns at the very event.
-fn strike(stage: &mut Stage, blow: Blow, leader: NodeId) {
+fn strike(script: &mut AttackScript, blow: LeaderEvent, leader: NodeId) {
     match blow {
-        Blow::Crash => stage.world.crash(stage.world.server_of(leader).expect("it exists")),
-        Blow::StepDown => stage.wait_for("the leader to step down", |stage| {
-            stage.has_reached("desk: parked requests sent on to the next leader")
+        LeaderEvent::Crash => script.world.crash(script.world.server_of(leader).expect("it exists")),
+        LeaderEvent::StepDown => script.wait_for("the leader to step down", |script| {
+            script.has_reached("desk: parked requests sent on to the next leader")
         }),
-        Blow::Split => {
-            stage.world.cuts.clear();
-            stage.wait_for("the split", |stage| stage.has_reached("split: applied"));
+        LeaderEvent::Split => {
+            script.world.cuts.clear();
+            script.wait_for("the split", |script| script.has_reached("split: applied"));
         }
     }
 }
 
-struct Crowd {
+struct WaitingPayments {
     /// Each has a coin of its own on the other shard. Half have their home there, and so must claim the prize.
     rivals: Vec<Payment>,
     /// A parent that comes late, and its line of children.
@@ -114,12 +118,12 @@ struct Crowd {
     chain: Vec<Payment>,
 }
 
-impl Crowd {
-    fn gather(stage: &mut Stage) -> Self {
-        let last = stage.world.chronicle.groups[&SHARD].range.last;
+impl WaitingPayments {
+    fn gather(script: &mut AttackScript) -> Self {
+        let last = script.world.raft_checker.groups[&SHARD].range.last;
         // Not in the shard's first or last slot, so that it can split on either side.
-        let hot = mint(stage, SLOT_WIDTH..=last - SLOT_WIDTH, 3);
-        let far = mint(stage, last + 1..=u32::MAX, RIVALS + CHILDREN + 3 * STRETCH);
+        let hot = mint(script, SLOT_WIDTH..=last - SLOT_WIDTH, 3);
+        let far = mint(script, last + 1..=u32::MAX, RIVALS + CHILDREN + 3 * STRETCH);
         let mut far_coins = (0..).map(|index| far.spend(index));
         let rival = |(number, own)| {
             let mut inputs = vec![hot.spend(0), own];
@@ -127,18 +131,18 @@ impl Crowd {
             merge(inputs)
         };
         let mut rivals: Vec<_> = (0..RIVALS).zip(&mut far_coins).map(rival).collect();
-        stage.world.dice.shuffle(&mut rivals);
+        script.world.rng.shuffle(&mut rivals);
         let family = chain(hot.spend(1), 1 + CHILDREN, &mut far_coins);
         Self { rivals, family, chain: chain(hot.spend(2), 3 * STRETCH, &mut far_coins) }
     }
 }
 
-fn mint(stage: &mut Stage, prefixes: RangeInclusive<u32>, coins: usize) -> Payment {
-    let draft = || Draft::mint(stage.world.dice.bits(), vec![output(1); coins]);
+fn mint(script: &mut AttackScript, prefixes: RangeInclusive<u32>, coins: usize) -> Payment {
+    let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); coins]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
     let mint = mints.find(|mint| prefixes.contains(&mint.id().prefix())).expect("there is no end to them");
-    stage.ask(stage.members::<3>()[0], Question::Submit(mint.clone()));
-    wait_for_answers(stage);
+    script.ask(script.members::<3>()[0], ClientRequest::Submit(mint.clone()));
+    wait_for_answers(script);
     mint
 }
 
@@ -163,34 +167,38 @@ fn output(amount: u64) -> Output {
 }
 
 /// All at once, dealt out among the nodes.
-fn submit(stage: &mut Stage, nodes: &[NodeId], payments: &[Payment]) {
+fn submit(script: &mut AttackScript, nodes: &[NodeId], payments: &[Payment]) {
     for (payment, &node) in payments.iter().zip(nodes.iter().cycle()) {
-        stage.ask(node, Question::Submit(payment.clone()));
+        script.ask(node, ClientRequest::Submit(payment.clone()));
     }
 }
 
-fn wait_for_answers(stage: &mut Stage) {
-    stage.wait_for("the answers", |stage| stage.world.clients.calls.is_empty());
+fn wait_for_answers(script: &mut AttackScript) {
+    script.wait_for("the answers", |script| script.world.clients.calls.is_empty());
 }
 
-fn unaccepted(stage: &Stage, payments: &[Payment]) -> Vec<Payment> {
-    let books = &stage.world.books;
-    payments.iter().filter(|payment| !books.was_accepted(payment.id(), books.moment())).cloned().collect()
+fn unaccepted(script: &AttackScript, payments: &[Payment]) -> Vec<Payment> {
+    let ledger_checker = &script.world.ledger_checker;
+    payments
+        .iter()
+        .filter(|payment| !ledger_checker.was_accepted(payment.id(), ledger_checker.moment()))
+        .cloned()
+        .collect()
 }
 
 /// A Claim or a Commit that the tap saw go to the shard's first leader, with the last reply from there.
-struct Request {
+struct TappedRequest {
     call: (NodeId, u64),
     payment: PaymentId,
-    reply: Option<Reply>,
+    reply: Option<ShardReply>,
 }
 
 /// Those for these payments, in the order in which they were first sent.
-fn requests(stage: &Stage, payments: &[Payment]) -> Vec<Request> {
-    let mut seen: Vec<Request> = Vec::new();
-    for packet in &stage.world.tap.as_ref().expect("a tap was set").copies {
+fn requests(script: &AttackScript, payments: &[Payment]) -> Vec<TappedRequest> {
+    let mut seen: Vec<TappedRequest> = Vec::new();
+    for packet in &script.world.tap.as_ref().expect("a tap was set").copies {
         match &packet.message {
-            Message::Requests { group: SHARD, from, requests } => {
+            LaneMessage::Requests { group: SHARD, from, requests } => {
                 for request in requests {
                     let payment = match &request.op {
                         Op::Write(Write::Claim { payment, .. }) => *payment,
@@ -199,11 +207,11 @@ fn requests(stage: &Stage, payments: &[Payment]) -> Vec<Request> {
                     };
                     let call = (from.node, request.call);
                     if payments.iter().any(|it| it.id() == payment) && seen.iter().all(|it| it.call != call) {
-                        seen.push(Request { call, payment, reply: None });
+                        seen.push(TappedRequest { call, payment, reply: None });
                     }
                 }
             }
-            Message::Replies { group: SHARD, to, replies, .. } => {
+            LaneMessage::Replies { group: SHARD, to, replies, .. } => {
                 for &(call, reply) in replies {
                     if let Some(request) = seen.iter_mut().find(|it| it.call == (to.node, call)) {
                         request.reply = Some(reply);

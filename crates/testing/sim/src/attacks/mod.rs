@@ -6,23 +6,23 @@
 mod crowd;
 mod moves;
 mod resolver;
+mod script;
 mod snapshots;
 mod splits;
-mod stage;
 mod twins;
 
 use std::time::Duration;
 
 use tollgate_directory::Settings;
-use tollgate_payment::Question;
-use tollgate_topology::{NodeId, Step};
+use tollgate_payment::ClientRequest;
+use tollgate_topology::{ChangeKind, NodeId};
 
-use self::crowd::Blow;
-use self::stage::{MOMENT, SHARD, Stage};
+use self::crowd::LeaderEvent;
+use self::script::{AttackScript, MOMENT, SHARD};
 use crate::{
-    dice::Dice,
     mix::Mix,
-    network::{Cut, Weather},
+    network::{Cut, NetworkConditions},
+    rng::SimRng,
     world::World,
 };
 
@@ -91,7 +91,7 @@ pub enum Attack {
 }
 
 impl Attack {
-    pub(crate) fn mix(self, dice: &mut Dice) -> Mix {
+    pub(crate) fn mix(self, rng: &mut SimRng) -> Mix {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
@@ -107,7 +107,7 @@ impl Attack {
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
         };
-        let mut drawn = Mix::draw(dice);
+        let mut drawn = Mix::draw(rng);
         if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
             crowd::make_room(&mut drawn);
         }
@@ -131,8 +131,8 @@ impl Attack {
                 replicas_per_node: Some(1),
                 ..drawn.settings
             },
-            weather: Weather::fair(dice),
-            log_delay: dice.millis(0.1..=5.0),
+            conditions: NetworkConditions::fair(rng),
+            log_delay: rng.millis(0.1..=5.0),
             storm: Duration::MAX,
             headless: false,
             quitter_share: 0.0,
@@ -141,279 +141,281 @@ impl Attack {
     }
 
     pub(crate) fn play(self, world: &mut World) {
-        let mut stage = Stage::set(world);
+        let mut script = AttackScript::set(world);
         match self {
-            Self::Twin => twins::twin(&mut stage),
-            Self::TwinAfterBlackout => twins::after_blackout(&mut stage),
-            Self::TwinAfterRollback => twins::after_rollback(&mut stage),
-            Self::TwinAmongStrangers => twins::among_strangers(&mut stage),
-            Self::VouchedTwin => twins::vouched(&mut stage),
-            Self::LingeringVouch => twins::lingering_vouch(&mut stage),
-            Self::SecondVote => second_vote(&mut stage),
-            Self::HiddenPromotion => hidden_promotion(&mut stage),
-            Self::DamagedLog => damaged_log(&mut stage),
-            Self::ZoneMidMove => moves::zone_mid_move(&mut stage),
-            Self::SlowReboot => moves::slow_reboot(&mut stage),
-            Self::HiddenSwap => moves::hidden_swap(&mut stage),
-            Self::DeathMidMove => moves::death_mid_move(&mut stage),
-            Self::UndoneMove => moves::undone_move(&mut stage),
-            Self::ReplayedRead => replayed_read(&mut stage),
-            Self::SelfGreeting => self_greeting(&mut stage),
-            Self::CrowdedCrash => crowd::play(&mut stage, Blow::Crash),
-            Self::CrowdedStepDown => crowd::play(&mut stage, Blow::StepDown),
-            Self::CrowdedSplit => crowd::play(&mut stage, Blow::Split),
-            Self::Revival => revival(&mut stage),
-            Self::RevivalInTheDark => revival_in_the_dark(&mut stage),
-            Self::StrandedTail => stranded_tail(&mut stage),
-            Self::LeaptChild => splits::leapt_child(&mut stage),
-            Self::LateBirth => splits::late_birth(&mut stage),
-            Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut stage),
-            Self::SlowLog => resolver::slow_log(&mut stage),
-            Self::MissedSplit => missed_split(&mut stage),
-            Self::DiscardedBirth => discarded_birth(&mut stage),
-            Self::OnlyChild => only_child(&mut stage),
-            Self::PinnedFetches => pinned_fetches(&mut stage),
+            Self::Twin => twins::twin(&mut script),
+            Self::TwinAfterBlackout => twins::after_blackout(&mut script),
+            Self::TwinAfterRollback => twins::after_rollback(&mut script),
+            Self::TwinAmongStrangers => twins::among_strangers(&mut script),
+            Self::VouchedTwin => twins::vouched(&mut script),
+            Self::LingeringVouch => twins::lingering_vouch(&mut script),
+            Self::SecondVote => second_vote(&mut script),
+            Self::HiddenPromotion => hidden_promotion(&mut script),
+            Self::DamagedLog => damaged_log(&mut script),
+            Self::ZoneMidMove => moves::zone_mid_move(&mut script),
+            Self::SlowReboot => moves::slow_reboot(&mut script),
+            Self::HiddenSwap => moves::hidden_swap(&mut script),
+            Self::DeathMidMove => moves::death_mid_move(&mut script),
+            Self::UndoneMove => moves::undone_move(&mut script),
+            Self::ReplayedRead => replayed_read(&mut script),
+            Self::SelfGreeting => self_greeting(&mut script),
+            Self::CrowdedCrash => crowd::play(&mut script, LeaderEvent::Crash),
+            Self::CrowdedStepDown => crowd::play(&mut script, LeaderEvent::StepDown),
+            Self::CrowdedSplit => crowd::play(&mut script, LeaderEvent::Split),
+            Self::Revival => revival(&mut script),
+            Self::RevivalInTheDark => revival_in_the_dark(&mut script),
+            Self::StrandedTail => stranded_tail(&mut script),
+            Self::LeaptChild => splits::leapt_child(&mut script),
+            Self::LateBirth => splits::late_birth(&mut script),
+            Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut script),
+            Self::SlowLog => resolver::slow_log(&mut script),
+            Self::MissedSplit => missed_split(&mut script),
+            Self::DiscardedBirth => discarded_birth(&mut script),
+            Self::OnlyChild => only_child(&mut script),
+            Self::PinnedFetches => pinned_fetches(&mut script),
         }
-        stage.clear();
+        script.clear();
     }
 }
 
 /// With three voters the first candidate has won or lost before it answers the forgetful one. It takes five.
-fn second_vote(stage: &mut Stage) {
-    let [forgetful, fickle, loyal, first, second] = stage.members();
-    stage.link_only(&[]);
-    stage.wait(Duration::from_secs(3));
-    let (term, backup) = (stage.term_on(first) + 1, stage.back_up(forgetful));
+fn second_vote(script: &mut AttackScript) {
+    let [forgetful, fickle, loyal, first, second] = script.members();
+    script.link_only(&[]);
+    script.wait(Duration::from_secs(3));
+    let (term, backup) = (script.term_on(first) + 1, script.back_up(forgetful));
 
     // The first candidate gets two votes of three. Its request for the third is held up.
-    stage.link_only(&[(first, forgetful), (first, fickle)]);
-    stage.wait_for("a first candidate", |stage| stage.term_on(first) == term);
-    stage.link_only(&[(first, forgetful)]);
-    stage.tap(&[first], fickle);
-    stage.slow_down(first);
-    stage.wait(MOMENT);
-    let request = stage.untap();
+    script.link_only(&[(first, forgetful), (first, fickle)]);
+    script.wait_for("a first candidate", |script| script.term_on(first) == term);
+    script.link_only(&[(first, forgetful)]);
+    script.tap(&[first], fickle);
+    script.slow_down(first);
+    script.wait(MOMENT);
+    let request = script.untap();
 
-    stage.roll_back(forgetful, backup);
-    stage.link_only(&[fickle, loyal, first, second].map(|other| (forgetful, other)));
-    stage.wait_for("the rejoin", |stage| stage.has_joined(forgetful));
+    script.roll_back(forgetful, backup);
+    script.link_only(&[fickle, loyal, first, second].map(|other| (forgetful, other)));
+    script.wait_for("the rejoin", |script| script.has_joined(forgetful));
 
     // The second stands in the same term, and would have its third vote from the forgetful one.
-    stage.link_only(&[(second, loyal), (second, fickle)]);
-    stage.wait_for("a second candidate", |stage| stage.term_on(second) == term);
-    stage.link_only(&[(second, loyal), (second, forgetful), (first, fickle)]);
-    stage.deliver(request);
-    stage.wait(MOMENT);
+    script.link_only(&[(second, loyal), (second, fickle)]);
+    script.wait_for("a second candidate", |script| script.term_on(second) == term);
+    script.link_only(&[(second, loyal), (second, forgetful), (first, fickle)]);
+    script.deliver(request);
+    script.wait(MOMENT);
 }
 
 /// With two voters, the leader and its new voter are a majority that leaves out the other.
-fn hidden_promotion(stage: &mut Stage) {
-    let ([leader, ignorant, dropped], [promoted, ..]) = (stage.members(), stage.outsiders::<3>());
-    stage.silence_directory();
-    stage.link_only(&[(leader, ignorant), (leader, promoted)]);
-    stage.order(SHARD, Step::Drop(dropped), |members| members.on(dropped).is_none());
-    stage.wait(MOMENT);
-    let backup = stage.back_up(leader);
+fn hidden_promotion(script: &mut AttackScript) {
+    let ([leader, ignorant, dropped], [promoted, ..]) = (script.members(), script.outsiders::<3>());
+    script.silence_directory();
+    script.link_only(&[(leader, ignorant), (leader, promoted)]);
+    script.order(SHARD, ChangeKind::Drop(dropped), |members| members.on(dropped).is_none());
+    script.wait(MOMENT);
+    let backup = script.back_up(leader);
 
-    stage.order(SHARD, Step::Move { from: None, to: promoted }, |members| members.on(promoted).is_some());
-    stage.wait_for("the promotion", |stage| stage.has_reached("move: a promotion proposed"));
-    stage.cut_one_way(leader, ignorant);
-    stage.wait_for("its commit", |stage| !stage.membership(SHARD).is_moving());
-    stage.link_only(&[(leader, promoted)]);
-    let payment = stage.pay(leader);
+    script.order(SHARD, ChangeKind::Move { from: None, to: promoted }, |members| {
+        members.on(promoted).is_some()
+    });
+    script.wait_for("the promotion", |script| script.has_reached("move: a promotion proposed"));
+    script.cut_one_way(leader, ignorant);
+    script.wait_for("its commit", |script| !script.membership(SHARD).is_moving());
+    script.link_only(&[(leader, promoted)]);
+    let payment = script.pay(leader);
 
-    stage.roll_back(leader, backup);
-    stage.link_only(&[(leader, ignorant)]);
-    stage.pester(&[leader, ignorant], payment);
+    script.roll_back(leader, backup);
+    script.link_only(&[(leader, ignorant)]);
+    script.pester(&[leader, ignorant], payment);
 }
 
-fn replayed_read(stage: &mut Stage) {
-    let [deposed, heir, other] = stage.members();
-    let unsent = stage.new_mint().id();
-    stage.tap(&[heir, other], deposed);
-    stage.ask(deposed, Question::Status(unsent));
-    stage.wait(MOMENT);
-    let replies = stage.untap();
+fn replayed_read(script: &mut AttackScript) {
+    let [deposed, heir, other] = script.members();
+    let unsent = script.new_mint().id();
+    script.tap(&[heir, other], deposed);
+    script.ask(deposed, ClientRequest::Status(unsent));
+    script.wait(MOMENT);
+    let replies = script.untap();
 
-    stage.link_only(&[(heir, other)]);
-    stage.slow_down(deposed);
-    let payment = stage.pay(heir);
-    stage.ask(deposed, Question::Status(payment));
-    stage.wait(MOMENT);
-    stage.deliver(replies);
-    stage.wait(MOMENT);
+    script.link_only(&[(heir, other)]);
+    script.slow_down(deposed);
+    let payment = script.pay(heir);
+    script.ask(deposed, ClientRequest::Status(payment));
+    script.wait(MOMENT);
+    script.deliver(replies);
+    script.wait(MOMENT);
 }
 
 /// Another write would remind the leader of its log, so the payment must be accepted before it is sent again.
-fn self_greeting(stage: &mut Stage) {
-    let [leader, follower, _] = stage.members();
-    stage.link_only(&[(leader, follower)]);
-    stage.cut_one_way(follower, leader);
-    stage.tap(&[follower], leader);
-    let mint = stage.new_mint();
-    stage.ask(leader, Question::Submit(mint.clone()));
-    stage.wait(MOMENT);
+fn self_greeting(script: &mut AttackScript) {
+    let [leader, follower, _] = script.members();
+    script.link_only(&[(leader, follower)]);
+    script.cut_one_way(follower, leader);
+    script.tap(&[follower], leader);
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint.clone()));
+    script.wait(MOMENT);
 
     // A node greets whoever writes from a start that it does not know, even if that is itself.
-    let mut letters = stage.untap();
+    let mut letters = script.untap();
     letters.iter_mut().for_each(|letter| letter.from = leader);
-    stage.deliver(letters);
-    stage.link_only(&[(leader, follower)]);
-    stage.wait(3 * MOMENT);
-    let books = &stage.world.books;
-    assert!(books.was_accepted(mint.id(), books.moment()), "the leader forgot its own log");
+    script.deliver(letters);
+    script.link_only(&[(leader, follower)]);
+    script.wait(3 * MOMENT);
+    let ledger_checker = &script.world.ledger_checker;
+    assert!(ledger_checker.was_accepted(mint.id(), ledger_checker.moment()), "the leader forgot its own log");
 }
 
 /// They revive the directory too, so no news comes from there.
-fn revival(stage: &mut Stage) {
-    let (former, present): ([NodeId; 3], [NodeId; 3]) = (stage.members(), stage.outsiders());
-    let backups = former.map(|node| stage.back_up(node));
-    former.into_iter().zip(present).for_each(|(from, to)| stage.hand_on(from, to));
-    let payment = stage.pay(present[0]);
+fn revival(script: &mut AttackScript) {
+    let (former, present): ([NodeId; 3], [NodeId; 3]) = (script.members(), script.outsiders());
+    let backups = former.map(|node| script.back_up(node));
+    former.into_iter().zip(present).for_each(|(from, to)| script.hand_on(from, to));
+    let payment = script.pay(present[0]);
 
-    former.into_iter().zip(backups).for_each(|(node, backup)| stage.roll_back(node, backup));
-    stage.pester(&former, payment);
+    former.into_iter().zip(backups).for_each(|(node, backup)| script.roll_back(node, backup));
+    script.pester(&former, payment);
 }
 
 /// The two that left are a majority of the old members, so the one that stayed must tell them.
-fn revival_in_the_dark(stage: &mut Stage) {
+fn revival_in_the_dark(script: &mut AttackScript) {
     let (former @ [one, two, stayed], present): ([NodeId; 3], [NodeId; 3]) =
-        (stage.members(), stage.outsiders());
-    let backups = former.map(|node| stage.back_up(node));
-    [one, two].into_iter().zip(present).for_each(|(from, to)| stage.hand_on(from, to));
-    let payment = stage.pay(present[0]);
-    stage.wait(Duration::from_secs(3));
+        (script.members(), script.outsiders());
+    let backups = former.map(|node| script.back_up(node));
+    [one, two].into_iter().zip(present).for_each(|(from, to)| script.hand_on(from, to));
+    let payment = script.pay(present[0]);
+    script.wait(Duration::from_secs(3));
 
-    stage.link_only(&[]);
-    stage.put_view_in_backup(stayed, backups[2]);
-    former.into_iter().zip(backups).for_each(|(node, backup)| stage.roll_back(node, backup));
-    stage.silence_directory();
-    stage.link_only(&[(one, two), (one, stayed), (two, stayed)]);
-    stage.pester(&former, payment);
+    script.link_only(&[]);
+    script.put_view_in_backup(stayed, backups[2]);
+    former.into_iter().zip(backups).for_each(|(node, backup)| script.roll_back(node, backup));
+    script.silence_directory();
+    script.link_only(&[(one, two), (one, stayed), (two, stayed)]);
+    script.pester(&former, payment);
 }
 
 /// Waiting for a candidate with that tail would use up a good part of a claim's 10 s.
-fn stranded_tail(stage: &mut Stage) {
-    let [leader, dead, survivors @ ..] = stage.members::<5>();
-    stage.link_only(&[]);
-    let mint = stage.new_mint();
-    stage.ask(leader, Question::Submit(mint));
-    stage.wait(MOMENT);
+fn stranded_tail(script: &mut AttackScript) {
+    let [leader, dead, survivors @ ..] = script.members::<5>();
+    script.link_only(&[]);
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint));
+    script.wait(MOMENT);
 
-    let backup = stage.back_up(leader);
-    stage.roll_back(leader, backup);
-    stage.destroy(dead);
-    survivors.into_iter().for_each(|node| stage.restart_vouched_for(node));
-    stage.world.cuts.clear();
-    let began = stage.world.agenda.now();
-    stage.wait_for("a leader", |stage| survivors.iter().any(|&node| stage.leads(node)));
-    let took = stage.world.agenda.now() - began;
+    let backup = script.back_up(leader);
+    script.roll_back(leader, backup);
+    script.destroy(dead);
+    survivors.into_iter().for_each(|node| script.restart_vouched_for(node));
+    script.world.cuts.clear();
+    let began = script.world.event_queue.now();
+    script.wait_for("a leader", |script| survivors.iter().any(|&node| script.leads(node)));
+    let took = script.world.event_queue.now() - began;
     assert!(took <= Duration::from_millis(3200), "the election took {took:?}");
-    assert!(!stage.has_reached("rejoin: asked afresh"), "the tail held up the election");
+    assert!(!script.has_reached("rejoin: asked afresh"), "the tail held up the election");
 }
 
 /// The parent is silenced, so two nodes are a majority of the child alone.
-fn missed_split(stage: &mut Stage) {
-    let [leader, follower, laggard] = stage.members();
-    stage.silence_directory();
-    stage.link_only(&[(leader, follower)]);
-    let child = stage.split();
-    stage.world.cuts.push(stage.world.silence(SHARD));
+fn missed_split(script: &mut AttackScript) {
+    let [leader, follower, laggard] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, follower)]);
+    let child = script.split();
+    script.world.cuts.push(script.world.silence(SHARD));
 
-    stage.link_only(&[(follower, laggard)]);
-    let (began, applied) = (stage.world.agenda.now(), stage.applied(child));
-    stage.wait_for("the child to commit", |stage| stage.applied(child) > applied);
-    let took = stage.world.agenda.now() - began;
+    script.link_only(&[(follower, laggard)]);
+    let (began, applied) = (script.world.event_queue.now(), script.applied(child));
+    script.wait_for("the child to commit", |script| script.applied(child) > applied);
+    let took = script.world.event_queue.now() - began;
     assert!(took <= Duration::from_secs(6), "the child stood still for {took:?}");
 }
 
 /// The payment is then only on the leader, which is cut off. The other two must not form a majority without it.
-fn damaged_log(stage: &mut Stage) {
-    let [leader, holder, laggard] = stage.members();
-    stage.silence_directory();
-    stage.link_only(&[(leader, holder)]);
-    let payment = stage.pay(leader);
+fn damaged_log(script: &mut AttackScript) {
+    let [leader, holder, laggard] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, holder)]);
+    let payment = script.pay(leader);
 
-    stage.link_only(&[(holder, laggard)]);
-    let server = stage.world.server_of(holder).expect("it exists");
-    stage.world.crash(server);
-    assert!(stage.world.chronicle.try_to_forget(holder));
-    stage.world.lose_synced_write(server, true);
-    stage.restart_vouched_for(holder);
-    stage.pester(&[holder, laggard], payment);
+    script.link_only(&[(holder, laggard)]);
+    let server = script.world.server_of(holder).expect("it exists");
+    script.world.crash(server);
+    assert!(script.world.raft_checker.try_to_forget(holder));
+    script.world.lose_synced_write(server, true);
+    script.restart_vouched_for(holder);
+    script.pester(&[holder, laggard], payment);
 }
 
 /// Only one disk is lost, and the one that is vouched for is current.
-fn discarded_birth(stage: &mut Stage) {
-    let [leader, holder, _laggard] = stage.members();
-    stage.silence_directory();
-    stage.link_only(&[(leader, holder)]);
-    (0..8).for_each(|_| _ = stage.pay(leader));
+fn discarded_birth(script: &mut AttackScript) {
+    let [leader, holder, _laggard] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, holder)]);
+    (0..8).for_each(|_| _ = script.pay(leader));
 
-    stage.split_in_secret(leader, holder);
-    let server = stage.world.server_of(holder).expect("it exists");
-    stage.world.crash(server);
-    stage.world.start(server);
+    script.split_in_secret(leader, holder);
+    let server = script.world.server_of(holder).expect("it exists");
+    script.world.crash(server);
+    script.world.start(server);
 
     // Its rejoin waits for the laggard, while the child's letters come.
-    stage.link_only(&[(leader, holder)]);
-    stage.wait(Duration::from_secs(5));
+    script.link_only(&[(leader, holder)]);
+    script.wait(Duration::from_secs(5));
 
-    stage.destroy(leader);
-    stage.restart_vouched_for(holder);
-    stage.wait(Duration::from_secs(5));
+    script.destroy(leader);
+    script.restart_vouched_for(holder);
+    script.wait(Duration::from_secs(5));
 }
 
 /// Both followers would get past the split by snapshots of the parent, and so never have the child's state.
-fn only_child(stage: &mut Stage) {
-    let [leader, holder, laggard] = stage.members();
-    stage.silence_directory();
-    stage.link_only(&[(leader, holder)]);
-    stage.wait(Duration::from_secs(2));
-    let child = stage.split_in_secret(leader, holder);
-    stage.world.cuts.push(stage.world.silence(child));
-    stage.wait(Duration::from_secs(3));
+fn only_child(script: &mut AttackScript) {
+    let [leader, holder, laggard] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, holder)]);
+    script.wait(Duration::from_secs(2));
+    let child = script.split_in_secret(leader, holder);
+    script.world.cuts.push(script.world.silence(child));
+    script.wait(Duration::from_secs(3));
 
-    stage.link_only(&[(leader, laggard)]);
-    (0..40).for_each(|_| _ = stage.pay(leader));
+    script.link_only(&[(leader, laggard)]);
+    (0..40).for_each(|_| _ = script.pay(leader));
     // The next checkpoint comes once the first is no longer lent.
-    stage.wait(Duration::from_secs(7));
-    stage.link_only(&[(leader, laggard), (leader, holder)]);
-    stage.wait(Duration::from_secs(5));
-    stage.destroy(leader);
+    script.wait(Duration::from_secs(7));
+    script.link_only(&[(leader, laggard), (leader, holder)]);
+    script.wait(Duration::from_secs(5));
+    script.destroy(leader);
 }
 
 /// The parents' snapshots may take both of the lane's places for fetches, so they must not wait there for the children's.
-fn pinned_fetches(stage: &mut Stage) {
-    let [leader, holder, laggard] = stage.members();
-    stage.silence_directory();
-    let parents = [SHARD, stage.split()];
-    stage.wait(Duration::from_secs(3));
+fn pinned_fetches(script: &mut AttackScript) {
+    let [leader, holder, laggard] = script.members();
+    script.silence_directory();
+    let parents = [SHARD, script.split()];
+    script.wait(Duration::from_secs(3));
     let mut shards = parents.to_vec();
     for parent in parents {
-        let range = stage.world.chronicle.groups[&parent].range;
+        let range = script.world.raft_checker.groups[&parent].range;
         let at = range.first + (range.last - range.first) / 2;
-        let (child, from) = (parent.child(at), stage.world.nodes());
-        stage.world.cuts.push(Cut { from, to: vec![laggard], only: Some(child) });
-        stage.world.order(parent, Step::Split(at));
+        let (child, from) = (parent.child(at), script.world.nodes());
+        script.world.cuts.push(Cut { from, to: vec![laggard], only: Some(child) });
+        script.world.order(parent, ChangeKind::Split(at));
         shards.push(child);
     }
-    stage.wait(MOMENT * 2);
-    stage.link_only(&[(leader, holder)]);
-    stage.wait(Duration::from_secs(3));
+    script.wait(MOMENT * 2);
+    script.link_only(&[(leader, holder)]);
+    script.wait(Duration::from_secs(3));
     for _ in 0..200 {
-        let mint = stage.world.workload.new_mint();
-        stage.ask(leader, Question::Submit(mint));
-        stage.wait(Duration::from_millis(50));
+        let mint = script.world.workload.new_mint();
+        script.ask(leader, ClientRequest::Submit(mint));
+        script.wait(Duration::from_millis(50));
     }
-    stage.world.cuts.clear();
-    stage.silence_directory();
-    stage.wait(Duration::from_secs(60));
-    let server = stage.world.server_of(laggard).expect("it exists");
-    let statuses = stage.world.servers[server].lanes().flat_map(|lane| lane.statuses());
+    script.world.cuts.clear();
+    script.silence_directory();
+    script.wait(Duration::from_secs(60));
+    let server = script.world.server_of(laggard).expect("it exists");
+    let statuses = script.world.servers[server].lanes().flat_map(|lane| lane.statuses());
     let behind: Vec<_> = statuses
-        .filter(|it| shards.contains(&it.group) && it.applied + 5 < stage.applied(it.group))
-        .map(|it| (it.group.to_string(), it.phase, it.applied, stage.applied(it.group)))
+        .filter(|it| shards.contains(&it.group) && it.applied + 5 < script.applied(it.group))
+        .map(|it| (it.group.to_string(), it.phase, it.applied, script.applied(it.group)))
         .collect();
     assert!(behind.is_empty(), "still behind after 60 s: {behind:?}");
 }

@@ -2,123 +2,124 @@
 
 use std::time::Duration;
 
-use tollgate_directory::Command;
+use tollgate_directory::DirectoryCommand;
 use tollgate_lane::Phase;
-use tollgate_topology::{GroupId, NodeId, Step};
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
-use super::stage::{SHARD, Stage};
+use super::script::{AttackScript, SHARD};
 use crate::network::Cut;
-use crate::server::Input;
+use crate::server::SimInput;
 
 /// The real planner drains a node. The only fault is the loss of that node's zone, one of three.
-pub fn zone_mid_move(stage: &mut Stage) {
-    let [leader, drained, _] = stage.members();
-    stage.pay(leader);
-    stage.repeat(
+pub fn zone_mid_move(script: &mut AttackScript) {
+    let [leader, drained, _] = script.members();
+    script.pay(leader);
+    script.repeat(
         "four voters",
-        |stage| stage.world.command(0, Command::Drain(drained)),
-        |stage| stage.membership(SHARD).voters().count() == 4,
+        |script| script.world.command(0, DirectoryCommand::Drain(drained)),
+        |script| script.membership(SHARD).voters().count() == 4,
     );
-    for server in stage.world.servers_in_zone_of(drained) {
-        stage.world.crash(server);
-        stage.world.lose_disk(server, true);
+    for server in script.world.servers_in_zone_of(drained) {
+        script.world.crash(server);
+        script.world.lose_disk(server, true);
     }
-    expect_a_leader(stage, "one zone was lost");
+    expect_a_leader(script, "one zone was lost");
 }
 
 /// The copy to the successor is slow, as that of a real shard is. Two of the three disks stay sound throughout.
-pub fn slow_reboot(stage: &mut Stage) {
-    let ([leader, doomed, rebooted], outsiders) = (stage.members(), stage.outsiders::<3>());
-    move_directory_away(stage);
-    stage.pay(leader);
-    stage.world.cuts.push(Cut { from: vec![leader, doomed], to: outsiders.to_vec(), only: Some(SHARD) });
-    let server = server_of(stage, rebooted);
-    stage.world.crash(server);
-    stage.wait(Duration::from_secs(40));
-    stage.world.start(server);
-    stage.wait(Duration::from_secs(3));
+pub fn slow_reboot(script: &mut AttackScript) {
+    let ([leader, doomed, rebooted], outsiders) = (script.members(), script.outsiders::<3>());
+    move_directory_away(script);
+    script.pay(leader);
+    script.world.cuts.push(Cut { from: vec![leader, doomed], to: outsiders.to_vec(), only: Some(SHARD) });
+    let server = server_of(script, rebooted);
+    script.world.crash(server);
+    script.wait(Duration::from_secs(40));
+    script.world.start(server);
+    script.wait(Duration::from_secs(3));
 
-    let server = server_of(stage, doomed);
-    stage.world.crash(server);
-    stage.world.lose_disk(server, true);
-    stage.world.cuts.clear();
-    expect_a_leader(stage, "one disk was lost");
+    let server = server_of(script, doomed);
+    script.world.crash(server);
+    script.world.lose_disk(server, true);
+    script.world.cuts.clear();
+    expect_a_leader(script, "one disk was lost");
 }
 
 /// The old voters would be a majority of both configurations, if the forgetful one did not wait for the newcomer.
-pub fn hidden_swap(stage: &mut Stage) {
-    let ([leader, staying, leaving], [newcomer, ..]) = (stage.members(), stage.outsiders::<3>());
-    stage.silence_directory();
-    stage.link_only(&[(leader, staying), (leader, leaving), (leader, newcomer)]);
-    let backup = stage.back_up(leader);
+pub fn hidden_swap(script: &mut AttackScript) {
+    let ([leader, staying, leaving], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
+    script.silence_directory();
+    script.link_only(&[(leader, staying), (leader, leaving), (leader, newcomer)]);
+    let backup = script.back_up(leader);
 
-    stage.order(SHARD, Step::Move { from: Some(leaving), to: newcomer }, |it| it.is_moving());
-    stage.wait_for("the end of the swap", |stage| stage.has_reached("move: a member removed"));
-    stage.cut_one_way(leader, staying);
-    stage.cut_one_way(leader, leaving);
-    stage.wait_for("its commit", |stage| !stage.membership(SHARD).is_moving());
-    stage.link_only(&[(leader, newcomer)]);
-    let payment = stage.pay(leader);
+    script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: newcomer }, |it| it.is_moving());
+    script.wait_for("the end of the swap", |script| script.has_reached("move: a member removed"));
+    script.cut_one_way(leader, staying);
+    script.cut_one_way(leader, leaving);
+    script.wait_for("its commit", |script| !script.membership(SHARD).is_moving());
+    script.link_only(&[(leader, newcomer)]);
+    let payment = script.pay(leader);
 
-    stage.roll_back(leader, backup);
-    stage.link_only(&[(leader, staying), (leader, leaving), (staying, leaving)]);
-    stage.pester(&[leader, staying, leaving], payment);
+    script.roll_back(leader, backup);
+    script.link_only(&[(leader, staying), (leader, leaving), (staying, leaving)]);
+    script.pester(&[leader, staying, leaving], payment);
 }
 
 /// Had the move gone on as ordered, the leader's would be the only copy left of three.
-pub fn death_mid_move(stage: &mut Stage) {
-    let ([leader, doomed, leaving], [newcomer, ..]) = (stage.members(), stage.outsiders::<3>());
-    move_directory_away(stage);
-    stage.pay(leader);
-    stage.destroy(doomed);
-    stage.wait(Duration::from_secs(2));
-    stage.order(SHARD, Step::Move { from: Some(leaving), to: newcomer }, |it| it.is_moving());
-    stage.wait(Duration::from_secs(20));
-    stage.wait_for("the repair", |stage| stage.membership(SHARD).on(doomed).is_none());
-    assert!(stage.membership(SHARD).on(leaving).is_some(), "a live voter was removed before a dead one");
+pub fn death_mid_move(script: &mut AttackScript) {
+    let ([leader, doomed, leaving], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
+    move_directory_away(script);
+    script.pay(leader);
+    script.destroy(doomed);
+    script.wait(Duration::from_secs(2));
+    script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: newcomer }, |it| it.is_moving());
+    script.wait(Duration::from_secs(20));
+    script.wait_for("the repair", |script| script.membership(SHARD).on(doomed).is_none());
+    assert!(script.membership(SHARD).on(leaving).is_some(), "a live voter was removed before a dead one");
 
-    stage.destroy(newcomer);
-    expect_a_leader(stage, "two disks were lost half a minute apart");
+    script.destroy(newcomer);
+    expect_a_leader(script, "two disks were lost half a minute apart");
 }
 
 /// The rows of a snapshot go into the node's one history as they arrive, and must not outlive the move.
-pub fn undone_move(stage: &mut Stage) {
-    let ([leader, _, leaving], [learner, ..]) = (stage.members(), stage.outsiders::<3>());
-    (0..60).for_each(|_| _ = stage.pay(leader));
-    let server = server_of(stage, learner);
-    let has_rows = |Stage { world }: &Stage| {
-        let range = world.chronicle.groups[&SHARD].range;
+pub fn undone_move(script: &mut AttackScript) {
+    let ([leader, _, leaving], [learner, ..]) = (script.members(), script.outsiders::<3>());
+    (0..60).for_each(|_| _ = script.pay(leader));
+    let server = server_of(script, learner);
+    let has_rows = |AttackScript { world }: &AttackScript| {
+        let range = world.raft_checker.groups[&SHARD].range;
         world.servers[server].drive.borrow().recorded().any(|payment| range.contains(payment))
     };
-    stage.order(SHARD, Step::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
-    stage.wait_for("the first rows", has_rows);
-    stage.world.cuts.extend(stage.world.around(vec![learner], Some(SHARD)));
-    if stage.world.dice.chance(0.5) {
-        stage.world.crash(server);
-        stage.world.start(server);
+    script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
+    script.wait_for("the first rows", has_rows);
+    script.world.cuts.extend(script.world.around(vec![learner], Some(SHARD)));
+    if script.world.rng.chance(0.5) {
+        script.world.crash(server);
+        script.world.start(server);
     }
-    stage.wait_for("the move to be undone", |stage| stage.membership(SHARD).on(learner).is_none());
-    stage.wait(Duration::from_secs(5));
-    assert!(!has_rows(stage), "{learner} keeps history of a shard that it never held");
+    script.wait_for("the move to be undone", |script| script.membership(SHARD).on(learner).is_none());
+    script.wait(Duration::from_secs(5));
+    assert!(!has_rows(script), "{learner} keeps history of a shard that it never held");
 }
 
-fn move_directory_away(stage: &mut Stage) {
-    for (from, to) in stage.members::<3>().into_iter().zip(stage.outsiders::<3>()) {
-        stage.order(GroupId::DIRECTORY, Step::Move { from: Some(from), to }, |it| it.on(from).is_none());
+fn move_directory_away(script: &mut AttackScript) {
+    for (from, to) in script.members::<3>().into_iter().zip(script.outsiders::<3>()) {
+        script
+            .order(GroupId::DIRECTORY, ChangeKind::Move { from: Some(from), to }, |it| it.on(from).is_none());
     }
 }
 
-fn server_of(stage: &Stage, node: NodeId) -> usize {
-    stage.world.server_of(node).expect("it exists")
+fn server_of(script: &AttackScript, node: NodeId) -> usize {
+    script.world.server_of(node).expect("it exists")
 }
 
 /// No disk is old, so the operator vouches for all that are left.
-fn expect_a_leader(stage: &mut Stage, loss: &str) {
-    for server in 0..stage.world.servers.len() {
-        stage.world.feed_all(server, || Input::Vouch(Duration::from_secs(600)));
+fn expect_a_leader(script: &mut AttackScript, loss: &str) {
+    for server in 0..script.world.servers.len() {
+        script.world.feed_all(server, || SimInput::Vouch(Duration::from_secs(600)));
     }
-    stage.wait(Duration::from_secs(120));
+    script.wait(Duration::from_secs(120));
     let is_led =
-        stage.world.replicas().any(|(_, it)| it.status.group == SHARD && it.status.phase == Phase::Leading);
-    assert!(is_led, "{loss}, and {:?} has no leader 120 s later", stage.membership(SHARD));
+        script.world.replicas().any(|(_, it)| it.status.group == SHARD && it.status.phase == Phase::Leading);
+    assert!(is_led, "{loss}, and {:?} has no leader 120 s later", script.membership(SHARD));
 }

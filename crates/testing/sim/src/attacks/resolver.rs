@@ -3,9 +3,9 @@
 use std::{iter::repeat_with, time::Duration};
 
 use tollgate_lane::LedgerTuning;
-use tollgate_payment::{Amount, Draft, Output, Payment, PublicKey, Question};
+use tollgate_payment::{Amount, ClientRequest, Draft, Output, Payment, PublicKey};
 
-use super::stage::{MOMENT, SHARD, Stage};
+use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
 
 const RESOLVE_AFTER: Duration = Duration::from_millis(250);
@@ -16,38 +16,38 @@ pub fn impatient() -> LedgerTuning {
 }
 
 /// A slow log must not be given more to do for being slow: it would never catch up.
-pub fn slow_log(stage: &mut Stage) {
-    let [leader, followers @ ..] = stage.members::<3>();
-    let (far, near) = (mint(stage, false), mint(stage, true));
+pub fn slow_log(script: &mut AttackScript) {
+    let [leader, followers @ ..] = script.members::<3>();
+    let (far, near) = (mint(script, false), mint(script, true));
     let inputs = [near.spend(0)].into_iter().chain((0..INPUTS).map(|index| far.spend(index))).collect();
     let payment =
         Draft::transfer(inputs, vec![output(u64::from(INPUTS) + 1)]).seal().expect("the sums agree");
-    let before = writes(stage);
+    let before = writes(script);
 
     // The Commit stays in the home's log for long enough to be asked about, and too briefly for an election.
-    stage.world.cuts.push(Cut { from: followers.to_vec(), to: vec![leader], only: Some(SHARD) });
-    stage.ask(leader, Question::Submit(payment));
-    stage.wait(2 * RESOLVE_AFTER);
-    stage.world.cuts.clear();
-    stage.wait(6 * MOMENT);
+    script.world.cuts.push(Cut { from: followers.to_vec(), to: vec![leader], only: Some(SHARD) });
+    script.ask(leader, ClientRequest::Submit(payment));
+    script.wait(2 * RESOLVE_AFTER);
+    script.world.cuts.clear();
+    script.wait(6 * MOMENT);
 
-    assert!(stage.has_reached("resolver: settled"), "the resolver must have asked");
-    assert_eq!(stage.world.no_claims(), Ok(()));
+    assert!(script.has_reached("resolver: settled"), "the resolver must have asked");
+    assert_eq!(script.world.no_claims(), Ok(()));
     // A Claim and a Settle for each far input, the Commit and one Abort.
-    assert_eq!(writes(stage) - before, 2 * u64::from(INPUTS) + 2, "writes for one payment");
+    assert_eq!(writes(script) - before, 2 * u64::from(INPUTS) + 2, "writes for one payment");
 }
 
-fn writes(stage: &Stage) -> u64 {
-    stage.world.replicas().map(|(_, replica)| replica.shard.writes).sum()
+fn writes(script: &AttackScript) -> u64 {
+    script.world.replicas().map(|(_, replica)| replica.shard.writes).sum()
 }
 
-fn mint(stage: &mut Stage, on_the_shard: bool) -> Payment {
-    let range = stage.world.chronicle.groups[&SHARD].range;
-    let draft = || Draft::mint(stage.world.dice.bits(), vec![output(1); INPUTS.into()]);
+fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
+    let range = script.world.raft_checker.groups[&SHARD].range;
+    let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); INPUTS.into()]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
     let mint = mints.find(|it| range.contains(&it.id()) == on_the_shard).expect("there is no end to them");
-    stage.ask(stage.members::<3>()[0], Question::Submit(mint.clone()));
-    stage.wait_for("the answer", |stage| stage.world.clients.calls.is_empty());
+    script.ask(script.members::<3>()[0], ClientRequest::Submit(mint.clone()));
+    script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
     mint
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_topology::NodeId;
 
-use super::stage::{MOMENT, SHARD, Stage};
+use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
 
 /// A shard of a few hundred coins then takes seconds to write out, as a real one does, and less to fetch.
@@ -16,44 +16,44 @@ pub fn slow_down_checkpoints(mix: &mut Mix) {
 }
 
 /// The follower is needed for a majority while it writes a checkpoint that nobody waits for, and so writes slowly.
-pub fn slow_checkpoint(stage: &mut Stage) {
-    let [leader, _, laggard] = stage.members();
-    stage.silence_directory();
-    (0..10).for_each(|_| _ = stage.pay(leader));
-    begin_a_checkpoint(stage, laggard);
-    let server = stage.world.server_of(laggard).expect("it exists");
-    stage.world.cuts.extend(stage.world.around(vec![laggard], None));
-    stage.world.servers[server].process.as_mut().expect("it runs").backlog = Some(Vec::new());
+pub fn slow_checkpoint(script: &mut AttackScript) {
+    let [leader, _, laggard] = script.members();
+    script.silence_directory();
+    (0..10).for_each(|_| _ = script.pay(leader));
+    begin_a_checkpoint(script, laggard);
+    let server = script.world.server_of(laggard).expect("it exists");
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    script.world.servers[server].process.as_mut().expect("it runs").backlog = Some(Vec::new());
 
     // The leader cuts off the entries that the follower lacks.
-    (0..3).for_each(|_| _ = stage.pay(leader));
-    begin_a_checkpoint(stage, leader);
-    finish_checkpoints(stage, leader);
+    (0..3).for_each(|_| _ = script.pay(leader));
+    begin_a_checkpoint(script, leader);
+    finish_checkpoints(script, leader);
 
-    stage.link_only(&[(leader, laggard)]);
-    stage.world.resume(server);
-    let began = stage.world.agenda.now();
-    stage.pay(leader);
-    let took = stage.world.agenda.now() - began;
-    assert!(stage.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
+    script.link_only(&[(leader, laggard)]);
+    script.world.resume(server);
+    let began = script.world.event_queue.now();
+    script.pay(leader);
+    let took = script.world.event_queue.now() - began;
+    assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
     assert!(took <= Duration::from_secs(5), "the shard stood still for {took:?}");
 }
 
-fn begin_a_checkpoint(stage: &mut Stage, node: NodeId) {
-    finish_checkpoints(stage, node);
-    while !is_writing(stage, node) {
-        stage.pay(stage.members::<3>()[0]);
-        stage.wait(MOMENT);
+fn begin_a_checkpoint(script: &mut AttackScript, node: NodeId) {
+    finish_checkpoints(script, node);
+    while !is_writing(script, node) {
+        script.pay(script.members::<3>()[0]);
+        script.wait(MOMENT);
     }
 }
 
-fn finish_checkpoints(stage: &mut Stage, node: NodeId) {
-    while is_writing(stage, node) {
-        stage.wait(Duration::from_secs(1));
+fn finish_checkpoints(script: &mut AttackScript, node: NodeId) {
+    while is_writing(script, node) {
+        script.wait(Duration::from_secs(1));
     }
 }
 
-fn is_writing(stage: &Stage, node: NodeId) -> bool {
-    let server = &stage.world.servers[stage.world.server_of(node).expect("it exists")];
+fn is_writing(script: &AttackScript, node: NodeId) -> bool {
+    let server = &script.world.servers[script.world.server_of(node).expect("it exists")];
     server.drive.borrow().is_writing_checkpoint(SHARD)
 }

@@ -3,27 +3,28 @@
 use std::time::Duration;
 
 use tollgate_lane::Phase;
-use tollgate_topology::{GroupId, NodeId, Step};
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
-use super::stage::{MOMENT, SHARD, Stage};
+use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
 
 /// The follower gets past the split by a snapshot of the parent. No process restarts, so nothing can have been
 /// forgotten, and nobody vouches.
-pub fn leapt_child(stage: &mut Stage) {
-    let (members @ [leader, doomed, laggard], outsiders) = (stage.members(), stage.outsiders::<3>());
+pub fn leapt_child(script: &mut AttackScript) {
+    let (members @ [leader, doomed, laggard], outsiders) = (script.members(), script.outsiders::<3>());
     for (from, to) in members.into_iter().zip(outsiders) {
-        stage.order(GroupId::DIRECTORY, Step::Move { from: Some(from), to }, |it| it.on(from).is_none());
+        script
+            .order(GroupId::DIRECTORY, ChangeKind::Move { from: Some(from), to }, |it| it.on(from).is_none());
     }
-    stage.world.cuts.extend(stage.world.around(vec![laggard], None));
-    stage.wait(Duration::from_secs(2));
-    let child = stage.split();
-    (0..20).for_each(|_| _ = stage.pay(leader));
-    stage.wait(Duration::from_secs(5));
-    stage.destroy(doomed);
-    stage.world.cuts.clear();
-    stage.wait(Duration::from_secs(120));
-    let replicas = stage.world.replicas().filter(|(_, it)| it.status.group == child);
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    script.wait(Duration::from_secs(2));
+    let child = script.split();
+    (0..20).for_each(|_| _ = script.pay(leader));
+    script.wait(Duration::from_secs(5));
+    script.destroy(doomed);
+    script.world.cuts.clear();
+    script.wait(Duration::from_secs(120));
+    let replicas = script.world.replicas().filter(|(_, it)| it.status.group == child);
     let phases: Vec<_> = replicas.map(|(node, it)| (node, it.status.phase)).collect();
     let is_led = phases.iter().any(|(_, phase)| *phase == Phase::Leading);
     assert!(is_led, "the child has no leader after 120 s, though nobody restarted: {phases:?}");
@@ -31,20 +32,20 @@ pub fn leapt_child(stage: &mut Stage) {
 
 /// The follower refuses the child's entries while it is blank. Once it has split too, it must be sent those
 /// entries, and not left to wait for a copy of the whole shard.
-pub fn late_birth(stage: &mut Stage) {
-    let [leader, _, laggard] = stage.members();
-    (0..60).for_each(|_| _ = stage.pay(leader));
-    stage.wait(MOMENT);
-    stage.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
-    let child = stage.split();
-    stage.wait(2 * MOMENT);
-    stage.world.cuts.clear();
-    stage.wait(3 * MOMENT);
-    assert_eq!(applied_on(stage, laggard, child), Some(stage.applied(child)), "the follower is behind");
-    assert!(!stage.has_reached("snapshot: filled a blank"), "the follower fetched a snapshot");
+pub fn late_birth(script: &mut AttackScript) {
+    let [leader, _, laggard] = script.members();
+    (0..60).for_each(|_| _ = script.pay(leader));
+    script.wait(MOMENT);
+    script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
+    let child = script.split();
+    script.wait(2 * MOMENT);
+    script.world.cuts.clear();
+    script.wait(3 * MOMENT);
+    assert_eq!(applied_on(script, laggard, child), Some(script.applied(child)), "the follower is behind");
+    assert!(!script.has_reached("snapshot: filled a blank"), "the follower fetched a snapshot");
 }
 
-fn applied_on(stage: &Stage, node: NodeId, group: GroupId) -> Option<u64> {
-    let replica = stage.world.replicas().find(|(on, it)| *on == node && it.status.group == group);
+fn applied_on(script: &AttackScript, node: NodeId, group: GroupId) -> Option<u64> {
+    let replica = script.world.replicas().find(|(on, it)| *on == node && it.status.group == group);
     replica.map(|(_, it)| it.status.applied)
 }

@@ -10,7 +10,7 @@ use tollgate_ledger::{Ticket, Write};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey};
 use tollgate_topology::IdRange;
 
-use crate::{model::Case, shard::Shard};
+use crate::{model::ModelCase, shard::ModelShard};
 
 const A: u16 = 0;
 const B: u16 = 1;
@@ -38,18 +38,19 @@ fn pay(coins: &[u16], home: u16) -> Payment {
 fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     let joined = submissions.iter().any(|(_, joins_slots)| *joins_slots);
     let slots: &[(u32, u32)] = if joined { &[(0, 1), (2, 2)] } else { &[(0, 0), (1, 1), (2, 2)] };
-    let shard =
-        |&(first, last): &(u32, u32)| Shard::empty(IdRange { first: first << 16, last: last << 16 | 0xffff });
-    let mut shards: Vec<Shard> = slots.iter().map(shard).collect();
+    let shard = |&(first, last): &(u32, u32)| {
+        ModelShard::empty(IdRange { first: first << 16, last: last << 16 | 0xffff })
+    };
+    let mut shards: Vec<ModelShard> = slots.iter().map(shard).collect();
     let mints = [mint(A), mint(B)];
     for payment in &mints {
         let ticket = Ticket { time_us: 1, validator: 0 };
         let commit = Write::Commit { payment: payment.clone(), ticket, claimed: Vec::new() };
-        shards.iter_mut().for_each(|shard| _ = shard.change(|book| book.apply(&commit)));
+        shards.iter_mut().for_each(|shard| _ = shard.change(|shard_state| shard_state.apply(&commit)));
     }
 
     let coins = mints.iter().map(|mint| mint.id().coin(0)).collect();
-    let case = Case { shards, coins, submissions, spare_tickets };
+    let case = ModelCase { shards, coins, submissions, spare_tickets };
     let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();

@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use tollgate_ledger::{Obstacle, Op, Read, Reply, Ticket, Write};
+use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
 use tollgate_payment::{CoinId, Payment, PaymentId, RetryReason, Verdict};
-use tollgate_validator::{Attempt, Call, Effect, World};
+use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
 
-use crate::shard::Shard;
+use crate::shard::ModelShard;
 
-pub struct Case {
-    pub shards: Vec<Shard>,
+pub struct ModelCase {
+    pub shards: Vec<ModelShard>,
     pub coins: Vec<CoinId>,
     /// Each validator's payment, and whether it takes the first two slots for one shard.
     pub submissions: Vec<(Payment, bool)>,
@@ -24,18 +24,18 @@ pub struct Case {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct State {
-    shards: Vec<Arc<Shard>>,
-    validators: Vec<Validator>,
+pub struct ModelState {
+    shards: Vec<Arc<ModelShard>>,
+    validators: Vec<ModelValidator>,
     /// Every operation that was ever sent, encoded.
     sent: BTreeSet<Arc<[u8]>>,
     tickets_drawn: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-enum Validator {
+enum ModelValidator {
     /// With the calls that it waits for.
-    Attempting(Attempt, Vec<(Call, Arc<[u8]>)>),
+    Attempting(Attempt, Vec<(CallKind, Arc<[u8]>)>),
     Answered(Verdict),
     /// It said `retry`, or ran out of tickets.
     Gone,
@@ -45,11 +45,11 @@ enum Validator {
 pub enum Action {
     /// A request arrives, and its validator hears no reply.
     Arrive(Op),
-    Reply(usize, Call, Op),
+    Reply(usize, CallKind, Op),
     /// The shard is too busy for this copy of the request.
-    Refuse(usize, Call),
+    Refuse(usize, CallKind),
     /// Its leader favours a rival or wants a new dry run. Letting it do so at any time covers every rule of priority.
-    Contest(usize, Call),
+    Contest(usize, CallKind),
     GiveUp(usize),
     /// A shard has seen a ticket on a claim for too long, and asks the home.
     Resolve(CoinId, PaymentId, Ticket),
@@ -58,14 +58,14 @@ pub enum Action {
 }
 
 /// What one validator sees, and what it does.
-struct Surroundings<'a> {
+struct ModelContext<'a> {
     validator: usize,
     joins_slots: bool,
     tickets_drawn: &'a mut u64,
     effects: Vec<Effect>,
 }
 
-impl World for Surroundings<'_> {
+impl AttemptContext for ModelContext<'_> {
     fn ticket(&mut self) -> Ticket {
         *self.tickets_drawn += 1;
         Ticket { time_us: *self.tickets_drawn, validator: self.validator as u64 }
@@ -88,52 +88,59 @@ fn decode(bytes: &[u8]) -> Op {
     borsh::from_slice(bytes).unwrap()
 }
 
-impl State {
+impl ModelState {
     fn shard(&self, prefix: u32) -> usize {
         self.shards.iter().position(|shard| shard.range.contains_prefix(prefix)).unwrap()
     }
 
-    fn read(&self, read: Read) -> Reply {
-        self.shards[self.shard(read.address().prefix())].book().read(&read)
+    fn read(&self, read: Read) -> ShardReply {
+        self.shards[self.shard(read.address().prefix())].state().read(&read)
     }
 
-    fn write(&mut self, prefix: u32, write: &Write) -> Reply {
+    fn write(&mut self, prefix: u32, write: &Write) -> ShardReply {
         let shard = self.shard(prefix);
-        Arc::make_mut(&mut self.shards[shard]).change(|book| book.apply(write))
+        Arc::make_mut(&mut self.shards[shard]).change(|shard_state| shard_state.apply(write))
     }
 
-    fn perform(&mut self, op: &Op) -> Reply {
+    fn perform(&mut self, op: &Op) -> ShardReply {
         match op {
             Op::Read(read) => self.read(*read),
             Op::Write(write) => self.write(op.prefix(), write),
-            Op::DryRun(write) => match self.shards[self.shard(op.prefix())].book().judge(write, |_| false) {
-                Ok(()) | Err(Reply::Refused { obstacle: Obstacle::Held { .. }, .. }) => Reply::Granted,
+            Op::DryRun(write) => match self.shards[self.shard(op.prefix())].state().judge(write, |_| false) {
+                Ok(()) | Err(ShardReply::Refused { obstacle: Obstacle::Held { .. }, .. }) => {
+                    ShardReply::Granted
+                }
                 Err(reply) => reply,
             },
         }
     }
 
     fn is_accepted(&self, payment: &Payment) -> bool {
-        self.read(Read::Status(payment.id())) == Reply::Accepted
+        self.read(Read::Status(payment.id())) == ShardReply::Accepted
     }
 }
 
-impl Case {
+impl ModelCase {
     /// Lets a validator act, and sends what it asks.
-    fn act(&self, state: &mut State, validator: usize, act: impl FnOnce(&mut Attempt, &mut Surroundings)) {
-        let Validator::Attempting(mut attempt, mut calls) = state.validators[validator].clone() else {
+    fn act(
+        &self,
+        state: &mut ModelState,
+        validator: usize,
+        act: impl FnOnce(&mut Attempt, &mut ModelContext),
+    ) {
+        let ModelValidator::Attempting(mut attempt, mut calls) = state.validators[validator].clone() else {
             return;
         };
         let mut world = self.surroundings(validator, &mut state.tickets_drawn);
         act(&mut attempt, &mut world);
         let effects = world.effects;
         calls.retain(|(call, _)| attempt.wants(*call));
-        state.validators[validator] = Validator::Attempting(attempt, calls);
+        state.validators[validator] = ModelValidator::Attempting(attempt, calls);
         self.carry_out(state, validator, effects);
     }
 
-    fn surroundings<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> Surroundings<'a> {
-        Surroundings {
+    fn surroundings<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> ModelContext<'a> {
+        ModelContext {
             validator,
             joins_slots: self.submissions[validator].1,
             tickets_drawn,
@@ -141,34 +148,34 @@ impl Case {
         }
     }
 
-    fn carry_out(&self, state: &mut State, number: usize, effects: Vec<Effect>) {
+    fn carry_out(&self, state: &mut ModelState, number: usize, effects: Vec<Effect>) {
         let (validator, most_tickets) =
             (&mut state.validators[number], self.submissions.len() as u64 + self.spare_tickets);
         if state.tickets_drawn > most_tickets {
-            (state.tickets_drawn, *validator) = (most_tickets, Validator::Gone);
+            (state.tickets_drawn, *validator) = (most_tickets, ModelValidator::Gone);
         }
         for effect in effects {
             match (effect, &mut *validator) {
-                (Effect::Ask { call, op, .. }, Validator::Attempting(_, calls)) => {
+                (Effect::Ask { call, op, .. }, ModelValidator::Attempting(_, calls)) => {
                     calls.push((call, encode(&op)));
                     state.sent.extend(matches!(op, Op::Write(_)).then(|| encode(&op)));
                 }
                 (Effect::Tell(write), _) => _ = state.sent.insert(encode(&Op::Write(write))),
-                (Effect::Answer(Verdict::Retry(_)), _) => *validator = Validator::Gone,
-                (Effect::Answer(verdict), _) => *validator = Validator::Answered(verdict),
+                (Effect::Answer(Verdict::Retry(_)), _) => *validator = ModelValidator::Gone,
+                (Effect::Answer(verdict), _) => *validator = ModelValidator::Answered(verdict),
                 (Effect::Ask { .. } | Effect::Contested { .. }, _) => {}
             }
         }
     }
 
-    fn accepted<'a>(&'a self, state: &State) -> Vec<&'a Payment> {
+    fn accepted<'a>(&'a self, state: &ModelState) -> Vec<&'a Payment> {
         let mut payments: Vec<_> = self.submissions.iter().map(|(payment, _)| payment).collect();
         payments.dedup();
         payments.retain(|payment| state.is_accepted(payment));
         payments
     }
 
-    fn coins_are_sound(&self, state: &State) -> bool {
+    fn coins_are_sound(&self, state: &ModelState) -> bool {
         let accepted = self.accepted(state);
         let mut present = accepted.len() as u64;
         let all_or_nothing = self.coins.iter().all(|&coin| {
@@ -176,60 +183,61 @@ impl Case {
             let spenders: Vec<PaymentId> =
                 accepted.iter().filter(spends).map(|payment| payment.id()).collect();
             let found = state.read(Read::Coin(coin));
-            present += u64::from(found != Reply::Spent);
+            present += u64::from(found != ShardReply::Spent);
             match (&spenders[..], found) {
-                ([], Reply::Present { .. }) | ([_], Reply::Spent) => true,
-                (&[spender], Reply::Present { holder, .. }) => holder == Some(spender),
+                ([], ShardReply::Present { .. }) | ([_], ShardReply::Spent) => true,
+                (&[spender], ShardReply::Present { holder, .. }) => holder == Some(spender),
                 _ => false,
             }
         });
-        all_or_nothing && present == state.shards.iter().map(|shard| shard.book().coin_count()).sum::<u64>()
+        all_or_nothing && present == state.shards.iter().map(|shard| shard.state().coin_count()).sum::<u64>()
     }
 
-    fn answers_are_true(&self, state: &State) -> bool {
+    fn answers_are_true(&self, state: &ModelState) -> bool {
         state.validators.iter().zip(&self.submissions).all(|(validator, (payment, _))| match validator {
-            Validator::Answered(Verdict::Rejected(rejection)) => {
+            ModelValidator::Answered(Verdict::Rejected(rejection)) => {
                 let coin = payment.input(rejection.input.unwrap()).coin;
                 let spends =
                     |rival: &&Payment| *rival != payment && rival.inputs().any(|input| input.coin == coin);
                 self.accepted(state).iter().any(spends)
             }
-            Validator::Answered(_) => state.is_accepted(payment),
-            Validator::Attempting(..) | Validator::Gone => true,
+            ModelValidator::Answered(_) => state.is_accepted(payment),
+            ModelValidator::Attempting(..) | ModelValidator::Gone => true,
         })
     }
 }
 
-impl Model for Case {
-    type State = State;
+impl Model for ModelCase {
+    type State = ModelState;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<ModelState> {
         let shards = self.shards.iter().cloned().map(Arc::new).collect();
-        let mut state = State { shards, validators: Vec::new(), sent: BTreeSet::new(), tickets_drawn: 0 };
+        let mut state =
+            ModelState { shards, validators: Vec::new(), sent: BTreeSet::new(), tickets_drawn: 0 };
         for (validator, (payment, _)) in self.submissions.iter().enumerate() {
             let mut world = self.surroundings(validator, &mut state.tickets_drawn);
             let attempt = Attempt::begin(payment.clone(), &mut world);
             let effects = world.effects;
-            state.validators.push(Validator::Attempting(attempt, Vec::new()));
+            state.validators.push(ModelValidator::Attempting(attempt, Vec::new()));
             self.carry_out(&mut state, validator, effects);
         }
         vec![state]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &ModelState, actions: &mut Vec<Action>) {
         for (number, validator) in state.validators.iter().enumerate() {
-            let Validator::Attempting(_, calls) = validator else { continue };
+            let ModelValidator::Attempting(_, calls) = validator else { continue };
             actions.push(Action::GiveUp(number));
             for (call, op) in calls {
                 actions.extend([Action::Reply(number, *call, decode(op)), Action::Refuse(number, *call)]);
-                let wants_coins = !matches!(call, Call::Abort(_) | Call::Read);
+                let wants_coins = !matches!(call, CallKind::Abort(_) | CallKind::Read);
                 actions.extend(wants_coins.then_some(Action::Contest(number, *call)));
             }
         }
         for op in state.sent.iter().map(|op| decode(op)) {
             if let Op::Write(Write::Claim { payment, ticket, input }) = op {
-                let is_held = matches!(state.read(Read::Coin(input.coin)), Reply::Present { holder, .. } if holder == Some(payment));
+                let is_held = matches!(state.read(Read::Coin(input.coin)), ShardReply::Present { holder, .. } if holder == Some(payment));
                 actions.extend(is_held.then_some(Action::Resolve(input.coin, payment, ticket)));
             }
             if let Op::Write(Write::Commit { ref payment, ticket, .. }) = op {
@@ -240,7 +248,7 @@ impl Model for Case {
         actions.extend(state.shards[0].range.contains_prefix(1 << 16).then_some(Action::Split));
     }
 
-    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+    fn next_state(&self, before: &ModelState, action: Action) -> Option<ModelState> {
         let mut state = before.clone();
         match action {
             Action::Arrive(op) => _ = state.perform(&op),
@@ -249,18 +257,18 @@ impl Model for Case {
                 self.act(&mut state, validator, |attempt, world| attempt.hear(call, reply, world));
             }
             Action::Refuse(validator, call) => {
-                let busy = Reply::Busy(RetryReason::Overloaded);
+                let busy = ShardReply::Busy(RetryReason::Overloaded);
                 self.act(&mut state, validator, |attempt, world| attempt.hear(call, busy, world));
             }
             Action::Contest(validator, call) => {
-                let refusal = Reply::Refused { input: 0, obstacle: Obstacle::Contested };
+                let refusal = ShardReply::Refused { input: 0, obstacle: Obstacle::Contested };
                 self.act(&mut state, validator, |attempt, world| attempt.hear(call, refusal, world));
             }
             Action::GiveUp(validator) => self
                 .act(&mut state, validator, |attempt, world| attempt.give_up(RetryReason::Overloaded, world)),
             Action::Resolve(coin, payment, ticket) => {
                 let write = match state.write(payment.prefix(), &Write::Abort { payment, ticket }) {
-                    Reply::Accepted => Write::Settle { coin },
+                    ShardReply::Accepted => Write::Settle { coin },
                     _ => Write::Release { coin, ticket },
                 };
                 state.sent.insert(encode(&Op::Write(write)));
@@ -280,11 +288,11 @@ impl Model for Case {
         vec![
             Property::always("a coin is free, or marked for its one spender", Self::coins_are_sound),
             Property::always("final answers are true", Self::answers_are_true),
-            Property::sometimes("the first wins", |case: &Self, state: &State| {
+            Property::sometimes("the first wins", |case: &Self, state: &ModelState| {
                 state.is_accepted(&case.submissions[0].0)
             }),
-            Property::sometimes("the first is rejected", |_, state: &State| {
-                matches!(state.validators[0], Validator::Answered(Verdict::Rejected(_)))
+            Property::sometimes("the first is rejected", |_, state: &ModelState| {
+                matches!(state.validators[0], ModelValidator::Answered(Verdict::Rejected(_)))
             }),
         ]
     }

@@ -1,65 +1,65 @@
-//! A real [`Book`] as a plain value, which a model checker can copy, compare and hash.
+//! A real [`ShardState`] as a plain value, which a model checker can copy, compare and hash.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use tollgate_ledger::Book;
-use tollgate_multiraft::disk::{History, Record};
+use tollgate_ledger::ShardState;
+use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::PaymentId;
 use tollgate_topology::IdRange;
 
 #[derive(Clone, Default)]
-pub struct Rows(Rc<RefCell<BTreeMap<PaymentId, (u64, u16)>>>);
+pub struct ModelHistory(Rc<RefCell<BTreeMap<PaymentId, (u64, u16)>>>);
 
-impl History for Rows {
-    fn get(&self, payment: &PaymentId) -> Option<Record> {
-        self.0.borrow().get(payment).map(|&(serial, outputs)| Record { serial, outputs })
+impl History for ModelHistory {
+    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+        self.0.borrow().get(payment).map(|&(serial, outputs)| HistoryRecord { serial, outputs })
     }
 
-    fn insert(&self, payment: PaymentId, record: Record) {
+    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         self.0.borrow_mut().insert(payment, (record.serial, record.outputs));
     }
 }
 
 /// It is kept as its own checkpoint, a coin to a piece, so that the order of the coins makes no difference.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Shard {
+pub struct ModelShard {
     pub range: IdRange,
     pieces: Vec<Vec<u8>>,
     history: BTreeMap<PaymentId, (u64, u16)>,
 }
 
-impl Shard {
+impl ModelShard {
     pub fn empty(range: IdRange) -> Self {
         Self { range, pieces: Vec::new(), history: BTreeMap::new() }
     }
 
-    pub fn book(&self) -> Book<Rows> {
+    pub fn state(&self) -> ShardState<ModelHistory> {
         self.open().0
     }
 
-    pub fn change<T>(&mut self, change: impl FnOnce(&mut Book<Rows>) -> T) -> T {
-        let (mut book, rows) = self.open();
-        let result = change(&mut book);
-        *self = Self::close(book, &rows);
+    pub fn change<T>(&mut self, change: impl FnOnce(&mut ShardState<ModelHistory>) -> T) -> T {
+        let (mut shard_state, rows) = self.open();
+        let result = change(&mut shard_state);
+        *self = Self::close(shard_state, &rows);
         result
     }
 
     pub fn split(&mut self, at: u32) -> Self {
-        let child = self.change(|book| book.split(at));
-        Self::close(child, &Rows(Rc::new(self.history.clone().into())))
+        let child = self.change(|shard_state| shard_state.split(at));
+        Self::close(child, &ModelHistory(Rc::new(self.history.clone().into())))
     }
 
-    fn open(&self) -> (Book<Rows>, Rows) {
-        let rows = Rows(Rc::new(self.history.clone().into()));
-        let mut book = Book::new(self.range, rows.clone());
-        self.pieces.iter().for_each(|piece| book.restore_piece(piece));
-        (book, rows)
+    fn open(&self) -> (ShardState<ModelHistory>, ModelHistory) {
+        let rows = ModelHistory(Rc::new(self.history.clone().into()));
+        let mut shard_state = ShardState::new(self.range, rows.clone());
+        self.pieces.iter().for_each(|piece| shard_state.restore_piece(piece));
+        (shard_state, rows)
     }
 
-    fn close(mut book: Book<Rows>, rows: &Rows) -> Self {
-        book.begin_capture();
-        let mut pieces: Vec<_> = std::iter::from_fn(|| book.capture_piece(1)).collect();
+    fn close(mut shard_state: ShardState<ModelHistory>, rows: &ModelHistory) -> Self {
+        shard_state.begin_capture();
+        let mut pieces: Vec<_> = std::iter::from_fn(|| shard_state.capture_piece(1)).collect();
         pieces.sort();
-        Self { range: book.range(), pieces, history: rows.0.take() }
+        Self { range: shard_state.range(), pieces, history: rows.0.take() }
     }
 }

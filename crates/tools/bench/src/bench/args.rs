@@ -19,27 +19,27 @@ use crate::Part;
 #[command(mut_arg("endpoints", |flag| flag.help("A running cluster's nodes, separated by commas")))]
 pub struct Args {
     #[command(subcommand)]
-    pub(super) command: Option<Command>,
+    pub(super) command: Option<BenchCommand>,
     #[command(flatten)]
-    pub(super) options: Options,
+    pub(super) options: BenchOptions,
 }
 
 #[derive(clap::Subcommand)]
-pub(super) enum Command {
+pub(super) enum BenchCommand {
     /// Add up the results of load machines that ran the parts of one benchmark
     Merge {
         /// Files that `bench --out` wrote
         #[arg(required = true)]
         files: Vec<PathBuf>,
         #[command(flatten)]
-        output: Output,
+        output: OutputArgs,
     },
     /// Turn results into Markdown with charts
-    Report(report::Args),
+    Report(report::ReportArgs),
 }
 
 #[derive(clap::Args)]
-pub(super) struct Options {
+pub(super) struct BenchOptions {
     /// `retail`, `pairs`, or a TOML file like those in workloads/
     #[arg(long, default_value = "retail")]
     pub workload: String,
@@ -68,17 +68,17 @@ pub(super) struct Options {
     #[arg(long, default_value = "", hide_default_value = true)]
     pub label: String,
     #[command(flatten)]
-    pub output: Output,
+    pub output: OutputArgs,
     #[command(flatten)]
-    pub local: Local,
+    pub local: LocalArgs,
     #[command(flatten)]
-    pub remote: Remote,
+    pub remote: RemoteArgs,
     #[command(flatten)]
     pub connect: ConnectArgs,
 }
 
 #[derive(clap::Args)]
-pub(super) struct Output {
+pub(super) struct OutputArgs {
     /// Print the figures as one JSON object. The latency of an unanswered payment shows as 1e9 ms
     #[arg(long)]
     pub json: bool,
@@ -89,7 +89,7 @@ pub(super) struct Output {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The local cluster")]
-pub(super) struct Local {
+pub(super) struct LocalArgs {
     /// Nodes, each a process, in three zones
     #[arg(long, default_value_t = 6)]
     pub nodes: usize,
@@ -109,7 +109,7 @@ pub(super) struct Local {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "A running cluster, with --endpoints")]
-pub(super) struct Remote {
+pub(super) struct RemoteArgs {
     #[command(flatten)]
     pub issuer: IssuerArgs,
     /// This machine's share of the coins, when several make the load: 1/4 to 4/4

@@ -9,7 +9,7 @@ use tollgate_payment::RetryReason;
 use super::results::Measurement;
 use super::usage::Usage;
 use crate::display::{millis, whole};
-use crate::{Mix, Second};
+use crate::{Second, SentMix};
 
 const P99_LIMIT_MS: f64 = 100.0;
 /// A backlog that is growing stays above what the limit allows through all these seconds of the window.
@@ -45,7 +45,7 @@ pub struct Figures {
     pub generator_cores: f64,
     /// If this nears the latencies, the generator was the bottleneck.
     pub generator_worst_lag_ms: f64,
-    pub mix: Mix,
+    pub mix: SentMix,
 }
 
 /// A run over time. The first five have a value for each second, the others for each span between samples.

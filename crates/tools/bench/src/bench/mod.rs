@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 
 pub use self::args::Args;
-use self::args::{Command, Output};
+use self::args::{BenchCommand, OutputArgs};
 pub use self::capacity::next_rate;
 use self::results::Results;
 use crate::display::whole;
@@ -24,8 +24,8 @@ use crate::target::unless_interrupted;
 pub async fn run(Args { command, options }: Args) -> Result<()> {
     match command {
         None => conclude(&unless_interrupted(session::run(&options)).await?, &options.output),
-        Some(Command::Merge { files, output }) => conclude(&merge(&files)?, &output),
-        Some(Command::Report(args)) => report::run(args),
+        Some(BenchCommand::Merge { files, output }) => conclude(&merge(&files)?, &output),
+        Some(BenchCommand::Report(args)) => report::run(args),
     }
 }
 
@@ -38,7 +38,7 @@ fn merge(files: &[PathBuf]) -> Result<Results> {
     Ok(sum)
 }
 
-fn conclude(results: &Results, output: &Output) -> Result<()> {
+fn conclude(results: &Results, output: &OutputArgs) -> Result<()> {
     if results.runs.len() > 1 {
         match results.figures().iter().filter(|figures| figures.held).map(|figures| figures.rate).max() {
             Some(rate) => eprintln!("The highest rate that held is {} a second.", whole(rate as f64)),

@@ -18,7 +18,7 @@ const LONG_RUN_S: usize = 120;
 const HIGHEST_DRAWN_MS: f64 = 9_999.0;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ReportArgs {
     /// Files that `bench --out` wrote. Those with the same label, workload and nodes share a curve
     #[arg(required = true)]
     files: Vec<PathBuf>,
@@ -34,12 +34,12 @@ struct Curve<'a> {
     figures: Vec<Figures>,
 }
 
-struct Report<'a> {
+struct ReportWriter<'a> {
     folder: &'a Path,
     text: String,
 }
 
-pub fn run(Args { files, out }: Args) -> Result<()> {
+pub fn run(ReportArgs { files, out }: ReportArgs) -> Result<()> {
     let all: Vec<Results> = files.iter().map(|file| Results::read(file)).collect::<Result<_>>()?;
     let mut curves: BTreeMap<(String, usize), Curve> = BTreeMap::new();
     for (file, results) in files.iter().zip(&all) {
@@ -54,7 +54,7 @@ pub fn run(Args { files, out }: Args) -> Result<()> {
 
     fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     let mut report =
-        Report { folder: &out, text: "# Measurements\n\nWritten by `tollgate bench report`.\n".into() };
+        ReportWriter { folder: &out, text: "# Measurements\n\nWritten by `tollgate bench report`.\n".into() };
     report.capacities(&curves)?;
     for ((name, nodes), curve) in &curves {
         report.curve(&format!("{name}, {nodes} nodes"), curve)?;
@@ -72,7 +72,7 @@ impl Curve<'_> {
     }
 }
 
-impl Report<'_> {
+impl ReportWriter<'_> {
     fn capacities(&mut self, curves: &BTreeMap<(String, usize), Curve>) -> Result<()> {
         self.text += "\n## Capacity\n\nThe highest rate tried at which every run kept p99 within 100 ms, with no growing backlog.\n\n";
         self.text += "| | nodes | payments/s | p99 | CPU µs a payment | packets a payment |\n|---|--:|--:|--:|--:|--:|\n";

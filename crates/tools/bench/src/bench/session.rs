@@ -14,13 +14,13 @@ use tollgate_bulk::bar;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{LocalCluster, Spec};
 
-use super::args::{Local, Options};
+use super::args::{BenchOptions, LocalArgs};
 use super::figures::Figures;
 use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
 use super::{capacity, usage};
 use crate::display::{millis, whole};
-use crate::{Load, Plan, Run, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+use crate::{Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
 /// A log gets a line of progress this often.
 const LOG_EVERY_S: u64 = 10;
@@ -30,18 +30,18 @@ const MOST_THREADS: u64 = 8;
 /// A second's outputs, about two for each payment, must fit in half of the coins.
 const FEWEST_COINS_PER_RATE: u64 = 5;
 
-struct Session<'a> {
-    options: &'a Options,
+struct BenchSession<'a> {
+    options: &'a BenchOptions,
     /// Unless we were given endpoints.
     cluster: Option<LocalCluster>,
     endpoints: Vec<Endpoint>,
     admins: BTreeMap<String, Admin>,
 }
 
-pub async fn run(options: &Options) -> Result<Results> {
+pub async fn run(options: &BenchOptions) -> Result<Results> {
     let workload = Workload::find(&options.workload)?;
     let (machine, reference_verify_us) = (Machine::this_one(), machine::reference_verify_us());
-    let mut session = Session::open(options).await?;
+    let mut session = BenchSession::open(options).await?;
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -78,8 +78,8 @@ pub async fn run(options: &Options) -> Result<Results> {
     Ok(Results { audit_failures: session.audit().await, ..results })
 }
 
-impl<'a> Session<'a> {
-    async fn open(options: &'a Options) -> Result<Self> {
+impl<'a> BenchSession<'a> {
+    async fn open(options: &'a BenchOptions) -> Result<Self> {
         let cluster = if options.connect.endpoints.is_empty() {
             Some(start_cluster(&options.local).await?)
         } else {
@@ -153,7 +153,7 @@ impl<'a> Session<'a> {
     }
 
     fn plan(&self, rate: u64, earlier_runs: u64) -> Plan {
-        let Options { seconds, warm_up, ref remote, .. } = *self.options;
+        let BenchOptions { seconds, warm_up, ref remote, .. } = *self.options;
         let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
@@ -212,7 +212,7 @@ impl<'a> Session<'a> {
 }
 
 /// Each thread sends a batch every millisecond, so more of them than the rate needs only make packets.
-fn threads(options: &Options) -> usize {
+fn threads(options: &BenchOptions) -> usize {
     let shares_the_machine = options.connect.endpoints.is_empty();
     let room = if shares_the_machine { machine::cores() / 4 } else { machine::cores() * 3 / 4 };
     let needed = match options.rate.iter().max() {
@@ -222,7 +222,7 @@ fn threads(options: &Options) -> usize {
     options.threads.map_or(room.min(needed.min(MOST_THREADS) as usize).max(1), usize::from)
 }
 
-async fn start_cluster(local: &Local) -> Result<LocalCluster> {
+async fn start_cluster(local: &LocalArgs) -> Result<LocalCluster> {
     let setting = |text: &String| {
         let (key, value) = text.split_once('=').with_context(|| format!("--set {text} is not KEY=VALUE"))?;
         Ok((key.to_owned(), value.to_owned()))
@@ -258,7 +258,7 @@ fn resume(load: &mut Load, notes: &Path) -> Result<()> {
 }
 
 /// Shows each second of the window as it passes.
-async fn follow(run: &Run, seconds: u64, bar: ProgressBar) {
+async fn follow(run: &RunningLoad, seconds: u64, bar: ProgressBar) {
     bar.set_message("warming up");
     for second in 1..=seconds {
         // The drivers close each second within a tick of its end.

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use super::Plan;
 use super::purses::Purses;
 use super::schedule::Schedule;
-use super::script::{OutOfCoins, Script};
+use super::script::{OutOfCoins, PaymentGenerator};
 use super::tally::{Second, Tally};
-use super::traffic::{Decision, Traffic};
+use super::traffic::{Decision, LoadTracker};
 
 /// The turns of this long go out as one batch. The wait counts as latency.
 const TICK: Duration = Duration::from_millis(1);
@@ -22,7 +22,7 @@ const MOST_TURNS_AT_ONCE: u64 = 1024;
 const MOST_UNDECIDED: usize = 500_000;
 
 /// What a run and its drivers tell each other.
-pub(super) struct Board {
+pub(super) struct SharedProgress {
     /// The length of the window. It may be lowered.
     pub seconds: AtomicU64,
     pub abandoned: AtomicBool,
@@ -32,10 +32,10 @@ pub(super) struct Board {
 }
 
 pub(super) struct Driver {
-    script: Script,
-    traffic: Traffic,
+    script: PaymentGenerator,
+    traffic: LoadTracker,
     schedule: Schedule,
-    board: Arc<Board>,
+    board: Arc<SharedProgress>,
     sent: u64,
     decided: u64,
     accepted: u64,
@@ -46,7 +46,12 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(script: Script, traffic: Traffic, schedule: Schedule, board: Arc<Board>) -> Self {
+    pub fn new(
+        script: PaymentGenerator,
+        traffic: LoadTracker,
+        schedule: Schedule,
+        board: Arc<SharedProgress>,
+    ) -> Self {
         let (sent, decided, accepted, window, latest) = Default::default();
         let second_ends = schedule.start + Duration::from_secs(1);
         Self { script, traffic, schedule, board, sent, decided, accepted, window, latest, second_ends }

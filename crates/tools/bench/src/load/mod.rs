@@ -25,14 +25,14 @@ use tokio::task::JoinHandle;
 use tollgate_client::Endpoint;
 use tollgate_payment::LedgerId;
 
-use self::driver::{Board, Driver};
+use self::driver::{Driver, SharedProgress};
 use self::purses::Purses;
 use self::schedule::Schedule;
-use self::script::{OutOfCoins, Script};
-pub use self::tally::{Latencies, Mix, NEVER_MS, Second, Tally};
-use self::traffic::Traffic;
+use self::script::{OutOfCoins, PaymentGenerator};
+pub use self::tally::{Latencies, NEVER_MS, Second, SentMix, Tally};
+use self::traffic::LoadTracker;
 use crate::{Observer, Part, Stock, Workload};
-use tollgate_bulk::Courier;
+use tollgate_bulk::BulkClient;
 
 /// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
 const MOST_EARNED_COINS: u64 = 20_000_000;
@@ -68,7 +68,7 @@ pub struct Plan {
 }
 
 /// A load that is running in the background. Dropping it ends that at once.
-pub struct Run {
+pub struct RunningLoad {
     /// Without its purses, which the drivers have.
     load: Load,
     window_starts: Instant,
@@ -76,7 +76,7 @@ pub struct Run {
     drivers: Vec<JoinHandle<Result<(Purses, Tally), OutOfCoins>>>,
 }
 
-struct AbandonOnDrop(Arc<Board>);
+struct AbandonOnDrop(Arc<SharedProgress>);
 
 /// A look at a run from outside, at most a second old.
 pub struct Progress {
@@ -140,11 +140,11 @@ impl Load {
     }
 
     /// Connects to every endpoint, and sets the load going.
-    pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<Run> {
+    pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<RunningLoad> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
-        let mut couriers =
-            join_all(self.purses.iter().map(|_| Courier::connect(endpoints, plan.observer.clone()))).await;
-        couriers.iter_mut().for_each(|courier| courier.prefers_idle = plan.prefers_idle);
+        let mut bulk_clients =
+            join_all(self.purses.iter().map(|_| BulkClient::connect(endpoints, plan.observer.clone()))).await;
+        bulk_clients.iter_mut().for_each(|bulk_client| bulk_client.prefers_idle = plan.prefers_idle);
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
@@ -154,7 +154,7 @@ impl Load {
 
         let threads = self.purses.len();
         let (start, Plan { rate, seconds, warm_up_s, .. }) = (Instant::now() + wait, plan.clone());
-        let board = Arc::new(Board {
+        let board = Arc::new(SharedProgress {
             seconds: seconds.into(),
             abandoned: false.into(),
             accepted: 0.into(),
@@ -162,18 +162,19 @@ impl Load {
         });
         let mut drivers = Vec::new();
         self.runs += 1;
-        for ((purses, courier), thread) in self.purses.drain(..).zip(couriers).zip(0..) {
+        for ((purses, bulk_client), thread) in self.purses.drain(..).zip(bulk_clients).zip(0..) {
             let seed = self.stock.seed() ^ (self.runs << 48) ^ (purses.part().nth(0) << 32);
             let turns_per_s = rate as f64 / threads as f64;
-            let script = Script::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
+            let script =
+                PaymentGenerator::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
-            let traffic = Traffic::new(self.workload.clone(), self.stock.clone(), courier);
+            let traffic = LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client);
             let driver = Driver::new(script, traffic, schedule, board.clone());
             let plan = plan.clone();
             drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));
         }
         let window_starts = start + Duration::from_secs(warm_up_s);
-        Ok(Run { load: self, window_starts, board: AbandonOnDrop(board), drivers })
+        Ok(RunningLoad { load: self, window_starts, board: AbandonOnDrop(board), drivers })
     }
 
     fn identity(&self) -> (LedgerId, u64, u64, u32) {
@@ -181,7 +182,7 @@ impl Load {
     }
 }
 
-impl Run {
+impl RunningLoad {
     /// When second 0 of the tally begins.
     pub fn window_starts(&self) -> Instant {
         self.window_starts

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng, RngExt};
 
-use crate::stock::{Coin, Owner};
+use crate::stock::{Owner, StockCoin};
 use crate::{Part, Stock};
 
 /// Draws among all owners, before the search turns to those who have earned the most.
@@ -34,7 +34,7 @@ struct Purse {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Earned {
-    coin: Coin,
+    coin: StockCoin,
     next: u32,
 }
 
@@ -86,7 +86,7 @@ impl Purses {
     }
 
     /// The owner's oldest coin.
-    pub fn take(&mut self, stock: &Stock, owner: Owner) -> Option<Coin> {
+    pub fn take(&mut self, stock: &Stock, owner: Owner) -> Option<StockCoin> {
         let purse = &mut self.purses[owner as usize];
         if purse.starting > 0 {
             purse.starting -= 1;
@@ -99,7 +99,7 @@ impl Purses {
         Some(coin)
     }
 
-    pub fn put(&mut self, coin: Coin) {
+    pub fn put(&mut self, coin: StockCoin) {
         let entry = Earned { coin, next: 0 };
         let place = if let Some(place) = self.vacant.pop() {
             self.earned[place as usize] = entry;

@@ -15,8 +15,8 @@ use tollgate_payment::{Amount, Draft, Output, Payment, Signature};
 
 use super::purses::Purses;
 use super::signer::Signer;
-use super::tally::Mix;
-use crate::stock::{Coin, Owner};
+use super::tally::SentMix;
+use crate::stock::{Owner, StockCoin};
 use crate::{Stock, Workload};
 
 /// A fresh spend's parent was planned at least this long before it, so that its ack is normally in.
@@ -30,14 +30,14 @@ const MOST_FRESH_OWED: u32 = 64;
 pub struct OutOfCoins;
 
 /// One planned payment, and what is sent along with it.
-pub(super) struct Turn {
+pub(super) struct PlannedPayment {
     pub payment: Payment,
     pub submission: Bytes,
     pub rival: Option<Bytes>,
     pub forgery: Option<Bytes>,
 }
 
-pub(super) struct Script {
+pub(super) struct PaymentGenerator {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
     purses: Purses,
@@ -47,14 +47,14 @@ pub(super) struct Script {
     turns_per_s: f64,
     /// The outputs of the last second, each with its turn, but never more than half of all coins. Those spent
     /// already have left a gap.
-    fresh: VecDeque<(u64, Option<Coin>)>,
+    fresh: VecDeque<(u64, Option<StockCoin>)>,
     fresh_owed: u32,
-    mix: Mix,
+    mix: SentMix,
 }
 
-type Coins = SmallVec<[Coin; 6]>;
+type CoinList = SmallVec<[StockCoin; 6]>;
 
-impl Script {
+impl PaymentGenerator {
     pub fn new(
         workload: Arc<Workload>,
         stock: Arc<Stock>,
@@ -75,11 +75,11 @@ impl Script {
             turns_per_s,
             fresh: VecDeque::new(),
             fresh_owed: 0,
-            mix: Mix::default(),
+            mix: SentMix::default(),
         }
     }
 
-    pub fn next_turn(&mut self) -> Result<Turn, OutOfCoins> {
+    pub fn next_turn(&mut self) -> Result<PlannedPayment, OutOfCoins> {
         while let Some(&(turn, coin)) = self.fresh.front()
             && (self.age_s(turn) >= 1.0 || self.fresh.len() as u64 > self.purses.most_earned() / 2)
         {
@@ -105,13 +105,13 @@ impl Script {
             None
         };
         let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge());
-        let turn = Turn { payment, submission, rival, forgery: forgery.transpose()? };
+        let turn = PlannedPayment { payment, submission, rival, forgery: forgery.transpose()? };
         self.count(&turn, signers.len());
         Ok(turn)
     }
 
     /// The coins that are left if every payment so far is decided, and what the payments were like.
-    pub fn finish(mut self) -> (Purses, Mix) {
+    pub fn finish(mut self) -> (Purses, SentMix) {
         self.fresh.iter().filter_map(|(_, coin)| *coin).for_each(|coin| self.purses.put(coin));
         (self.purses, self.mix)
     }
@@ -120,13 +120,13 @@ impl Script {
         (self.mix.payments - turn) as f64 / self.turns_per_s
     }
 
-    fn draw_inputs(&mut self, with_fresh: bool) -> Result<Coins, OutOfCoins> {
+    fn draw_inputs(&mut self, with_fresh: bool) -> Result<CoinList, OutOfCoins> {
         let count = self.workload.inputs.draw(&mut self.random);
         let shared = count > 1 && self.random.random_bool(self.workload.two_owners);
         let of_second = if shared { self.random.random_range(1..count) } else { 0 };
         let of_first = count - of_second;
 
-        let mut inputs = Coins::new();
+        let mut inputs = CoinList::new();
         if with_fresh && let Some(coin) = self.take_fresh(of_first - 1) {
             inputs.push(coin);
             self.take_from(coin.owner, of_first - 1, &mut inputs);
@@ -142,12 +142,12 @@ impl Script {
         Ok(inputs)
     }
 
-    fn take_from(&mut self, owner: Owner, count: u32, inputs: &mut Coins) {
+    fn take_from(&mut self, owner: Owner, count: u32, inputs: &mut CoinList) {
         inputs.extend((0..count).map_while(|_| self.purses.take(&self.stock, owner)));
     }
 
     /// An output of the last second whose owner has `more` other coins.
-    fn take_fresh(&mut self, more: u32) -> Option<Coin> {
+    fn take_fresh(&mut self, more: u32) -> Option<StockCoin> {
         for _ in 0..MOST_FRESH_DRAWS {
             let place = self.random.random_range(0..self.fresh.len().max(1));
             if let &(turn, Some(coin)) = self.fresh.get(place)?
@@ -163,7 +163,7 @@ impl Script {
     }
 
     /// A payment of `inputs` to merchants, with change, and the coins that it creates.
-    fn pay(&mut self, inputs: &[Coin]) -> (Payment, Coins) {
+    fn pay(&mut self, inputs: &[StockCoin]) -> (Payment, CoinList) {
         let sum: u64 = inputs.iter().map(|coin| coin.amount.get()).sum();
         let count = sum.min(self.workload.outputs.draw(&mut self.random).into());
         let payee = |index| {
@@ -185,7 +185,7 @@ impl Script {
         let payment = draft.seal().expect("the script obeys the rules");
 
         let coin =
-            |(&(owner, amount), index): (&_, u16)| Coin { id: payment.id().coin(index), owner, amount };
+            |(&(owner, amount), index): (&_, u16)| StockCoin { id: payment.id().coin(index), owner, amount };
         let outputs = payees.iter().zip(0..).map(coin).collect();
         (payment, outputs)
     }
@@ -210,7 +210,7 @@ impl Script {
         Ok(self.sign(&forgery, &signers))
     }
 
-    fn count(&mut self, turn: &Turn, signatures: usize) {
+    fn count(&mut self, turn: &PlannedPayment, signatures: usize) {
         self.mix.payments += 1;
         self.mix.inputs += u64::from(turn.payment.input_count());
         self.mix.outputs += u64::from(turn.payment.output_count());
@@ -221,7 +221,7 @@ impl Script {
 }
 
 /// In the order in which they sign. Each owner's coins lie together.
-fn owners_of(inputs: &[Coin]) -> SmallVec<[Owner; 2]> {
+fn owners_of(inputs: &[StockCoin]) -> SmallVec<[Owner; 2]> {
     inputs.chunk_by(|a, b| a.owner == b.owner).map(|coins| coins[0].owner).collect()
 }
 
@@ -237,7 +237,7 @@ mod tests {
     const TURNS_PER_S: u64 = 1000;
 
     /// Plays the scripts of two parts against a model ledger, which insists that each input is unspent.
-    fn play(workload: Workload, coins: u64, turns: u64) -> Vec<Mix> {
+    fn play(workload: Workload, coins: u64, turns: u64) -> Vec<SentMix> {
         let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
         let stock = Arc::new(Stock::new(ledger, &workload, coins, 7).unwrap());
         let mut unspent: HashMap<CoinId, (Output, Option<u64>)> = HashMap::new();
@@ -251,10 +251,10 @@ mod tests {
         let play_part = |part| {
             let purses = Purses::new(&stock, part, coins);
             let mut script =
-                Script::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
+                PaymentGenerator::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
             let mut fresh_spends = 0;
             for now in 0..turns {
-                let Turn { payment, submission, .. } = script.next_turn().unwrap();
+                let PlannedPayment { payment, submission, .. } = script.next_turn().unwrap();
                 if now % 100 == 0 {
                     assert_eq!(verifier.verify([&SignedPayment::decode(submission).unwrap()]), [Ok(())]);
                 }

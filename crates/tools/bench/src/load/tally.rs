@@ -22,7 +22,7 @@ pub struct Tally {
     pub accepted: u64,
     /// Questions of any kind that were still without a final answer at the end.
     pub left_open: u64,
-    pub mix: Mix,
+    pub mix: SentMix,
     pub retries: BTreeMap<RetryReason, u64>,
     /// How often an endpoint broke or hung with questions open, which then went to another.
     pub failovers: u64,
@@ -48,7 +48,7 @@ pub struct Second {
 
 /// What was really sent, to hold against the workload's description.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, derive_more::AddAssign)]
-pub struct Mix {
+pub struct SentMix {
     pub payments: u64,
     pub inputs: u64,
     pub outputs: u64,

@@ -7,19 +7,21 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
-use tollgate_payment::{Answer, PaymentId, Question, RejectReason, SignedPayment, Status, Verdict};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, PaymentId, PaymentStatus, RejectReason, SignedPayment, Verdict,
+};
 
-use super::script::Turn;
+use super::script::PlannedPayment;
 use super::tally::Tally;
 use crate::{Stock, Workload};
-use tollgate_bulk::{Courier, Purpose, Reply};
+use tollgate_bulk::{BulkClient, BulkReply, Purpose};
 
 const RECENT: Duration = Duration::from_secs(1);
 
-pub(super) struct Traffic {
+pub(super) struct LoadTracker {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
-    courier: Courier<Role>,
+    bulk_client: BulkClient<RequestRole>,
     random: Xoshiro256PlusPlus,
     undecided: HashMap<PaymentId, Undecided>,
     /// The payments without a rival that were planned in the last second.
@@ -40,14 +42,14 @@ struct Undecided {
     submission: Bytes,
     rival: Option<Bytes>,
     /// The answer to whichever of two rivals was answered first.
-    first_answer: Option<(Answer, Instant)>,
+    first_answer: Option<(ClientResponse, Instant)>,
     /// A payer spends only what was acked. So it waits for this many parents, while its latency runs.
     parents: usize,
     children: Vec<PaymentId>,
 }
 
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Role {
+pub(super) enum RequestRole {
     /// A planned payment, or its rival.
     Payment(PaymentId),
     Resubmission,
@@ -57,16 +59,16 @@ pub(super) enum Role {
     StatusOfUnknown,
 }
 
-impl Purpose for Role {
+impl Purpose for RequestRole {
     fn is_forgery(&self) -> bool {
         matches!(self, Self::Forgery)
     }
 }
 
-impl Traffic {
-    pub fn new(workload: Arc<Workload>, stock: Arc<Stock>, courier: Courier<Role>) -> Self {
+impl LoadTracker {
+    pub fn new(workload: Arc<Workload>, stock: Arc<Stock>, bulk_client: BulkClient<RequestRole>) -> Self {
         let (undecided, recent, tally) = Default::default();
-        Self { workload, stock, courier, random: rand::make_rng(), undecided, recent, tally }
+        Self { workload, stock, bulk_client, random: rand::make_rng(), undecided, recent, tally }
     }
 
     pub fn undecided(&self) -> usize {
@@ -75,21 +77,25 @@ impl Traffic {
 
     /// Questions of any kind that are waiting for a final answer.
     pub fn open(&self) -> usize {
-        self.courier.open()
+        self.bulk_client.open()
     }
 
     /// How often a payment has been told to retry since the last call.
     pub fn take_retries(&mut self) -> u64 {
-        std::mem::take(&mut self.courier.payments_put_off)
+        std::mem::take(&mut self.bulk_client.payments_put_off)
     }
 
     pub fn violations(&self) -> u64 {
         self.tally.violations
     }
 
-    pub fn play(&mut self, Turn { payment, submission, rival, forgery }: Turn, planned: Instant) {
+    pub fn play(
+        &mut self,
+        PlannedPayment { payment, submission, rival, forgery }: PlannedPayment,
+        planned: Instant,
+    ) {
         if let Some(forgery) = forgery {
-            self.courier.ask(Role::Forgery, Question::Submit(forgery));
+            self.bulk_client.ask(RequestRole::Forgery, ClientRequest::Submit(forgery));
         }
         self.query_statuses(planned);
         if rival.is_none() {
@@ -106,27 +112,32 @@ impl Traffic {
         }
         let undecided =
             Undecided { planned, submission, rival, first_answer: None, parents, children: Vec::new() };
-        undecided.submit_if_free(payment.id(), &mut self.courier);
+        undecided.submit_if_free(payment.id(), &mut self.bulk_client);
         self.undecided.insert(payment.id(), undecided);
     }
 
     pub fn dispatch(&mut self) {
-        self.courier.dispatch();
+        self.bulk_client.dispatch();
     }
 
     /// Checks the answers that have come.
     pub fn collect(&mut self) -> Vec<Decision> {
-        self.courier.collect().into_iter().filter_map(|reply| self.check(reply)).collect()
+        self.bulk_client.collect().into_iter().filter_map(|reply| self.check(reply)).collect()
     }
 
     /// Everything but the seconds, and what the script knows of the mix.
     pub fn finish(mut self) -> Tally {
-        self.courier.give_up();
-        if self.courier.strays > 0 {
-            self.tally.violation(format!("{} answers belonged to no open question", self.courier.strays));
+        self.bulk_client.give_up();
+        if self.bulk_client.strays > 0 {
+            self.tally.violation(format!("{} answers belonged to no open question", self.bulk_client.strays));
         }
-        let left_open = self.courier.open() as u64;
-        Tally { left_open, retries: self.courier.retries, failovers: self.courier.failovers, ..self.tally }
+        let left_open = self.bulk_client.open() as u64;
+        Tally {
+            left_open,
+            retries: self.bulk_client.retries,
+            failovers: self.bulk_client.failovers,
+            ..self.tally
+        }
     }
 
     fn query_statuses(&mut self, now: Instant) {
@@ -135,7 +146,7 @@ impl Traffic {
         }
         for _ in 0..self.times(self.workload.extra.status_queries) {
             let (role, id) = self.draw_status_query();
-            self.courier.ask(role, Question::Status(id));
+            self.bulk_client.ask(role, ClientRequest::Status(id));
             self.tally.mix.status_queries += 1;
         }
     }
@@ -143,7 +154,11 @@ impl Traffic {
     fn plan_resubmissions(&mut self, submission: &Bytes, planned: Instant) {
         for _ in 0..self.times(self.workload.extra.resubmissions) {
             let time = planned + RECENT.mul_f64(self.random.random());
-            self.courier.ask_at(time, Role::Resubmission, Question::Submit(submission.clone()));
+            self.bulk_client.ask_at(
+                time,
+                RequestRole::Resubmission,
+                ClientRequest::Submit(submission.clone()),
+            );
             self.tally.mix.resubmissions += 1;
         }
     }
@@ -153,26 +168,33 @@ impl Traffic {
         mean as u64 + u64::from(self.random.random_bool(mean.fract()))
     }
 
-    fn draw_status_query(&mut self) -> (Role, PaymentId) {
+    fn draw_status_query(&mut self) -> (RequestRole, PaymentId) {
         let (draw, extra) = (self.random.random::<f64>(), &self.workload.extra);
         if draw < extra.status_of_unknown {
-            (Role::StatusOfUnknown, PaymentId(self.random.random()))
+            (RequestRole::StatusOfUnknown, PaymentId(self.random.random()))
         } else if draw >= extra.status_of_unknown + extra.status_of_old && !self.recent.is_empty() {
             let (_, id) = self.recent[self.random.random_range(0..self.recent.len())];
-            (if self.undecided.contains_key(&id) { Role::StatusBeforeAck } else { Role::StatusAfterAck }, id)
+            (
+                if self.undecided.contains_key(&id) {
+                    RequestRole::StatusBeforeAck
+                } else {
+                    RequestRole::StatusAfterAck
+                },
+                id,
+            )
         } else {
-            (Role::StatusAfterAck, self.stock.mint_id(self.random.random_range(0..self.stock.mints())))
+            (RequestRole::StatusAfterAck, self.stock.mint_id(self.random.random_range(0..self.stock.mints())))
         }
     }
 
-    fn check(&mut self, reply: Reply<Role>) -> Option<Decision> {
+    fn check(&mut self, reply: BulkReply<RequestRole>) -> Option<Decision> {
         let is_right = match (reply.purpose, reply.answer) {
-            (Role::Payment(id), answer) => return self.decide(id, answer, reply.at),
-            (Role::Forgery, answer) => is_rejection(answer, RejectReason::BadSignature),
-            (Role::Resubmission, Answer::Submit(Verdict::Accepted))
-            | (Role::StatusAfterAck, Answer::Status(Status::Accepted))
-            | (Role::StatusBeforeAck, Answer::Status(_))
-            | (Role::StatusOfUnknown, Answer::Status(Status::NotFound)) => true,
+            (RequestRole::Payment(id), answer) => return self.decide(id, answer, reply.at),
+            (RequestRole::Forgery, answer) => is_rejection(answer, RejectReason::BadSignature),
+            (RequestRole::Resubmission, ClientResponse::Submit(Verdict::Accepted))
+            | (RequestRole::StatusAfterAck, ClientResponse::Status(PaymentStatus::Accepted))
+            | (RequestRole::StatusBeforeAck, ClientResponse::Status(_))
+            | (RequestRole::StatusOfUnknown, ClientResponse::Status(PaymentStatus::NotFound)) => true,
             _ => false,
         };
         if !is_right {
@@ -182,7 +204,7 @@ impl Traffic {
         None
     }
 
-    fn decide(&mut self, id: PaymentId, answer: Answer, at: Instant) -> Option<Decision> {
+    fn decide(&mut self, id: PaymentId, answer: ClientResponse, at: Instant) -> Option<Decision> {
         let undecided = self.undecided.get_mut(&id).expect("a payment stays until it is decided");
         if undecided.rival.is_some() && undecided.first_answer.is_none() {
             undecided.first_answer = Some((answer, at));
@@ -193,11 +215,11 @@ impl Traffic {
             let child =
                 self.undecided.get_mut(&id).expect("a child is not sent before its parents are decided");
             child.parents -= 1;
-            child.submit_if_free(id, &mut self.courier);
+            child.submit_if_free(id, &mut self.bulk_client);
         }
 
         let answers = || first_answer.into_iter().chain([(answer, at)]);
-        let accepted = answers().find(|(answer, _)| *answer == Answer::Submit(Verdict::Accepted));
+        let accepted = answers().find(|(answer, _)| *answer == ClientResponse::Submit(Verdict::Accepted));
         let losers = answers().filter(|(answer, _)| is_rejection(*answer, RejectReason::InputSpent)).count();
         if accepted.is_none() || losers != answers().count() - 1 {
             self.tally.violation(match first_answer {
@@ -211,24 +233,24 @@ impl Traffic {
 }
 
 impl Undecided {
-    fn submit_if_free(&self, id: PaymentId, courier: &mut Courier<Role>) {
+    fn submit_if_free(&self, id: PaymentId, bulk_client: &mut BulkClient<RequestRole>) {
         if self.parents == 0 {
-            courier.ask(Role::Payment(id), Question::Submit(self.submission.clone()));
+            bulk_client.ask(RequestRole::Payment(id), ClientRequest::Submit(self.submission.clone()));
             if let Some(rival) = &self.rival {
-                courier.ask_apart(Role::Payment(id), Question::Submit(rival.clone()));
+                bulk_client.ask_apart(RequestRole::Payment(id), ClientRequest::Submit(rival.clone()));
             }
         }
     }
 }
 
-fn is_rejection(answer: Answer, reason: RejectReason) -> bool {
-    matches!(answer, Answer::Submit(Verdict::Rejected(rejection)) if rejection.reason == reason)
+fn is_rejection(answer: ClientResponse, reason: RejectReason) -> bool {
+    matches!(answer, ClientResponse::Submit(Verdict::Rejected(rejection)) if rejection.reason == reason)
 }
 
-fn describe(question: Question<Bytes>) -> String {
+fn describe(question: ClientRequest<Bytes>) -> String {
     match question {
-        Question::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
-        Question::Status(id) => id.to_string(),
-        Question::Coin(coin) => coin.to_string(),
+        ClientRequest::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
+        ClientRequest::Status(id) => id.to_string(),
+        ClientRequest::Coin(coin) => coin.to_string(),
     }
 }

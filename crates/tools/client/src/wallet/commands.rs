@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tollgate_payment::{Address, Amount, CoinId, Input, Output, Payment, PaymentId, SecretKey};
 
 use super::{Event, Wallet, read_key};
-use crate::{Client, Coin, ConnectArgs};
+use crate::{Client, CoinState, ConnectArgs};
 
 const EXAMPLE: &str = "\
 Example, with `tollgate up` running in this folder:
@@ -26,7 +26,7 @@ A shop gives each order an address of its own, and delivers only if `receive` su
 #[command(mut_args(|arg| arg.global(true)), after_help = EXAMPLE)]
 pub struct Args {
     #[command(subcommand)]
-    command: Command,
+    command: WalletCommand,
     /// The wallet's folder
     #[arg(long, env = "TOLLGATE_WALLET", value_name = "FOLDER", default_value = "tollgate-wallet")]
     wallet: PathBuf,
@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 #[derive(Debug, clap::Subcommand)]
-enum Command {
+enum WalletCommand {
     /// Make a wallet with a new key, and print its address
     New,
     /// Print the address that others pay to
@@ -119,7 +119,7 @@ impl IssuerArgs {
 }
 
 /// What a command has to say, for people and for programs.
-struct Report {
+struct WalletReport {
     text: String,
     json: Value,
 }
@@ -137,49 +137,51 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Args {
     /// Also returns the wallet, if it has made a payment that must be acknowledged once it is shown.
-    async fn report(&self) -> Result<(Report, Option<Wallet>)> {
+    async fn report(&self) -> Result<(WalletReport, Option<Wallet>)> {
         let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Some(wallet)));
         let report = match &self.command {
-            Command::New => address(Wallet::create(&self.wallet)?),
-            Command::Address { invoice } => address(Wallet::address(&self.wallet, invoice.as_deref())?),
-            Command::Balance => {
+            WalletCommand::New => address(Wallet::create(&self.wallet)?),
+            WalletCommand::Address { invoice } => address(Wallet::address(&self.wallet, invoice.as_deref())?),
+            WalletCommand::Balance => {
                 let mut wallet = self.open().await?;
                 wallet.refresh().await?;
                 balance(&wallet)
             }
-            Command::History => history(&self.open().await?),
-            Command::Mint { amount, to, issuer } => {
+            WalletCommand::History => history(&self.open().await?),
+            WalletCommand::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
                 let output = Output { owner: to.map_or(wallet.owner(), |to| to.0), amount: *amount };
                 return paid(wallet.mint(&issuer, output).await?, wallet);
             }
-            Command::Redeem { amount, issuer } => {
+            WalletCommand::Redeem { amount, issuer } => {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
                 return paid(wallet.redeem(&issuer, *amount).await?, wallet);
             }
-            Command::Pay { address, amount, reference } => {
+            WalletCommand::Pay { address, amount, reference } => {
                 let mut wallet = self.open().await?;
                 let payee = Output { owner: address.0, amount: *amount };
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
-            Command::Receive { coin, invoice, due } => {
+            WalletCommand::Receive { coin, invoice, due } => {
                 let mut wallet = self.open().await?;
                 let amount = wallet.receive(*coin, invoice.as_deref(), *due).await?;
                 let balance = wallet.balance().to_string();
                 let text = format!("received {amount}\nbalance {balance}");
-                Report { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
+                WalletReport { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
             }
-            Command::Resume => {
+            WalletCommand::Resume => {
                 let mut wallet = self.open().await?;
                 if let Some(payment) = wallet.resume().await? {
                     return paid(payment, wallet);
                 }
                 let text = "no payment is in doubt; `tollgate wallet history` lists those that were made";
-                Report { text: text.into(), json: json!({ "id": null }) }
+                WalletReport { text: text.into(), json: json!({ "id": null }) }
             }
-            Command::Lookup { id } if id.contains(':') => look_up_coin(&self.client()?, id.parse()?).await?,
-            Command::Lookup { id } => look_up_payment(&self.client()?, id.parse()?).await?,
+            WalletCommand::Lookup { id } if id.contains(':') => {
+                look_up_coin(&self.client()?, id.parse()?).await?
+            }
+            WalletCommand::Lookup { id } => look_up_payment(&self.client()?, id.parse()?).await?,
         };
         Ok((report, None))
     }
@@ -193,27 +195,27 @@ impl Args {
     }
 }
 
-fn address(address: Address) -> Report {
-    Report { text: address.to_string(), json: json!({ "address": address }) }
+fn address(address: Address) -> WalletReport {
+    WalletReport { text: address.to_string(), json: json!({ "address": address }) }
 }
 
-fn balance(wallet: &Wallet) -> Report {
+fn balance(wallet: &Wallet) -> WalletReport {
     let (balance, in_doubt) = (wallet.balance().to_string(), wallet.in_doubt().map(Payment::id));
     let mut lines = vec![format!("balance {balance}")];
     lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.amount)));
     lines.extend(doubt(wallet));
     let json = json!({ "address": Address(wallet.owner()), "balance": balance, "coins": wallet.coins(), "in_doubt": in_doubt });
-    Report { text: lines.join("\n"), json }
+    WalletReport { text: lines.join("\n"), json }
 }
 
-fn accepted(payment: &Payment, wallet: &Wallet) -> Report {
+fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
     let coins: Vec<_> = (0..payment.output_count()).map(|index| payment.spend(index)).collect();
     let balance = wallet.balance().to_string();
     let mut lines = vec![format!("accepted {}", payment.id())];
     lines.extend(coins.iter().map(|coin| made(coin, wallet)));
     lines.push(format!("balance {balance}"));
     let json = json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance });
-    Report { text: lines.join("\n"), json }
+    WalletReport { text: lines.join("\n"), json }
 }
 
 fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
@@ -224,7 +226,7 @@ fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
     }
 }
 
-fn history(wallet: &Wallet) -> Report {
+fn history(wallet: &Wallet) -> WalletReport {
     let mut lines = Vec::new();
     for event in wallet.history() {
         match event {
@@ -239,7 +241,7 @@ fn history(wallet: &Wallet) -> Report {
     }
     lines.extend(doubt(wallet));
     let json = json!({ "history": wallet.history(), "in_doubt": wallet.in_doubt().map(Payment::id) });
-    Report { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
+    WalletReport { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
 }
 
 fn doubt(wallet: &Wallet) -> Option<String> {
@@ -247,24 +249,27 @@ fn doubt(wallet: &Wallet) -> Option<String> {
     Some(format!("payment {id} is in doubt; find out with `tollgate wallet resume`"))
 }
 
-async fn look_up_payment(client: &Client, id: PaymentId) -> Result<Report> {
+async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
     let (text, status) = if client.is_accepted(id).await? {
         ("accepted", "accepted")
     } else {
         ("not found, so far", "not_found")
     };
-    Ok(Report { text: text.into(), json: json!({ "id": id, "status": status }) })
+    Ok(WalletReport { text: text.into(), json: json!({ "id": id, "status": status }) })
 }
 
-async fn look_up_coin(client: &Client, id: CoinId) -> Result<Report> {
+async fn look_up_coin(client: &Client, id: CoinId) -> Result<WalletReport> {
     Ok(match client.coin(id).await? {
-        Coin::Unspent(Output { owner, amount }) => Report {
+        CoinState::Unspent(Output { owner, amount }) => WalletReport {
             text: format!("unspent: {amount}, owned by {}", Address(owner)),
             json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
         },
-        Coin::Spent => Report { text: "spent".into(), json: json!({ "id": id, "status": "spent" }) },
-        Coin::NotFound => {
-            Report { text: "not found, so far".into(), json: json!({ "id": id, "status": "not_found" }) }
+        CoinState::Spent => {
+            WalletReport { text: "spent".into(), json: json!({ "id": id, "status": "spent" }) }
         }
+        CoinState::NotFound => WalletReport {
+            text: "not found, so far".into(),
+            json: json!({ "id": id, "status": "not_found" }),
+        },
     })
 }

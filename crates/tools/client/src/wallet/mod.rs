@@ -27,7 +27,7 @@ use tollgate_payment::{
 pub use commands::{Args, IssuerArgs, run};
 pub use files::{create_key, read_key};
 
-use crate::{Client, Coin, Error};
+use crate::{Client, CoinState, Error};
 
 const KEY_FILE: &str = "key";
 
@@ -177,9 +177,9 @@ impl Wallet {
         due: Option<Amount>,
     ) -> Result<Amount, WalletError> {
         let Output { owner, amount } = match self.client.coin(coin).await? {
-            Coin::Unspent(output) => output,
-            Coin::Spent => return Err(WalletError::Spent),
-            Coin::NotFound => return Err(WalletError::NoSuchCoin),
+            CoinState::Unspent(output) => output,
+            CoinState::Spent => return Err(WalletError::Spent),
+            CoinState::NotFound => return Err(WalletError::NoSuchCoin),
         };
         let coin = Input { coin, owner, amount };
         if Address(owner) != address(&self.key, invoice) {
@@ -201,7 +201,7 @@ impl Wallet {
     pub async fn refresh(&mut self) -> Result<(), WalletError> {
         let states = try_join_all(self.coins.iter().map(|input| self.client.coin(input.coin))).await?;
         let mut states = states.into_iter();
-        self.coins.retain(|_| states.next() != Some(Coin::Spent));
+        self.coins.retain(|_| states.next() != Some(CoinState::Spent));
         self.save()
     }
 

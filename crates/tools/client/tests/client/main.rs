@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tollgate_api::{Caller, Denied, Replier, Scope, Server, Service, Tag};
+use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_client::{Client, Endpoint, Error, Timeouts};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
@@ -43,20 +43,22 @@ fn client(endpoints: &[Endpoint]) -> Client {
 }
 
 #[derive(Default)]
-struct Books {
+struct StubLedger {
     accepted: HashSet<PaymentId>,
     unspent: HashMap<CoinId, Output>,
 }
 
-impl Books {
-    fn answer(&mut self, question: &Question<Bytes>) -> Answer {
+impl StubLedger {
+    fn answer(&mut self, question: &ClientRequest<Bytes>) -> ClientResponse {
         match question {
-            Question::Submit(bytes) => {
-                Answer::Submit(self.submit(SignedPayment::decode(bytes.clone()).unwrap()))
+            ClientRequest::Submit(bytes) => {
+                ClientResponse::Submit(self.submit(SignedPayment::decode(bytes.clone()).unwrap()))
             }
-            Question::Status(id) if self.accepted.contains(id) => Answer::Status(Status::Accepted),
-            Question::Status(_) => Answer::Status(Status::NotFound),
-            Question::Coin(coin) => Answer::Coin(self.coin(*coin)),
+            ClientRequest::Status(id) if self.accepted.contains(id) => {
+                ClientResponse::Status(PaymentStatus::Accepted)
+            }
+            ClientRequest::Status(_) => ClientResponse::Status(PaymentStatus::NotFound),
+            ClientRequest::Coin(coin) => ClientResponse::Coin(self.coin(*coin)),
         }
     }
 
@@ -98,7 +100,7 @@ impl Books {
 }
 
 /// What a node does with one question.
-enum Then {
+enum StubAction {
     Answer,
     Defer(RetryReason, u32),
     Ignore,
@@ -107,15 +109,15 @@ enum Then {
 }
 
 /// Told how many questions the node was asked before.
-type Script = Box<dyn Fn(usize) -> Then + Send + Sync>;
+type StubScript = Box<dyn Fn(usize) -> StubAction + Send + Sync>;
 
-struct Node {
-    books: Arc<Mutex<Books>>,
-    script: Script,
+struct StubNode {
+    books: Arc<Mutex<StubLedger>>,
+    script: StubScript,
     batch_sizes: Mutex<Vec<usize>>,
 }
 
-impl Service for Node {
+impl Service for StubNode {
     fn ledger(&self) -> Ledger {
         ledger()
     }
@@ -124,19 +126,19 @@ impl Service for Node {
         token.map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() }), |_| Err(Denied::Unknown))
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, Question<Bytes>)>, replier: Replier) {
+    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
         let (mut books, mut batch_sizes) = (self.books.lock(), self.batch_sizes.lock());
         let asked_before = batch_sizes.iter().sum();
         batch_sizes.push(questions.len());
         let mut answers = Vec::new();
         for (number, (tag, question)) in (asked_before..).zip(questions) {
             match (self.script)(number) {
-                Then::Answer => answers.push((tag, books.answer(&question))),
-                Then::Defer(reason, after_ms) => {
+                StubAction::Answer => answers.push((tag, books.answer(&question))),
+                StubAction::Defer(reason, after_ms) => {
                     answers.push((tag, question.deferred(Retry { reason, after_ms })))
                 }
-                Then::Ignore => {}
-                Then::ActSilently => _ = books.answer(&question),
+                StubAction::Ignore => {}
+                StubAction::ActSilently => _ = books.answer(&question),
             }
         }
         replier.send(answers);
@@ -144,23 +146,29 @@ impl Service for Node {
 }
 
 #[derive(Default)]
-struct Cluster(Arc<Mutex<Books>>);
+struct StubCluster(Arc<Mutex<StubLedger>>);
 
-impl Cluster {
-    async fn node(&self, script: impl Fn(usize) -> Then + Send + Sync + 'static) -> (Endpoint, Arc<Node>) {
+impl StubCluster {
+    async fn node(
+        &self,
+        script: impl Fn(usize) -> StubAction + Send + Sync + 'static,
+    ) -> (Endpoint, Arc<StubNode>) {
         let (endpoint, listener) = listen().await;
-        let node =
-            Arc::new(Node { books: self.0.clone(), script: Box::new(script), batch_sizes: Mutex::default() });
-        tokio::spawn(Server::new(node.clone()).serve(listener, std::future::pending()));
+        let node = Arc::new(StubNode {
+            books: self.0.clone(),
+            script: Box::new(script),
+            batch_sizes: Mutex::default(),
+        });
+        tokio::spawn(ApiServer::new(node.clone()).serve(listener, std::future::pending()));
         (endpoint, node)
     }
 
-    async fn endpoint(&self, script: impl Fn(usize) -> Then + Send + Sync + 'static) -> Endpoint {
+    async fn endpoint(&self, script: impl Fn(usize) -> StubAction + Send + Sync + 'static) -> Endpoint {
         self.node(script).await.0
     }
 
     async fn healthy(&self) -> Endpoint {
-        self.endpoint(|_| Then::Answer).await
+        self.endpoint(|_| StubAction::Answer).await
     }
 
     /// Puts coins on the ledger directly.

@@ -6,7 +6,7 @@ use super::*;
 const LINKS: usize = 2000;
 
 /// A head of 1, and receipts of 2.
-fn coins(cluster: &Cluster) -> (Input, Vec<Input>) {
+fn coins(cluster: &StubCluster) -> (Input, Vec<Input>) {
     (cluster.give(key(1).public(), &[1])[0], cluster.give(key(2).public(), &[2; LINKS]))
 }
 
@@ -21,16 +21,16 @@ async fn sweep(client: &Client, head: Input, receipts: &[Input]) -> Result<Swept
     client.sweep(head, stream::iter(receipts.to_vec()), &[key(1), key(2)], accepted).await
 }
 
-fn assert_complete(cluster: &Cluster, swept: Swept) {
+fn assert_complete(cluster: &StubCluster, swept: Swept) {
     assert_eq!(swept.head.amount.get(), 1 + 2 * LINKS as u64);
     assert_eq!(Vec::from_iter(cluster.0.lock().unspent.keys()), [&swept.head.coin]);
 }
 
 #[tokio::test]
 async fn links_are_sent_without_waiting_and_one_ack_speaks_for_all_before_it() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
-    let only_the_last = |asked| if asked < LINKS - 1 { Then::ActSilently } else { Then::Answer };
+    let only_the_last = |asked| if asked < LINKS - 1 { StubAction::ActSilently } else { StubAction::Answer };
     let swept = sweep(&client(&[cluster.endpoint(only_the_last).await]), head, &receipts).await.unwrap();
     assert_eq!(swept.links, LINKS as u64);
     assert_complete(&cluster, swept);
@@ -38,17 +38,18 @@ async fn links_are_sent_without_waiting_and_one_ack_speaks_for_all_before_it() {
 
 #[tokio::test]
 async fn a_chain_rides_out_retries_lost_acks_and_failing_endpoints() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
     let hangs = cluster.endpoint(|asked| match asked {
-        ..300 => Then::Answer,
-        300..400 => Then::ActSilently,
-        _ => Then::Ignore,
+        ..300 => StubAction::Answer,
+        300..400 => StubAction::ActSilently,
+        _ => StubAction::Ignore,
     });
-    let stops = cluster
-        .endpoint(|asked| if asked < 500 { Then::Answer } else { Then::Defer(RetryReason::ShuttingDown, 1) });
+    let stops = cluster.endpoint(|asked| {
+        if asked < 500 { StubAction::Answer } else { StubAction::Defer(RetryReason::ShuttingDown, 1) }
+    });
     let sheds = cluster.endpoint(|asked| {
-        if asked % 401 == 0 { Then::Defer(RetryReason::Overloaded, 10) } else { Then::Answer }
+        if asked % 401 == 0 { StubAction::Defer(RetryReason::Overloaded, 10) } else { StubAction::Answer }
     });
     let client = client(&[listen().await.0, hangs.await, stops.await, sheds.await]);
     assert_complete(&cluster, sweep(&client, head, &receipts).await.unwrap());
@@ -56,7 +57,7 @@ async fn a_chain_rides_out_retries_lost_acks_and_failing_endpoints() {
 
 #[tokio::test]
 async fn a_spent_receipt_stops_the_chain_there_and_it_can_go_on_without_it() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
     cluster.spend_elsewhere(receipts[700]);
     let client = client(&[cluster.healthy().await]);
@@ -70,10 +71,11 @@ async fn a_spent_receipt_stops_the_chain_there_and_it_can_go_on_without_it() {
 
 #[tokio::test]
 async fn a_chain_in_doubt_resumes_from_its_last_known_head() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
-    let goes_quiet =
-        cluster.endpoint(|asked| if asked < 100 { Then::Answer } else { Then::ActSilently }).await;
+    let goes_quiet = cluster
+        .endpoint(|asked| if asked < 100 { StubAction::Answer } else { StubAction::ActSilently })
+        .await;
     let outcome = sweep(&client(&[goes_quiet]).with_deadline(2 * PATIENCE), head, &receipts).await;
     let Err(SweepError::Stopped(swept, Error::InDoubt(_))) = outcome else { panic!("{outcome:?}") };
 
@@ -83,7 +85,7 @@ async fn a_chain_in_doubt_resumes_from_its_last_known_head() {
 
 #[tokio::test]
 async fn a_receipt_without_its_key_ends_the_chain_after_the_links_before_it() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, mut receipts) = coins(&cluster);
     receipts[5] = cluster.give(key(3).public(), &[2])[0];
     let outcome = sweep(&client(&[cluster.healthy().await]), head, &receipts).await;
@@ -94,7 +96,7 @@ async fn a_receipt_without_its_key_ends_the_chain_after_the_links_before_it() {
 
 #[tokio::test]
 async fn waiting_for_receipts_does_not_use_up_the_deadline() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
     let slow = stream::iter(&receipts[..2]).then(async |receipt| {
         tokio::time::sleep(3 * PATIENCE).await;

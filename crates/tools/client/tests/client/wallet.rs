@@ -5,7 +5,7 @@ use tollgate_client::wallet::{Wallet, WalletError};
 
 use super::*;
 
-async fn wallet_with(cluster: &Cluster, amounts: &[u64]) -> (TempDir, Wallet) {
+async fn wallet_with(cluster: &StubCluster, amounts: &[u64]) -> (TempDir, Wallet) {
     let folder = TempDir::new().unwrap();
     let owner = Wallet::create(folder.path()).unwrap().0;
     let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
@@ -17,7 +17,7 @@ async fn wallet_with(cluster: &Cluster, amounts: &[u64]) -> (TempDir, Wallet) {
 
 #[tokio::test]
 async fn money_is_minted_paid_received_and_redeemed() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (_alices, mut alice) = wallet_with(&cluster, &[10]).await;
     let (_bobs, mut bob) = wallet_with(&cluster, &[1]).await;
 
@@ -40,11 +40,13 @@ async fn money_is_minted_paid_received_and_redeemed() {
 #[tokio::test]
 async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
     for arrives in [true, false] {
-        let cluster = Cluster::default();
+        let cluster = StubCluster::default();
         let (folder, _) = wallet_with(&cluster, &[100, 100]).await;
         let payee = [output(key(5).public(), 30)];
 
-        let silent = cluster.endpoint(move |_| if arrives { Then::ActSilently } else { Then::Ignore }).await;
+        let silent = cluster
+            .endpoint(move |_| if arrives { StubAction::ActSilently } else { StubAction::Ignore })
+            .await;
         let client_in_trouble = client(&[silent]);
         client_in_trouble.ledger().await.unwrap();
         let mut wallet =
@@ -66,7 +68,7 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
 
 #[tokio::test]
 async fn a_coin_that_was_spent_elsewhere_is_dropped_and_another_used() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (_folder, mut wallet) = wallet_with(&cluster, &[10, 50, 70]).await;
     cluster.spend_elsewhere(wallet.coins()[0]);
     cluster.spend_elsewhere(wallet.coins()[2]);
@@ -78,7 +80,7 @@ async fn a_coin_that_was_spent_elsewhere_is_dropped_and_another_used() {
 
 #[tokio::test]
 async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
-    let cluster = Cluster::default();
+    let cluster = StubCluster::default();
     let (folder, wallet) = wallet_with(&cluster, &[1]).await;
     let modes = fs::read_dir(&folder)
         .unwrap()

@@ -10,19 +10,19 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use shard::BYTES_PER_COIN;
-pub use shard::{Shard, Work};
+pub use shard::{SimulatedShard, WorkDone};
 use tollgate_directory::*;
-use tollgate_multiraft::Machine;
+use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Ledger, LedgerId, PublicKey};
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
 
 const STEP: Duration = Duration::from_millis(50);
 pub const LANES: u8 = 2;
 
-pub struct Model {
+pub struct SimulatedCluster {
     pub now: Now,
     pub genesis: Genesis,
-    pub groups: BTreeMap<GroupId, Shard>,
+    pub groups: BTreeMap<GroupId, SimulatedShard>,
     /// The agents of the nodes that are up.
     pub agents: BTreeMap<NodeId, Vec<Agent>>,
     /// Requests a second, spread over all IDs; how far each report strays from that; and the hot slots' own.
@@ -36,30 +36,30 @@ pub struct Model {
     pub rejoining: BTreeMap<NodeId, NodeId>,
     /// The chance that a message is lost, and also that it is copied.
     pub unreliability: f64,
-    pub work: Work,
+    pub work: WorkDone,
     /// The most snapshots that one node has received at once.
     pub most_receiving: usize,
     pub vouched: BTreeSet<NodeId>,
     /// Every message sent, if it is not `None`.
-    pub recording: Option<Vec<(NodeId, Envelope)>>,
-    pub in_flight: Vec<(NodeId, Envelope)>,
+    pub recording: Option<Vec<(NodeId, AddressedMessage)>>,
+    pub in_flight: Vec<(NodeId, AddressedMessage)>,
     /// By the real clock: the directory's longest tick, and all its work.
     pub longest_tick: Duration,
     pub directory_time: Duration,
     directory: Directory,
     directory_leader: Option<NodeId>,
     saved_views: BTreeMap<NodeId, View>,
-    outcome: Option<Outcome>,
+    outcome: Option<CommandOutcome>,
     random: StdRng,
 }
 
-pub fn profile(number: usize, zone: usize) -> Profile {
-    Profile {
+pub fn profile(number: usize, zone: usize) -> NodeProfile {
+    NodeProfile {
         name: format!("node-{number}"),
         zone: format!("zone-{zone}"),
         peer_address: format!("node-{number}:7000"),
         api_address: format!("node-{number}:8000"),
-        role: Role::Both,
+        role: NodeRole::Both,
     }
 }
 
@@ -71,7 +71,7 @@ pub fn genesis(nodes: usize, zones: usize, replication: u8) -> Result<Genesis, L
     Genesis::lay_out(ledger, profiles, replication, credentials, Settings::default())
 }
 
-impl Model {
+impl SimulatedCluster {
     /// A settled cluster in three zones, with 20 million coins and some load.
     pub fn new(nodes: usize) -> Self {
         Self::found(genesis(nodes, 3, 3).unwrap(), 20_000_000)
@@ -89,7 +89,7 @@ impl Model {
             sync_ms: BTreeMap::new(),
             rejoining: BTreeMap::new(),
             unreliability: 0.0,
-            work: Work::default(),
+            work: WorkDone::default(),
             most_receiving: 0,
             vouched: BTreeSet::new(),
             recording: None,
@@ -104,7 +104,7 @@ impl Model {
             genesis,
         };
         for route in model.genesis.view().routes() {
-            let mut shard = Shard::new(route.clone(), 0);
+            let mut shard = SimulatedShard::new(route.clone(), 0);
             shard.coins = (coins as f64 * shard.share()) as u64;
             model.groups.insert(route.group, shard);
         }
@@ -126,9 +126,9 @@ impl Model {
         self.saved_views.insert(NodeId(node), agents[0].view().clone());
     }
 
-    pub fn join(&mut self, profile: Profile) -> Result<NodeId, Refusal> {
+    pub fn join(&mut self, profile: NodeProfile) -> Result<NodeId, CommandError> {
         let token = self.random.random();
-        let Reply::Joined(welcome) = self.command(Command::Join { profile, token })? else {
+        let CommandReply::Joined(welcome) = self.command(DirectoryCommand::Join { profile, token })? else {
             panic!("no welcome")
         };
         self.saved_views.insert(welcome.node, welcome.view);
@@ -144,7 +144,7 @@ impl Model {
     }
 
     /// Gives a command to the first node that is up, and waits for its outcome.
-    pub fn command(&mut self, command: Command) -> Outcome {
+    pub fn command(&mut self, command: DirectoryCommand) -> CommandOutcome {
         self.agents.values_mut().next().expect("a node is up")[1].command(self.now, 0, command);
         loop {
             self.step();
@@ -155,8 +155,8 @@ impl Model {
     }
 
     pub fn status(&mut self) -> ClusterStatus {
-        match self.command(Command::Status) {
-            Ok(Reply::Status(status)) => *status,
+        match self.command(DirectoryCommand::Status) {
+            Ok(CommandReply::Status(status)) => *status,
             other => panic!("no status: {other:?}"),
         }
     }
@@ -166,9 +166,9 @@ impl Model {
     }
 
     /// Returns the work done meanwhile.
-    pub fn run(&mut self, seconds: u64) -> Work {
+    pub fn run(&mut self, seconds: u64) -> WorkDone {
         let end = self.now + Duration::from_secs(seconds);
-        self.work = Work::default();
+        self.work = WorkDone::default();
         while self.now < end {
             self.step();
         }
@@ -185,13 +185,13 @@ impl Model {
         (self.now - began).as_secs()
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = &Shard> {
+    pub fn shards(&self) -> impl Iterator<Item = &SimulatedShard> {
         self.groups.values().filter(|shard| shard.route.group != GroupId::DIRECTORY)
     }
 
     /// The true load of the busiest active node over the mean; and the same for lanes.
     pub fn balance(&self) -> (f64, f64) {
-        let active = self.view().nodes.iter().filter(|node| node.standing == Standing::Active);
+        let active = self.view().nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Active);
         let mut loads: BTreeMap<NodeId, _> = active.map(|node| (node.id, [0.0; LANES as usize])).collect();
         for shard in self.shards() {
             for node in shard.voters().into_iter().chain(shard.route.leader) {
@@ -206,17 +206,17 @@ impl Model {
         (spread(nodes), spread(loads.into_values().flatten().collect()))
     }
 
-    fn true_load(&self, shard: &Shard) -> f64 {
+    fn true_load(&self, shard: &SimulatedShard) -> f64 {
         self.load * shard.share() + self.hot_slots_of(shard).map(|(_, load)| load).sum::<f64>()
     }
 
-    fn hot_slots_of(&self, shard: &Shard) -> impl Iterator<Item = (u32, f64)> {
+    fn hot_slots_of(&self, shard: &SimulatedShard) -> impl Iterator<Item = (u32, f64)> {
         let slots = self.hot_slots.iter().map(|(&slot, &load)| (u32::from(slot) << 16, load));
         slots.filter(|&(first, _)| shard.share() > 0.0 && shard.route.range.contains_prefix(first))
     }
 
     /// The best of 64 evenly spaced cuts, if it leaves each side a quarter of the load.
-    fn split_by_load(&self, shard: &Shard) -> Option<u32> {
+    fn split_by_load(&self, shard: &SimulatedShard) -> Option<u32> {
         let range = shard.route.range;
         let lopsidedness = |sixtyfourths: u32| {
             let at = range.first + (range.last - range.first) / 64 * sixtyfourths;
@@ -247,7 +247,9 @@ impl Model {
         let mut agents = mem::take(&mut self.agents);
         for (&node, lanes) in &mut agents {
             for (lane, agent) in (0..).zip(lanes) {
-                agent.tick(self.now, || self.vitals(node, lane, held.get(&node).map_or(&[], Vec::as_slice)));
+                agent.tick(self.now, || {
+                    self.lane_report(node, lane, held.get(&node).map_or(&[], Vec::as_slice))
+                });
                 agent.take_events().into_iter().for_each(|event| self.handle(node, event));
             }
         }
@@ -255,9 +257,10 @@ impl Model {
         self.run_directory();
     }
 
-    fn vitals(&mut self, node: NodeId, lane: u8, held: &[GroupId]) -> Vitals {
+    fn lane_report(&mut self, node: NodeId, lane: u8, held: &[GroupId]) -> LaneReport {
         let used_bytes = held.iter().map(|group| self.groups[group].coins * BYTES_PER_COIN).sum();
-        let memory = Memory { used_bytes, limit_bytes: self.memory_limits.get(&node).copied().unwrap_or(0) };
+        let memory =
+            MemoryUsage { used_bytes, limit_bytes: self.memory_limits.get(&node).copied().unwrap_or(0) };
         let report = |group: &GroupId| {
             let noise = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
             let shard = &self.groups[group];
@@ -280,25 +283,25 @@ impl Model {
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
         let syncing_us = 100_000 * self.sync_ms.get(&node).unwrap_or(&1);
         let traffic = Box::new(Traffic { syncs: 100, syncing_us, ..Traffic::default() });
-        Vitals { memory, traffic, replicas, ..Vitals::default() }
+        LaneReport { memory, traffic, replicas, ..LaneReport::default() }
     }
 
-    fn handle(&mut self, node: NodeId, event: Event) {
+    fn handle(&mut self, node: NodeId, event: AgentEvent) {
         match event {
-            Event::Send(envelope) => self.send(node, envelope),
-            Event::Order(order) => {
+            AgentEvent::Send(envelope) => self.send(node, envelope),
+            AgentEvent::Order(order) => {
                 let shard =
                     self.groups.get_mut(&order.group).filter(|shard| shard.route.leader == Some(node));
                 let child = shard.and_then(|shard| shard.obey(self.now, order, &mut self.work));
                 self.groups.extend(child.map(|child| (child.route.group, child)));
             }
-            Event::Outcome(_, outcome) => self.outcome = Some(outcome),
-            Event::Vouch(_) => _ = self.vouched.insert(node),
-            Event::Route(_) | Event::ViewChanged => {}
+            AgentEvent::Outcome(_, outcome) => self.outcome = Some(outcome),
+            AgentEvent::Vouch(_) => _ = self.vouched.insert(node),
+            AgentEvent::Route(_) | AgentEvent::ViewChanged => {}
         }
     }
 
-    fn send(&mut self, from: NodeId, envelope: Envelope) {
+    fn send(&mut self, from: NodeId, envelope: AddressedMessage) {
         if let Some(recording) = &mut self.recording {
             recording.push((from, envelope.clone()));
         }

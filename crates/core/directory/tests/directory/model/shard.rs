@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tollgate_topology::{GroupId, Member, NodeId, Now, Order, ReplicaId, Route, Step};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, NodeId, Now, ReplicaId, Route};
 
 pub const BYTES_PER_COIN: u64 = 100;
 const SNAPSHOT_BYTES_PER_S: f64 = 50e6;
 const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
 
-pub struct Shard {
+pub struct SimulatedShard {
     pub route: Route,
     pub coins: u64,
     /// When its learner was added.
@@ -17,14 +17,14 @@ pub struct Shard {
 
 /// What the groups have done.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Work {
+pub struct WorkDone {
     pub copies: u32,
     pub drops: u32,
     pub handovers: u32,
     pub splits: u32,
 }
 
-impl Shard {
+impl SimulatedShard {
     pub fn new(route: Route, coins: u64) -> Self {
         Self { route, coins, copying_since: Now::ZERO }
     }
@@ -40,23 +40,23 @@ impl Shard {
     }
 
     /// Returns the child of a split.
-    pub fn obey(&mut self, now: Now, order: Order, work: &mut Work) -> Option<Self> {
+    pub fn obey(&mut self, now: Now, order: GroupChange, work: &mut WorkDone) -> Option<Self> {
         let membership = &mut self.route.membership;
         let learner = membership.learner().map(|learner| learner.id.node);
         let is_busy = match order.step {
-            Step::Drop(_) => membership.is_joint(),
-            Step::Move { to, .. } if learner == Some(to) => false,
+            ChangeKind::Drop(_) => membership.is_joint(),
+            ChangeKind::Move { to, .. } if learner == Some(to) => false,
             _ => membership.is_moving(),
         };
         if (order.range, order.version) != (self.route.range, membership.version) || is_busy {
             return None;
         }
         match order.step {
-            Step::Move { from, to } if learner == Some(to) => {
+            ChangeKind::Move { from, to } if learner == Some(to) => {
                 membership.version += 1;
                 membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
             }
-            Step::Move { from, to } => {
+            ChangeKind::Move { from, to } => {
                 assert!(membership.on(to).is_none(), "{order:?} names a member as the newcomer");
                 membership.version += 1;
                 membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
@@ -65,16 +65,16 @@ impl Shard {
                 self.copying_since = now;
                 work.copies += 1;
             }
-            Step::Drop(node) => {
+            ChangeKind::Drop(node) => {
                 self.remove(node);
                 work.drops += 1;
             }
-            Step::Lead(node) => {
+            ChangeKind::Lead(node) => {
                 assert!(self.voters().contains(&node), "{order:?} names no voter");
                 self.elect(Some(node));
                 work.handovers += 1;
             }
-            Step::Split(at) => {
+            ChangeKind::Split(at) => {
                 let (whole, (lower, upper)) =
                     (self.share(), self.route.range.split(at).expect("a cut inside"));
                 let child = Route { group: self.route.group.child(at), range: upper, ..self.route.clone() };

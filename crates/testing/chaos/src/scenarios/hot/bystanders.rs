@@ -14,8 +14,8 @@ use tokio::time::sleep_until;
 use tollgate_bench::{Second, Tally};
 use tollgate_payment::Input;
 
-use super::{coins::HotSlot, crowd::Crowd, quantile_ms};
-use crate::stage::Stage;
+use super::{coins::HotSlot, crowd::HotClients, quantile_ms};
+use crate::harness::Harness;
 
 const QUIET_S: u64 = 3;
 /// Each pays once a second.
@@ -24,47 +24,47 @@ const NEIGHBOURS: u32 = 200;
 const ALWAYS_FINE_MS: f64 = 100.0;
 
 /// The names of two figures for a kind of trouble: the p99 of the workload, and of the neighbours.
-pub type Figures = [Option<&'static str>; 2];
+pub type FigureNames = [Option<&'static str>; 2];
 
-pub const USUAL: Figures = [Some("bystanders_p99_ms"), Some("hot_shard_bystanders_p99_ms")];
-const QUIET: Figures = [Some("quiet_p99_ms"), Some("hot_shard_quiet_p99_ms")];
+pub const USUAL: FigureNames = [Some("bystanders_p99_ms"), Some("hot_shard_bystanders_p99_ms")];
+const QUIET: FigureNames = [Some("quiet_p99_ms"), Some("hot_shard_quiet_p99_ms")];
 
-pub struct Bystanders {
+pub struct BackgroundClients {
     /// Seconds are numbered from here, as in the load's tally.
     began: Instant,
-    seconds: BTreeMap<Figures, Vec<usize>>,
+    seconds: BTreeMap<FigureNames, Vec<usize>>,
     /// Each returns when its payments were due, and how long they took.
     neighbours: JoinSet<Vec<(Instant, Duration)>>,
     is_over: Arc<AtomicBool>,
 }
 
-impl Bystanders {
+impl BackgroundClients {
     /// Settles neighbours in the slot, and watches everybody for a few quiet seconds.
-    pub async fn watch(stage: &Stage, slot: &mut HotSlot) -> Result<Self> {
-        Self::watch_at(stage, slot, &stage.running()).await
+    pub async fn watch(harness: &Harness, slot: &mut HotSlot) -> Result<Self> {
+        Self::watch_at(harness, slot, &harness.running()).await
     }
 
     /// The neighbours use only these endpoints.
-    pub async fn watch_at(stage: &Stage, slot: &mut HotSlot, nodes: &[usize]) -> Result<Self> {
-        let crowd = Crowd::gather_at(stage, nodes).await?;
+    pub async fn watch_at(harness: &Harness, slot: &mut HotSlot, nodes: &[usize]) -> Result<Self> {
+        let crowd = HotClients::gather_at(harness, nodes).await?;
         let coins = slot.coins(&crowd, NEIGHBOURS as usize, 1).await?;
         let (now, is_over) = (Instant::now(), Arc::<AtomicBool>::default());
         let settle = |(coin, n)| {
             neighbour(crowd.clone(), coin, now + Duration::from_secs(1) * n / NEIGHBOURS, is_over.clone())
         };
         let mut bystanders = Self {
-            began: stage.traffic.run().context("the load is not running")?.window_starts(),
+            began: harness.traffic.run().context("the load is not running")?.window_starts(),
             seconds: BTreeMap::new(),
             neighbours: coins.into_iter().zip(0..).map(settle).collect(),
             is_over,
         };
-        let quiet = Duration::from_secs(QUIET_S.min(stage.seconds + 1)) - Duration::from_millis(100);
+        let quiet = Duration::from_secs(QUIET_S.min(harness.seconds + 1)) - Duration::from_millis(100);
         bystanders.during(QUIET, async { tokio::time::sleep(quiet).await }).await;
         Ok(bystanders)
     }
 
     /// Begins the trouble with the next whole second, and counts every second that it reaches into.
-    pub async fn during<T>(&mut self, figures: Figures, trouble: impl Future<Output = T>) -> T {
+    pub async fn during<T>(&mut self, figures: FigureNames, trouble: impl Future<Output = T>) -> T {
         let first = self.second_of(Instant::now()) + 1;
         sleep_until((self.began + Duration::from_secs(first as u64)).into()).await;
         let outcome = trouble.await;
@@ -78,8 +78,8 @@ impl Bystanders {
     }
 
     /// Ends the load, and reports on every kind of trouble. Returns the tally, and the highest normal p99.
-    pub async fn report(mut self, stage: &mut Stage) -> Result<(Tally, f64)> {
-        let tally = stage.stop_load().await?;
+    pub async fn report(mut self, harness: &mut Harness) -> Result<(Tally, f64)> {
+        let tally = harness.stop_load().await?;
         self.is_over.store(true, Relaxed);
         let neighbours = std::mem::take(&mut self.neighbours).join_all().await.concat();
         let p99s_ms = |seconds: &[usize]| {
@@ -93,8 +93,8 @@ impl Bystanders {
         for (figures, seconds) in &self.seconds {
             for ((figure, p99_ms), limit) in figures.iter().zip(p99s_ms(seconds)).zip(limits) {
                 match figure {
-                    Some(figure) if *figures == QUIET => stage.report.figure(figure, p99_ms),
-                    Some(figure) => stage.report.at_most(figure, p99_ms, limit),
+                    Some(figure) if *figures == QUIET => harness.report.figure(figure, p99_ms),
+                    Some(figure) => harness.report.at_most(figure, p99_ms, limit),
                     None => {}
                 }
             }
@@ -104,7 +104,7 @@ impl Bystanders {
 }
 
 async fn neighbour(
-    crowd: Crowd,
+    crowd: HotClients,
     mut coin: Input,
     mut due: Instant,
     is_over: Arc<AtomicBool>,
@@ -112,7 +112,7 @@ async fn neighbour(
     let mut payments = Vec::new();
     while !is_over.load(Relaxed) {
         sleep_until(due.into()).await;
-        let payment = crowd.witness.take([coin]);
+        let payment = crowd.recording_client.take([coin]);
         coin = payment.payment().spend(0);
         payments.push((due, crowd.insist(&[payment]).await[0].ended - due));
         due += Duration::from_secs(1);

@@ -11,55 +11,58 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use tollgate_bench::Exchange;
 use tollgate_client::{Client, Endpoint, Timeouts};
-use tollgate_payment::{Answer, Input, SignedPayment, Verdict};
+use tollgate_payment::{ClientResponse, Input, SignedPayment, Verdict};
 
-use super::bystanders::{Bystanders, USUAL};
+use super::bystanders::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, scattered};
-use super::crowd::Crowd;
-use super::{HELD, Pace, Scenario, quantile_ms, scenario, shard_of};
-use crate::stage::Stage;
-use crate::witness::{Witness, submit};
+use super::crowd::HotClients;
+use super::{HELD, HotPace, Scenario, quantile_ms, scenario, shard_of};
+use crate::harness::Harness;
+use crate::recording_client::{RecordingClient, submit};
 
 pub const SCENARIO: Scenario =
-    scenario("sweep-chain", "Spend each payment's output in the next, without waiting", |stage| {
-        Box::pin(play(stage))
+    scenario("sweep-chain", "Spend each payment's output in the next, without waiting", |harness| {
+        Box::pin(play(harness))
     });
 
 /// For each link, when its receipt came in and when it was accepted.
 type Links = Vec<(Instant, Instant)>;
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let (pace, heads) = (Pace::of(stage), slot.coins(&crowd, 2, 1).await?);
-    let (witness, endpoints) = (stage.witness.clone(), stage.traffic.endpoints.clone());
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (pace, heads) = (HotPace::of(harness), slot.coins(&crowd, 2, 1).await?);
+    let (recording_client, endpoints) = (harness.recording_client.clone(), harness.traffic.endpoints.clone());
     let receipts = scattered(&crowd, pace.total() + pace.briefly().total()).await?;
     let (receipts, later_receipts) = receipts.split_at(pace.total());
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
 
-    stage.fault(format_args!("a chain of {} links a second", pace.per_s));
-    let links = bystanders.during(USUAL, sweep(&witness, &endpoints, heads[0], receipts, pace)).await?;
+    harness.fault(format_args!("a chain of {} links a second", pace.per_s));
+    let links =
+        bystanders.during(USUAL, sweep(&recording_client, &endpoints, heads[0], receipts, pace)).await?;
     let per_s = links.len() as f64 / (links[links.len() - 1].1 - links[0].0).as_secs_f64();
-    stage.report.at_least("chain_links_per_s", per_s.round(), HELD * pace.per_s as f64);
-    stage.report.figure("links_p99_ms", quantile_ms(links.iter().map(|&(due, done)| done - due), 0.99));
+    harness.report.at_least("chain_links_per_s", per_s.round(), HELD * pace.per_s as f64);
+    harness.report.figure("links_p99_ms", quantile_ms(links.iter().map(|&(due, done)| done - due), 0.99));
 
     let kill = async {
-        stage.wait(pace.briefly().seconds as f64 / 2.0).await;
-        let (_, leader) = shard_of(stage, &heads[1]).await?;
-        stage.kill(&[leader]);
+        harness.wait(pace.briefly().seconds as f64 / 2.0).await;
+        let (_, leader) = shard_of(harness, &heads[1]).await?;
+        harness.kill(&[leader]);
         Ok(())
     };
-    let (links, ()) = tokio::try_join!(sweep(&witness, &endpoints, heads[1], later_receipts, pace), kill)?;
+    let (links, ()) =
+        tokio::try_join!(sweep(&recording_client, &endpoints, heads[1], later_receipts, pace), kill)?;
     let pauses = links.windows(2).map(|pair| pair[1].1 - pair[0].1);
-    stage.report.figure("pause_after_kill_ms", quantile_ms(pauses, 1.0));
-    bystanders.report(stage).await.map(drop)
+    harness.report.figure("pause_after_kill_ms", quantile_ms(pauses, 1.0));
+    bystanders.report(harness).await.map(drop)
 }
 
 async fn sweep(
-    witness: &Witness,
+    recording_client: &RecordingClient,
     endpoints: &[Endpoint],
     head: Input,
     receipts: &[Input],
-    pace: Pace,
+    pace: HotPace,
 ) -> Result<Links> {
     let (began, due_times, mut links) = (Instant::now(), RefCell::new(VecDeque::new()), Links::new());
     let arrivals = stream::iter(receipts.chunks(pace.batch_size()).zip(0..)).then(async |(some, turn)| {
@@ -70,8 +73,8 @@ async fn sweep(
     });
     let accepted = |link: &SignedPayment| {
         let asked = due_times.borrow_mut().pop_front().expect("a link has a receipt");
-        let (ended, answer) = (Instant::now(), Some(Answer::Submit(Verdict::Accepted)));
-        witness.observe(&[Exchange {
+        let (ended, answer) = (Instant::now(), Some(ClientResponse::Submit(Verdict::Accepted)));
+        recording_client.observe(&[Exchange {
             endpoint: 0,
             question: &submit(link),
             forged: false,
@@ -82,7 +85,7 @@ async fn sweep(
         links.push((asked, ended));
     };
     let (client, keys) =
-        (Client::in_order(endpoints.to_vec(), Timeouts::default())?, [witness.key().clone()]);
+        (Client::in_order(endpoints.to_vec(), Timeouts::default())?, [recording_client.key().clone()]);
     let swept = client.sweep(head, arrivals.flatten(), &keys, accepted).await?;
     ensure!(swept.links == receipts.len() as u64, "the chain ended after {} links", swept.links);
     Ok(links)

@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use tollgate_payment::{Draft, Input, MAX_OUTPUTS, Placement, SignedPayment};
 
-use super::crowd::{Crowd, Heard};
-use crate::witness::{Witness, outputs};
+use super::crowd::{HotClients, TimedResponse};
+use crate::recording_client::{RecordingClient, outputs};
 
 /// As many coins as one payment can make.
 pub const WIDE: usize = MAX_OUTPUTS;
@@ -20,18 +20,22 @@ pub struct HotSlot {
 }
 
 impl HotSlot {
-    pub async fn choose(witness: &Witness) -> Result<Self> {
-        Ok(Self { purse: witness.mint(1, 1 << 50).await?[0] })
+    pub async fn choose(recording_client: &RecordingClient) -> Result<Self> {
+        Ok(Self { purse: recording_client.mint(1, 1 << 50).await?[0] })
     }
 
     /// New coins of this amount, all in the slot.
-    pub async fn coins(&mut self, crowd: &Crowd, count: usize, amount: u64) -> Result<Vec<Input>> {
+    pub async fn coins(&mut self, crowd: &HotClients, count: usize, amount: u64) -> Result<Vec<Input>> {
         let mut coins = Vec::new();
         while coins.len() < count {
             let amounts = vec![amount; (count - coins.len()).min(WIDE - 1)];
             let change = self.purse.amount.get() - amounts.iter().sum::<u64>();
-            let split =
-                pay(&crowd.witness, Placement::Follow, &[self.purse], [change].into_iter().chain(amounts));
+            let split = pay(
+                &crowd.recording_client,
+                Placement::Follow,
+                &[self.purse],
+                [change].into_iter().chain(amounts),
+            );
             accept(crowd, std::slice::from_ref(&split)).await?;
             self.purse = split.payment().spend(0);
             coins.extend(outputs(split.payment()).skip(1));
@@ -41,9 +45,10 @@ impl HotSlot {
 }
 
 /// New coins of one unit, each on any shard whatever its neighbours in the list.
-pub async fn scattered(crowd: &Crowd, count: usize) -> Result<Vec<Input>> {
-    let (witness, width) = (&crowd.witness, count.div_ceil(FEWEST_MINTS).min(WIDE));
-    let mint = |_| witness.sign(&Draft::mint(rand::random(), vec![witness.output(1); width]));
+pub async fn scattered(crowd: &HotClients, count: usize) -> Result<Vec<Input>> {
+    let (recording_client, width) = (&crowd.recording_client, count.div_ceil(FEWEST_MINTS).min(WIDE));
+    let mint =
+        |_| recording_client.sign(&Draft::mint(rand::random(), vec![recording_client.output(1); width]));
     let mints: Vec<_> = (0..count.div_ceil(width)).map(mint).collect();
     for some in mints.chunks(MINTS_AT_ONCE) {
         accept(crowd, some).await?;
@@ -54,22 +59,26 @@ pub async fn scattered(crowd: &Crowd, count: usize) -> Result<Vec<Input>> {
 
 /// A new payment, with outputs of these amounts.
 pub fn pay(
-    witness: &Witness,
+    recording_client: &RecordingClient,
     placement: Placement,
     inputs: &[Input],
     amounts: impl IntoIterator<Item = u64>,
 ) -> SignedPayment {
-    let outputs = amounts.into_iter().map(|amount| witness.output(amount)).collect();
-    witness.sign(&Draft { placement, nonce: rand::random(), ..Draft::transfer(inputs.to_vec(), outputs) })
+    let outputs = amounts.into_iter().map(|amount| recording_client.output(amount)).collect();
+    recording_client.sign(&Draft {
+        placement,
+        nonce: rand::random(),
+        ..Draft::transfer(inputs.to_vec(), outputs)
+    })
 }
 
 /// A new payment with one output, placed in either way.
-pub fn pay_anywhere(witness: &Witness, inputs: &[Input]) -> SignedPayment {
+pub fn pay_anywhere(recording_client: &RecordingClient, inputs: &[Input]) -> SignedPayment {
     let placement = if rand::random() { Placement::Follow } else { Placement::Scatter };
-    pay(witness, placement, inputs, [inputs.iter().map(|input| input.amount.get()).sum()])
+    pay(recording_client, placement, inputs, [inputs.iter().map(|input| input.amount.get()).sum()])
 }
 
-async fn accept(crowd: &Crowd, payments: &[SignedPayment]) -> Result<()> {
-    ensure!(crowd.insist(payments).await.iter().all(Heard::is_accepted), "making coins failed");
+async fn accept(crowd: &HotClients, payments: &[SignedPayment]) -> Result<()> {
+    ensure!(crowd.insist(payments).await.iter().all(TimedResponse::is_accepted), "making coins failed");
     Ok(())
 }

@@ -12,13 +12,13 @@ use slab::Slab;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, oneshot};
 use tokio::task::JoinSet;
 use tollgate_bench::Exchange;
-use tollgate_client::{Answers, Connection, Endpoint, Packed, Questions, Tag};
-use tollgate_payment::{Answer, Question, SignedPayment, Verdict};
+use tollgate_client::{Connection, Endpoint, PackedRequests, RequestSender, ResponseReceiver, Tag};
+use tollgate_payment::{ClientRequest, ClientResponse, SignedPayment, Verdict};
 
 use crate::check::Promise;
-use crate::record::Reply;
-use crate::stage::Stage;
-use crate::witness::{Witness, submit};
+use crate::harness::Harness;
+use crate::record::RecordedReply;
+use crate::recording_client::{RecordingClient, submit};
 
 const INSIST_FOR: Duration = Duration::from_secs(60);
 /// A tag is the key of a batch, and below that a place in the batch.
@@ -26,67 +26,74 @@ const PLACE_BITS: u32 = 32;
 
 /// Clones share their streams.
 #[derive(Clone)]
-pub struct Crowd {
-    pub witness: Arc<Witness>,
+pub struct HotClients {
+    pub recording_client: Arc<RecordingClient>,
     /// Whether its payments are forged.
     pub forges: bool,
-    lines: Arc<[Line]>,
+    lines: Arc<[HotStream]>,
     turn: Arc<AtomicUsize>,
     ears: Arc<RwLock<()>>,
 }
 
 /// What became of one question.
 #[derive(Clone, Copy)]
-pub struct Heard {
-    pub answer: Option<Answer>,
+pub struct TimedResponse {
+    pub answer: Option<ClientResponse>,
     pub asked: Instant,
     pub ended: Instant,
 }
 
 /// A stream to one endpoint.
-struct Line {
+struct HotStream {
     endpoint: usize,
-    questions: Questions,
+    questions: RequestSender,
     open: OpenBatches,
     _listener: JoinSet<()>,
 }
 
 /// `None` once the stream has broken.
-type OpenBatches = Arc<Mutex<Option<Slab<Batch>>>>;
+type OpenBatches = Arc<Mutex<Option<Slab<OpenBatch>>>>;
 
-struct Batch {
+struct OpenBatch {
     answers: Arrivals,
     missing: usize,
     done: oneshot::Sender<Arrivals>,
 }
 
-type Arrivals = Vec<Option<(Answer, Instant)>>;
+type Arrivals = Vec<Option<(ClientResponse, Instant)>>;
 
 /// A batch whose answers a line is listening for.
 struct Expected {
     endpoint: usize,
-    questions: Vec<Question<Bytes>>,
+    questions: Vec<ClientRequest<Bytes>>,
     answers: oneshot::Receiver<Arrivals>,
 }
 
-impl Crowd {
-    pub async fn gather(stage: &Stage) -> Result<Self> {
-        Self::gather_at(stage, &stage.running()).await
+impl HotClients {
+    pub async fn gather(harness: &Harness) -> Result<Self> {
+        Self::gather_at(harness, &harness.running()).await
     }
 
-    pub async fn gather_at(stage: &Stage, nodes: &[usize]) -> Result<Self> {
-        Self::gather_through(stage, nodes.iter().map(|&node| (node, &stage.traffic.endpoints[node]))).await
+    pub async fn gather_at(harness: &Harness, nodes: &[usize]) -> Result<Self> {
+        Self::gather_through(harness, nodes.iter().map(|&node| (node, &harness.traffic.endpoints[node])))
+            .await
     }
 
     /// Each endpoint comes with its node's number, and may have another token than the load's.
     pub async fn gather_through(
-        stage: &Stage,
+        harness: &Harness,
         endpoints: impl Iterator<Item = (usize, &Endpoint)>,
     ) -> Result<Self> {
         let ears = Arc::<RwLock<()>>::default();
-        let open = |(node, endpoint)| Line::open(node, endpoint, ears.clone());
+        let open = |(node, endpoint)| HotStream::open(node, endpoint, ears.clone());
         let lines = try_join_all(endpoints.map(open)).await?.into();
-        Ok(Self { witness: stage.witness.clone(), forges: false, lines, turn: Arc::default(), ears })
+        Ok(Self {
+            recording_client: harness.recording_client.clone(),
+            forges: false,
+            lines,
+            turn: Arc::default(),
+            ears,
+        })
     }
 
     pub fn endpoints(&self) -> usize {
@@ -104,27 +111,31 @@ impl Crowd {
     }
 
     /// One try, as one batch.
-    pub async fn ask(&self, endpoint: usize, questions: Vec<Question<Bytes>>) -> Vec<Heard> {
+    pub async fn ask(&self, endpoint: usize, questions: Vec<ClientRequest<Bytes>>) -> Vec<TimedResponse> {
         let (line, asked) = (self.line(endpoint), Instant::now());
         let (packed, expected) = line.prepare(questions);
         line.send(packed).await;
         self.hear(expected, asked).await
     }
 
-    fn line(&self, endpoint: usize) -> &Line {
+    fn line(&self, endpoint: usize) -> &HotStream {
         &self.lines[endpoint % self.lines.len()]
     }
 
-    async fn hear(&self, Expected { endpoint, questions, answers }: Expected, asked: Instant) -> Vec<Heard> {
+    async fn hear(
+        &self,
+        Expected { endpoint, questions, answers }: Expected,
+        asked: Instant,
+    ) -> Vec<TimedResponse> {
         let answers = answers.await.unwrap_or_else(|_| vec![None; questions.len()]);
-        let hear = |answer: Option<(Answer, Instant)>| Heard {
+        let hear = |answer: Option<(ClientResponse, Instant)>| TimedResponse {
             answer: answer.map(|it| it.0),
             asked,
             ended: answer.map_or_else(Instant::now, |it| it.1),
         };
         let (heard, forged) = (Vec::from_iter(answers.into_iter().map(hear)), self.forges);
-        self.witness.observe(&Vec::from_iter(questions.iter().zip(&heard).map(
-            |(question, &Heard { answer, ended, .. })| Exchange {
+        self.recording_client.observe(&Vec::from_iter(questions.iter().zip(&heard).map(
+            |(question, &TimedResponse { answer, ended, .. })| Exchange {
                 endpoint,
                 question,
                 forged,
@@ -136,37 +147,42 @@ impl Crowd {
         heard
     }
 
-    pub async fn submit(&self, endpoint: usize, payments: &[SignedPayment]) -> Vec<Heard> {
+    pub async fn submit(&self, endpoint: usize, payments: &[SignedPayment]) -> Vec<TimedResponse> {
         self.ask(endpoint, payments.iter().map(submit).collect()).await
     }
 
     /// Obeys every `retry`, at one endpoint after another. The times run from the first try.
-    pub async fn insist(&self, payments: &[SignedPayment]) -> Vec<Heard> {
+    pub async fn insist(&self, payments: &[SignedPayment]) -> Vec<TimedResponse> {
         let first = self.next_endpoint();
         self.try_again(payments, first, self.submit(first, payments).await).await
     }
 
     /// Goes on from what the endpoint `first` said.
-    async fn try_again(&self, payments: &[SignedPayment], first: usize, mut all: Vec<Heard>) -> Vec<Heard> {
+    async fn try_again(
+        &self,
+        payments: &[SignedPayment],
+        first: usize,
+        mut all: Vec<TimedResponse>,
+    ) -> Vec<TimedResponse> {
         for endpoint in first + 1.. {
             let open: Vec<usize> = (0..all.len()).filter(|&place| all[place].reply().is_open()).collect();
             let Some(delay) = open.iter().map(|&place| all[place].delay()).max() else { break };
             if all[0].asked.elapsed() > INSIST_FOR {
                 let description = format!("{} payments were undecided after {INSIST_FOR:?}", open.len());
-                self.witness.fail(Promise::Recovers, description);
+                self.recording_client.fail(Promise::Recovers, description);
                 break;
             }
             tokio::time::sleep(delay).await;
             let again = self.ask(endpoint, open.iter().map(|&place| submit(&payments[place])).collect());
-            for (&place, Heard { answer, ended, .. }) in open.iter().zip(again.await) {
-                all[place] = Heard { answer, ended, ..all[place] };
+            for (&place, TimedResponse { answer, ended, .. }) in open.iter().zip(again.await) {
+                all[place] = TimedResponse { answer, ended, ..all[place] };
             }
         }
         all
     }
 
     /// Deals the payments out among all endpoints, in `hands` of equal size, and insists on them all at once.
-    pub async fn release(&self, payments: &[SignedPayment], hands: usize) -> Vec<Heard> {
+    pub async fn release(&self, payments: &[SignedPayment], hands: usize) -> Vec<TimedResponse> {
         let hands = payments.chunks(payments.len().div_ceil(hands)).map(<[_]>::to_vec).collect::<Vec<_>>();
         let tasks = hands.into_iter().map(|hand| {
             let crowd = self.clone();
@@ -177,7 +193,7 @@ impl Crowd {
 
     /// The same, with every hand packed before the first leaves. Also returns how long it was from then until
     /// the connections had taken up the last.
-    pub async fn burst(&self, payments: &[SignedPayment], hands: usize) -> (Vec<Heard>, Duration) {
+    pub async fn burst(&self, payments: &[SignedPayment], hands: usize) -> (Vec<TimedResponse>, Duration) {
         let prepare = |(hand, first): (&[SignedPayment], usize)| {
             let (packed, expected) = self.line(first).prepare(hand.iter().map(submit).collect());
             (self.line(first).send(packed), (hand.to_vec(), first, expected))
@@ -200,13 +216,13 @@ impl Crowd {
     }
 }
 
-impl Heard {
-    pub fn reply(&self) -> Reply {
+impl TimedResponse {
+    pub fn reply(&self) -> RecordedReply {
         self.answer.into()
     }
 
     pub fn is_accepted(&self) -> bool {
-        self.reply() == Reply::Accepted
+        self.reply() == RecordedReply::Accepted
     }
 
     pub fn latency(&self) -> Duration {
@@ -215,13 +231,13 @@ impl Heard {
 
     fn delay(&self) -> Duration {
         match self.answer {
-            Some(Answer::Submit(Verdict::Retry(retry))) => retry.after(),
+            Some(ClientResponse::Submit(Verdict::Retry(retry))) => retry.after(),
             _ => Duration::from_millis(10),
         }
     }
 }
 
-impl Line {
+impl HotStream {
     async fn open(number: usize, endpoint: &Endpoint, ears: Arc<RwLock<()>>) -> Result<Self> {
         let (questions, answers) = Connection::open(endpoint).await?.stream().await?;
         let open = Arc::new(Mutex::new(Some(Slab::new())));
@@ -229,21 +245,21 @@ impl Line {
         Ok(Self { endpoint: number, questions, open, _listener })
     }
 
-    fn prepare(&self, questions: Vec<Question<Bytes>>) -> (Packed, Expected) {
+    fn prepare(&self, questions: Vec<ClientRequest<Bytes>>) -> (PackedRequests, Expected) {
         let (done, answers) = oneshot::channel();
-        let batch = Batch { answers: vec![None; questions.len()], missing: questions.len(), done };
+        let batch = OpenBatch { answers: vec![None; questions.len()], missing: questions.len(), done };
         let key = self.open.lock().as_mut().map(|open| open.insert(batch) as Tag);
         let packed = key.map(|key| (key << PLACE_BITS..).zip(questions.iter().cloned()).collect());
         (packed.unwrap_or_default(), Expected { endpoint: self.endpoint, questions, answers })
     }
 
-    async fn send(&self, packed: Packed) {
+    async fn send(&self, packed: PackedRequests) {
         // If the stream has broken, the listener is about to find out.
         let _ = self.questions.send_packed(packed).await;
     }
 }
 
-async fn listen(mut stream: Answers, open: OpenBatches, ears: Arc<RwLock<()>>) {
+async fn listen(mut stream: ResponseReceiver, open: OpenBatches, ears: Arc<RwLock<()>>) {
     while let Ok(answers) = stream.next().await {
         drop(ears.read().await);
         let (now, mut open) = (Instant::now(), open.lock());
@@ -254,12 +270,12 @@ async fn listen(mut stream: Answers, open: OpenBatches, ears: Arc<RwLock<()>>) {
             batch.answers[place] = Some((answer, now));
             batch.missing -= 1;
             if batch.missing == 0 {
-                let Batch { answers, done, .. } = open.remove(key);
+                let OpenBatch { answers, done, .. } = open.remove(key);
                 let _ = done.send(answers);
             }
         }
     }
-    for Batch { answers, done, .. } in open.lock().take().iter_mut().flat_map(Slab::drain) {
+    for OpenBatch { answers, done, .. } in open.lock().take().iter_mut().flat_map(Slab::drain) {
         let _ = done.send(answers);
     }
 }

@@ -25,8 +25,8 @@ use tollgate_payment::Input;
 use tollgate_topology::IdRange;
 
 use super::{Play, Scenario};
+use crate::harness::Harness;
 use crate::operator::numbers;
-use crate::stage::Stage;
 
 /// A steady stream of questions goes out in this many batches a second.
 const BATCHES_PER_S: u64 = 500;
@@ -38,7 +38,7 @@ const HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Hot coins and overload")]
-pub struct Heat {
+pub struct HotArgs {
     /// Payments a second that the cluster can take. The load is half of it [default: search, from --rate on]
     #[arg(long, value_parser = clap::value_parser!(u64).range(2..))]
     pub capacity: Option<u64>,
@@ -53,14 +53,14 @@ const fn scenario(name: &'static str, about: &'static str, play: Play) -> Scenar
 
 /// How long and how hard a crowd goes at it.
 #[derive(Clone, Copy)]
-struct Pace {
+struct HotPace {
     per_s: u64,
     seconds: u64,
 }
 
-impl Pace {
-    fn of(stage: &Stage) -> Self {
-        Self { per_s: stage.hot_rate, seconds: stage.seconds.max(1) }
+impl HotPace {
+    fn of(harness: &Harness) -> Self {
+        Self { per_s: harness.hot_rate, seconds: harness.seconds.max(1) }
     }
 
     /// For a lesser part of a scenario.
@@ -107,10 +107,10 @@ fn quantile_ms(latencies: impl IntoIterator<Item = Duration>, quantile: f64) -> 
 }
 
 /// The range of the coin's shard, and the node that leads it.
-async fn shard_of(stage: &Stage, coin: &Input) -> Result<(IdRange, usize)> {
+async fn shard_of(harness: &Harness, coin: &Input) -> Result<(IdRange, usize)> {
     let began = Instant::now();
     loop {
-        let status = stage.operator.status().await?;
+        let status = harness.operator.status().await?;
         let shard = status.shards.iter().find(|shard| shard.range.contains(&coin.coin.payment));
         let led = shard.and_then(|shard| Some((shard.range, *numbers(&status, shard.leader).first()?)));
         match led {

@@ -9,34 +9,34 @@ use futures::future::join;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tollgate_bench::{Load, Observer, Plan, Second, Tally};
-use tollgate_payment::{Answer, Input, PaymentId, Question, Verdict};
+use tollgate_payment::{ClientRequest, ClientResponse, Input, PaymentId, Verdict};
 
-use super::bystanders::{Bystanders, Figures};
+use super::bystanders::{BackgroundClients, FigureNames};
 use super::coins::{HotSlot, scattered};
-use super::crowd::{Crowd, Heard};
-use super::vitals::Vitals;
-use super::{HELD, Pace, Scenario, scenario, shard_of};
+use super::crowd::{HotClients, TimedResponse};
+use super::vitals::StatsSampler;
+use super::{HELD, HotPace, Scenario, scenario, shard_of};
 use crate::check::Promise;
-use crate::stage::Stage;
-use crate::witness::submit;
+use crate::harness::Harness;
+use crate::recording_client::submit;
 
 /// The nodes are small, so that the rest of one machine can ask three times as much as they can do.
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     adjust: |spec| spec.cores_per_node = Some(2),
-    ..scenario("overload", "Offer three times the capacity, then floods and slow parties", |stage| {
-        Box::pin(play(stage))
+    ..scenario("overload", "Offer three times the capacity, then floods and slow parties", |harness| {
+        Box::pin(play(harness))
     })
 };
 
-const SURGE: Figures = [Some("bystanders_p99_ms"), None];
-const GREEDY: Figures = [Some("greedy_client_bystanders_p99_ms"), None];
-const FULL_WINDOW: Figures = [Some("full_window_bystanders_p99_ms"), None];
-const SLOW_READER: Figures = [Some("slow_reader_bystanders_p99_ms"), None];
-const STATUSES: Figures = [Some("status_flood_bystanders_p99_ms"), None];
-const FORGERIES: Figures = [Some("forgery_flood_bystanders_p99_ms"), None];
+const SURGE: FigureNames = [Some("bystanders_p99_ms"), None];
+const GREEDY: FigureNames = [Some("greedy_client_bystanders_p99_ms"), None];
+const FULL_WINDOW: FigureNames = [Some("full_window_bystanders_p99_ms"), None];
+const SLOW_READER: FigureNames = [Some("slow_reader_bystanders_p99_ms"), None];
+const STATUSES: FigureNames = [Some("status_flood_bystanders_p99_ms"), None];
+const FORGERIES: FigureNames = [Some("forgery_flood_bystanders_p99_ms"), None];
 /// Many of the workload's payments need a slow shard, and so are no bystanders. The neighbours' do not.
-const SLOW_SHARD: Figures = [None, Some("slow_shard_bystanders_p99_ms")];
+const SLOW_SHARD: FigureNames = [None, Some("slow_shard_bystanders_p99_ms")];
 
 const NORMAL_WITHIN_S: usize = 2;
 /// A flood repeats this many questions.
@@ -47,59 +47,61 @@ const WINDOW: (usize, usize) = (32, 256);
 const STOPPED: Duration = Duration::from_millis(350);
 const RUNNING: Duration = Duration::from_millis(150);
 
-async fn play(stage: &mut Stage) -> Result<()> {
+async fn play(harness: &mut Harness) -> Result<()> {
     // Otherwise a leader that was moved would pass for one that was lost.
-    stage.operator.configure(|settings| settings.balancing = false).await?;
-    stage.traffic.stop().await?;
-    let (excess, half) = (stage.traffic.lend()?, stage.report.rate);
-    stage.traffic.start(half, None).await?;
-    let (capacity, seconds) = (2 * half, Pace::of(stage).seconds);
-    let briefly = |per_s| Pace { per_s, seconds }.briefly();
+    harness.operator.configure(|settings| settings.balancing = false).await?;
+    harness.traffic.stop().await?;
+    let (excess, half) = (harness.traffic.lend()?, harness.report.rate);
+    harness.traffic.start(half, None).await?;
+    let (capacity, seconds) = (2 * half, HotPace::of(harness).seconds);
+    let briefly = |per_s| HotPace { per_s, seconds }.briefly();
 
-    let mut slot = HotSlot::choose(&stage.witness).await?;
-    let (_, leader) = shard_of(stage, &slot.purse).await?;
-    let slow_node = stage.any_of(&stage.all_but(&[leader]));
-    let mut bystanders = Bystanders::watch_at(stage, &mut slot, &stage.all_but(&[slow_node])).await?;
-    let vitals = Vitals::watch(stage).await;
+    let mut slot = HotSlot::choose(&harness.recording_client).await?;
+    let (_, leader) = shard_of(harness, &slot.purse).await?;
+    let slow_node = harness.any_of(&harness.all_but(&[leader]));
+    let mut bystanders =
+        BackgroundClients::watch_at(harness, &mut slot, &harness.all_but(&[slow_node])).await?;
+    let vitals = StatsSampler::watch(harness).await;
 
-    stage.fault("three times the capacity");
-    let pace = Pace { per_s: 3 * capacity - half, seconds };
-    let (excess, surge) = bystanders.during(SURGE, push(stage, excess, stage.running().len(), pace)).await?;
+    harness.fault("three times the capacity");
+    let pace = HotPace { per_s: 3 * capacity - half, seconds };
+    let (excess, surge) =
+        bystanders.during(SURGE, push(harness, excess, harness.running().len(), pace)).await?;
     let surge_began = bystanders.second_of(surge.began);
-    stage.wait(NORMAL_WITHIN_S as f64 + 2.0).await;
+    harness.wait(NORMAL_WITHIN_S as f64 + 2.0).await;
 
-    stage.fault("a greedy client at one endpoint");
-    bystanders.during(GREEDY, push(stage, excess, 1, briefly(capacity))).await?;
+    harness.fault("a greedy client at one endpoint");
+    bystanders.during(GREEDY, push(harness, excess, 1, briefly(capacity))).await?;
 
-    let mut crowd = Crowd::gather(stage).await?;
-    let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| Question::Status(PaymentId(rand::random()))));
-    stage.fault("a flood of status queries");
+    let mut crowd = HotClients::gather(harness).await?;
+    let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| ClientRequest::Status(PaymentId(rand::random()))));
+    harness.fault("a flood of status queries");
     bystanders.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
 
-    let payer = Crowd::gather(stage).await?;
+    let payer = HotClients::gather(harness).await?;
     let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
-    stage.fault("a client that keeps its window full, beside one that pays in bursts");
+    harness.fault("a client that keeps its window full, beside one that pays in bursts");
     let both = join(keep_asking(&crowd, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
     let ((), slowest) = bystanders.during(FULL_WINDOW, both).await;
-    stage.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
+    harness.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
-    stage.fault("a client that does not read");
+    harness.fault("a client that does not read");
     bystanders.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
 
     let forgeries = forge(&crowd, &mut slot).await?;
     crowd.forges = true;
-    stage.fault("a flood of forgeries");
+    harness.fault("a flood of forgeries");
     bystanders.during(FORGERIES, flood(&crowd, &forgeries, briefly(2 * capacity))).await;
-    vitals.report_memory(stage);
-    vitals.report_leaders(stage);
+    vitals.report_memory(harness);
+    vitals.report_leaders(harness);
 
-    stage.fault(format_args!("the shards that {} leads are slow", stage.names(&[slow_node])));
-    bystanders.during(SLOW_SHARD, stutter(stage, slow_node, briefly(0).seconds)).await;
+    harness.fault(format_args!("the shards that {} leads are slow", harness.names(&[slow_node])));
+    bystanders.during(SLOW_SHARD, stutter(harness, slow_node, briefly(0).seconds)).await;
 
-    let (tally, normal_ms) = bystanders.report(stage).await?;
+    let (tally, normal_ms) = bystanders.report(harness).await?;
     let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
     let share = |payments: u64| payments as f64 / (capacity * seconds) as f64;
-    let (background, report) = (Second::sum(during), &mut stage.report);
+    let (background, report) = (Second::sum(during), &mut harness.report);
     report.at_least("offered_to_capacity", share(background.planned + surge.submissions), 3.0 * HELD);
     report.at_least("accepted_to_capacity", share(background.accepted + surge.tally.window().accepted), 0.9);
     report.at_most("retry_p99_ms", surge.refusals.quantile_ms(0.99), 100.0);
@@ -108,7 +110,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
 }
 
 /// What a client saw that asked for too much.
-struct Pushed {
+struct OverloadResult {
     began: Instant,
     tally: Tally,
     submissions: u64,
@@ -117,33 +119,39 @@ struct Pushed {
 }
 
 /// More of the workload, at the first few `endpoints`. The rate counts retries, so it does not snowball.
-async fn push(stage: &Stage, load: Load, endpoints: usize, pace: Pace) -> Result<(Load, Pushed)> {
-    let (witness, seen) = (stage.witness.clone(), Arc::new(Mutex::new((0, Second::default()))));
+async fn push(
+    harness: &Harness,
+    load: Load,
+    endpoints: usize,
+    pace: HotPace,
+) -> Result<(Load, OverloadResult)> {
+    let (recording_client, seen) =
+        (harness.recording_client.clone(), Arc::new(Mutex::new((0, Second::default()))));
     let (began, counts) = (Instant::now(), seen.clone());
     let observer: Observer = Arc::new(move |exchanges| {
-        witness.observe(exchanges);
+        recording_client.observe(exchanges);
         let (submissions, refusals) = &mut *counts.lock();
         for exchange in exchanges {
-            let Some(Answer::Submit(verdict)) = exchange.answer else { continue };
+            let Some(ClientResponse::Submit(verdict)) = exchange.answer else { continue };
             *submissions += u64::from((exchange.asked - began).as_secs() < pace.seconds);
             if let Verdict::Retry(retry) = verdict {
                 refusals.planned += 1;
                 refusals.latencies.record(exchange.ended - exchange.asked);
                 if retry.after_ms == 0 {
-                    witness.fail(Promise::Scenario, "a retry came without a delay");
+                    recording_client.fail(Promise::Scenario, "a retry came without a delay");
                 }
             }
         }
     });
     let plan =
         Plan { retries_take_turns: true, observer: Some(observer), ..Plan::new(pace.per_s, pace.seconds) };
-    let (load, tally) = load.run(&stage.traffic.endpoints[..endpoints], plan).await?;
-    stage.witness.heed(&tally);
+    let (load, tally) = load.run(&harness.traffic.endpoints[..endpoints], plan).await?;
+    harness.recording_client.heed(&tally);
     let (submissions, refusals) = seen.lock().clone();
-    Ok((load, Pushed { began, tally, submissions, refusals }))
+    Ok((load, OverloadResult { began, tally, submissions, refusals }))
 }
 
-async fn flood(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
+async fn flood(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], pace: HotPace) {
     let ask = |turn| {
         let batch = repertoire.iter().cycle().skip(turn % repertoire.len()).take(pace.batch_size());
         let (crowd, batch) = (crowd.clone(), batch.cloned().collect());
@@ -153,7 +161,7 @@ async fn flood(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
 }
 
 /// Asks again as soon as it is answered, so it is greedy without ever being refused.
-async fn keep_asking(crowd: &Crowd, repertoire: &[Question<Bytes>], seconds: u64) {
+async fn keep_asking(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], seconds: u64) {
     let (began, mut askers) = (Instant::now(), JoinSet::new());
     for endpoint in 0..crowd.endpoints() {
         for batch in repertoire.chunks(WINDOW.1).cycle().take(WINDOW.0) {
@@ -169,18 +177,18 @@ async fn keep_asking(crowd: &Crowd, repertoire: &[Question<Bytes>], seconds: u64
 }
 
 /// Spends all the coins at once, every second. Returns how long the slowest payment took, with all its retries.
-async fn pay_in_bursts(crowd: &Crowd, mut coins: Vec<Input>, seconds: u64) -> Duration {
+async fn pay_in_bursts(crowd: &HotClients, mut coins: Vec<Input>, seconds: u64) -> Duration {
     let (began, mut slowest) = (Instant::now(), Duration::ZERO);
     while began.elapsed().as_secs() < seconds {
-        let payments = Vec::from_iter(coins.iter().map(|&coin| crowd.witness.take([coin])));
+        let payments = Vec::from_iter(coins.iter().map(|&coin| crowd.recording_client.take([coin])));
         coins = payments.iter().map(|payment| payment.payment().spend(0)).collect();
         let (heard, ()) = join(crowd.insist(&payments), tokio::time::sleep(Duration::from_secs(1))).await;
-        slowest = heard.iter().map(Heard::latency).fold(slowest, Duration::max);
+        slowest = heard.iter().map(TimedResponse::latency).fold(slowest, Duration::max);
     }
     slowest
 }
 
-async fn flood_unread(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace) {
+async fn flood_unread(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], pace: HotPace) {
     let deafness = crowd.stop_reading().await;
     let relent = async move {
         tokio::time::sleep(Duration::from_secs(pace.seconds)).await;
@@ -190,16 +198,16 @@ async fn flood_unread(crowd: &Crowd, repertoire: &[Question<Bytes>], pace: Pace)
 }
 
 /// Payments of real coins, each with a good signature of something else.
-async fn forge(crowd: &Crowd, slot: &mut HotSlot) -> Result<Vec<Question<Bytes>>> {
+async fn forge(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<ClientRequest<Bytes>>> {
     let forge = |coin| {
-        let [payment, other] = [(); 2].map(|()| crowd.witness.take([coin]));
+        let [payment, other] = [(); 2].map(|()| crowd.recording_client.take([coin]));
         Ok(submit(&payment.payment().with_signatures(other.signatures())?))
     };
     slot.coins(crowd, REPERTOIRE, 1).await?.into_iter().map(forge).collect()
 }
 
-async fn stutter(stage: &mut Stage, node: usize, seconds: u64) {
-    let (node, began) = (stage.cluster.node_mut(node), Instant::now());
+async fn stutter(harness: &mut Harness, node: usize, seconds: u64) {
+    let (node, began) = (harness.cluster.node_mut(node), Instant::now());
     while began.elapsed().as_secs() < seconds {
         node.pause();
         tokio::time::sleep(STOPPED).await;

@@ -6,45 +6,46 @@
 use anyhow::Result;
 use tollgate_payment::Input;
 
-use super::bystanders::{Bystanders, USUAL};
+use super::bystanders::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, pay_anywhere, scattered};
-use super::crowd::{Crowd, Heard};
-use super::{Pace, Scenario, quantile_ms, scenario};
-use crate::stage::Stage;
+use super::crowd::{HotClients, TimedResponse};
+use super::{HotPace, Scenario, quantile_ms, scenario};
+use crate::harness::Harness;
 
 pub const SCENARIO: Scenario =
-    scenario("conflict-rings", "Send payments that want each other's coins, in rings", |stage| {
-        Box::pin(play(stage))
+    scenario("conflict-rings", "Send payments that want each other's coins, in rings", |harness| {
+        Box::pin(play(harness))
     });
 
 /// Rings start at this fraction of the hot rate.
 const ONE_RING_IN: u64 = 50;
 const LARGEST_RING: usize = 16;
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let pace = Pace { per_s: stage.hot_rate / ONE_RING_IN, ..Pace::of(stage) };
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let pace = HotPace { per_s: harness.hot_rate / ONE_RING_IN, ..HotPace::of(harness) };
     // Every ring passes through the hot shard.
     let clasps = slot.coins(&crowd, pace.total(), 1).await?;
     let others = scattered(&crowd, pace.total() * LARGEST_RING).await?;
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
 
-    stage.fault(format_args!("{} rings a second", pace.per_s));
+    harness.fault(format_args!("{} rings a second", pace.per_s));
     let rings = pace.spread(clasps.iter().zip(others.chunks(LARGEST_RING)), |(&clasp, others)| {
         contend(crowd.clone(), [&[clasp], &others[..rand::random_range(1..LARGEST_RING)], &[clasp]].concat())
     });
     let heard = bystanders.during(USUAL, rings).await.concat();
-    let latencies = || heard.iter().map(Heard::latency);
-    stage.report.figure("ring_payments", heard.len() as f64);
-    stage.report.figure("ring_winners", heard.iter().filter(|it| it.is_accepted()).count() as f64);
-    stage.report.figure("rings_p50_ms", quantile_ms(latencies(), 0.5));
-    stage.report.figure("rings_p99_ms", quantile_ms(latencies(), 0.99));
+    let latencies = || heard.iter().map(TimedResponse::latency);
+    harness.report.figure("ring_payments", heard.len() as f64);
+    harness.report.figure("ring_winners", heard.iter().filter(|it| it.is_accepted()).count() as f64);
+    harness.report.figure("rings_p50_ms", quantile_ms(latencies(), 0.5));
+    harness.report.figure("rings_p99_ms", quantile_ms(latencies(), 0.99));
     // A wait that ends only because a shard's patience has run out was a deadlock.
-    stage.report.at_most("rings_slowest_ms", quantile_ms(latencies(), 1.0), 2000.0);
-    bystanders.report(stage).await.map(drop)
+    harness.report.at_most("rings_slowest_ms", quantile_ms(latencies(), 1.0), 2000.0);
+    bystanders.report(harness).await.map(drop)
 }
 
-async fn contend(crowd: Crowd, coins: Vec<Input>) -> Vec<Heard> {
-    let ring: Vec<_> = coins.windows(2).map(|pair| pay_anywhere(&crowd.witness, pair)).collect();
+async fn contend(crowd: HotClients, coins: Vec<Input>) -> Vec<TimedResponse> {
+    let ring: Vec<_> = coins.windows(2).map(|pair| pay_anywhere(&crowd.recording_client, pair)).collect();
     crowd.release(&ring, ring.len()).await
 }

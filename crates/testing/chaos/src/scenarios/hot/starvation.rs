@@ -11,17 +11,17 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 use tollgate_payment::{Amount, Draft, Input, RetryReason, SignedPayment};
 
-use super::bystanders::{Bystanders, USUAL};
+use super::bystanders::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, pay_anywhere, scattered};
-use super::crowd::{Crowd, Heard};
-use super::{Pace, Scenario, quantile_ms, scenario};
-use crate::record::Reply;
-use crate::stage::Stage;
-use crate::witness::Witness;
+use super::crowd::{HotClients, TimedResponse};
+use super::{HotPace, Scenario, quantile_ms, scenario};
+use crate::harness::Harness;
+use crate::record::RecordedReply;
+use crate::recording_client::RecordingClient;
 
 pub const SCENARIO: Scenario =
-    scenario("starvation", "Keep coins from their owners with rivals that can never win", |stage| {
-        Box::pin(play(stage))
+    scenario("starvation", "Keep coins from their owners with rivals that can never win", |harness| {
+        Box::pin(play(harness))
     });
 
 const DECIDED_WITHIN: Duration = Duration::from_secs(10);
@@ -57,17 +57,17 @@ struct Contest {
     rivals: Vec<SignedPayment>,
 }
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (owner, attacker) = (Crowd::gather(stage).await?, Crowd::gather(stage).await?);
-    let (mut slot, pace) = (HotSlot::choose(&stage.witness).await?, Pace::of(stage));
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (owner, attacker) = (HotClients::gather(harness).await?, HotClients::gather(harness).await?);
+    let (mut slot, pace) = (HotSlot::choose(&harness.recording_client).await?, HotPace::of(harness));
     let mut rounds = Vec::new();
     for _ in 0..pace.seconds.div_ceil(HEAD_START.as_secs()) {
         rounds.push(prepare_round(&owner, &mut slot).await?);
     }
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
 
     let per_s = pace.per_s / ONE_RIVAL_IN;
-    stage.fault(format_args!("{per_s} doomed rivals a second"));
+    harness.fault(format_args!("{per_s} doomed rivals a second"));
     let batch = (per_s as f64 * SEND_EVERY.as_secs_f64() / CONTESTS.len() as f64).ceil() as usize;
     let head_start = HEAD_START.min(Duration::from_secs(pace.seconds));
     let trouble = async {
@@ -81,13 +81,14 @@ async fn play(stage: &mut Stage) -> Result<()> {
     let (waits, heard): (Vec<_>, Vec<_>) = bystanders.during(USUAL, trouble).await.into_iter().unzip();
     let (spent, heard) = (Vec::from_iter(waits.iter().flatten().copied()), heard.concat());
 
-    stage.report.figure("doomed_rivals", heard.len() as f64);
-    stage.report.figure("valid_spends", spent.len() as f64);
-    stage.report.figure("valid_spends_p50_ms", quantile_ms(spent.clone(), 0.5));
-    stage.report.figure("valid_spends_slowest_ms", quantile_ms(spent.clone(), 1.0));
-    let misled = heard.iter().filter(|it| it.reply() == Reply::NotNow(RetryReason::NoMajority)).count();
-    stage.report.at_most("told_no_majority", misled as f64, 0.0);
-    let (tally, _) = bystanders.report(stage).await?;
+    harness.report.figure("doomed_rivals", heard.len() as f64);
+    harness.report.figure("valid_spends", spent.len() as f64);
+    harness.report.figure("valid_spends_p50_ms", quantile_ms(spent.clone(), 0.5));
+    harness.report.figure("valid_spends_slowest_ms", quantile_ms(spent.clone(), 1.0));
+    let misled =
+        heard.iter().filter(|it| it.reply() == RecordedReply::NotNow(RetryReason::NoMajority)).count();
+    harness.report.at_most("told_no_majority", misled as f64, 0.0);
+    let (tally, _) = bystanders.report(harness).await?;
 
     let starved = waits.len() - spent.len();
     ensure!(
@@ -95,16 +96,19 @@ async fn play(stage: &mut Stage) -> Result<()> {
         "{starved} of {} valid spends were not accepted within {DECIDED_WITHIN:?}",
         waits.len()
     );
-    ensure!(!heard.iter().any(Heard::is_accepted), "a doomed rival was accepted");
+    ensure!(!heard.iter().any(TimedResponse::is_accepted), "a doomed rival was accepted");
     ensure!(tally.window().unanswered() == 0, "other clients lost payments");
     Ok(())
 }
 
 /// Every contest has a coin on the hot shard. The other inputs of all payments lie anywhere.
-async fn prepare_round(crowd: &Crowd, slot: &mut HotSlot) -> Result<Vec<Contest>> {
-    let (witness, coins) = (&crowd.witness, scattered(crowd, 2 * MANY).await?);
+async fn prepare_round(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<Contest>> {
+    let (recording_client, coins) = (&crowd.recording_client, scattered(crowd, 2 * MANY).await?);
     let (spent, unspent) = coins.split_at(MANY);
-    ensure!(crowd.insist(&[pay_anywhere(witness, spent)]).await[0].is_accepted(), "spending coins failed");
+    ensure!(
+        crowd.insist(&[pay_anywhere(recording_client, spent)]).await[0].is_accepted(),
+        "spending coins failed"
+    );
 
     let mut contests = Vec::new();
     for (flaws, rivals, width) in CONTESTS {
@@ -115,7 +119,7 @@ async fn prepare_round(crowd: &Crowd, slot: &mut HotSlot) -> Result<Vec<Contest>
         let rival = |number: usize| {
             let flaw = flaws[number % flaws.len()];
             let other = match flaw {
-                Flaw::NoParent => unborn_coin(witness),
+                Flaw::NoParent => unborn_coin(recording_client),
                 Flaw::Spent => spent[number],
                 Flaw::Misstated => {
                     Input { amount: Amount::new(2).expect("it is positive"), ..unspent[number] }
@@ -126,34 +130,34 @@ async fn prepare_round(crowd: &Crowd, slot: &mut HotSlot) -> Result<Vec<Contest>
             } else {
                 [other, wanted[number % width]]
             };
-            let tries = (0..TRIES_FOR_A_LOW_ID).map(|_| pay_anywhere(witness, &inputs));
+            let tries = (0..TRIES_FOR_A_LOW_ID).map(|_| pay_anywhere(recording_client, &inputs));
             let rival = tries.min_by_key(SignedPayment::id).expect("there are some");
             if matches!(flaw, Flaw::Misstated) {
-                witness.note_misstated(&rival, unspent[number]);
+                recording_client.note_misstated(&rival, unspent[number]);
             }
             rival
         };
         contests.push(Contest {
             rivals: (0..rivals).map(rival).collect(),
-            valid: pay_anywhere(witness, &wanted),
+            valid: pay_anywhere(recording_client, &wanted),
         });
     }
     Ok(contests)
 }
 
-fn unborn_coin(witness: &Witness) -> Input {
-    witness.sign(&Draft::mint(rand::random(), vec![witness.output(1)])).payment().spend(0)
+fn unborn_coin(recording_client: &RecordingClient) -> Input {
+    recording_client.sign(&Draft::mint(rand::random(), vec![recording_client.output(1)])).payment().spend(0)
 }
 
 impl Contest {
     /// Returns how long the valid payment took, if it was accepted in time, and all that the rivals heard.
     async fn play(
         &self,
-        owner: &Crowd,
-        attacker: &Crowd,
+        owner: &HotClients,
+        attacker: &HotClients,
         batch: usize,
         head_start: Duration,
-    ) -> (Option<Duration>, Vec<Heard>) {
+    ) -> (Option<Duration>, Vec<TimedResponse>) {
         let mut sent = JoinSet::new();
         let attack = async {
             let (mut rivals, mut ticks) = (self.rivals.iter().cycle().cloned(), interval(SEND_EVERY));

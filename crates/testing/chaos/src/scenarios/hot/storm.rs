@@ -9,17 +9,18 @@ use anyhow::{Result, ensure};
 use tollgate_payment::{Input, SignedPayment};
 use tollgate_topology::IdRange;
 
-use super::bystanders::{Bystanders, Figures, USUAL};
+use super::bystanders::{BackgroundClients, FigureNames, USUAL};
 use super::coins::{HotSlot, scattered};
-use super::crowd::{Crowd, Heard};
+use super::crowd::{HotClients, TimedResponse};
 use super::{Scenario, quantile_ms, scenario, shard_of};
-use crate::stage::Stage;
-use crate::witness::Witness;
+use crate::harness::Harness;
+use crate::recording_client::RecordingClient;
 
 pub const SCENARIO: Scenario =
-    scenario("storm", "Release 20,000 rivals for one coin at once", |stage| Box::pin(play(stage)));
+    scenario("storm", "Release 20,000 rivals for one coin at once", |harness| Box::pin(play(harness)));
 
-const WITH_CLAIMS: Figures = [Some("claims_bystanders_p99_ms"), Some("claims_hot_shard_bystanders_p99_ms")];
+const WITH_CLAIMS: FigureNames =
+    [Some("claims_bystanders_p99_ms"), Some("claims_hot_shard_bystanders_p99_ms")];
 const OWN_INPUTS: usize = 2;
 const HANDS_PER_ENDPOINT: usize = 4;
 /// Of the losers, this many try their own coins again. More would be a storm of another kind.
@@ -39,44 +40,50 @@ struct Timings {
     spent_again_ms: f64,
 }
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
     loop {
-        let storm = Storm::brew(stage, &crowd, &mut slot, 0).await?;
-        stage.fault(format_args!("{} rivals", storm.rivals.len()));
+        let storm = Storm::brew(harness, &crowd, &mut slot, 0).await?;
+        harness.fault(format_args!("{} rivals", storm.rivals.len()));
         let timings = bystanders.during(USUAL, storm.break_out(&crowd)).await?;
-        stage.report.at_most("release_spread_ms", timings.released_ms, 5.0);
-        stage.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
+        harness.report.at_most("release_spread_ms", timings.released_ms, 5.0);
+        harness.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
 
-        let storm = Storm::brew(stage, &crowd, &mut slot, OWN_INPUTS).await?;
-        stage.fault(format_args!("{} rivals with coins of their own", storm.rivals.len()));
+        let storm = Storm::brew(harness, &crowd, &mut slot, OWN_INPUTS).await?;
+        harness.fault(format_args!("{} rivals with coins of their own", storm.rivals.len()));
         let timings = bystanders.during(WITH_CLAIMS, storm.break_out(&crowd)).await?;
-        stage.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
-        stage.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);
-        stage.report.at_most("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
-        if !stage.goes_on() {
+        harness.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
+        harness.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);
+        harness.report.at_most("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
+        if !harness.goes_on() {
             break;
         }
     }
-    bystanders.report(stage).await?;
+    bystanders.report(harness).await?;
 
     // Only with the load stopped can the rivals' requests be told from all the others in the log.
     for (figure, own_inputs) in [("log_requests", 0), ("claims_log_requests", OWN_INPUTS)] {
-        let storm = Storm::brew(stage, &crowd, &mut slot, own_inputs).await?;
-        let before = log_requests(stage, storm.hot_range).await?;
+        let storm = Storm::brew(harness, &crowd, &mut slot, own_inputs).await?;
+        let before = log_requests(harness, storm.hot_range).await?;
         storm.break_out(&crowd).await?;
-        let added = log_requests(stage, storm.hot_range).await?.saturating_sub(before);
-        stage.report.at_most(figure, added as f64, 99.0);
+        let added = log_requests(harness, storm.hot_range).await?.saturating_sub(before);
+        harness.report.at_most(figure, added as f64, 99.0);
     }
     Ok(())
 }
 
 impl Storm {
-    async fn brew(stage: &Stage, crowd: &Crowd, slot: &mut HotSlot, own_inputs: usize) -> Result<Self> {
-        let (count, witness) = (stage.hot_rate as usize * 2 / 5, &stage.witness);
+    async fn brew(
+        harness: &Harness,
+        crowd: &HotClients,
+        slot: &mut HotSlot,
+        own_inputs: usize,
+    ) -> Result<Self> {
+        let (count, recording_client) = (harness.hot_rate as usize * 2 / 5, &harness.recording_client);
         let prize = slot.coins(crowd, 1, 1).await?[0];
-        let (hot_range, _) = shard_of(stage, &prize).await?;
+        let (hot_range, _) = shard_of(harness, &prize).await?;
         let mut own = Vec::new();
         while own.len() < count * own_inputs {
             own.extend(scattered(crowd, count).await?);
@@ -85,15 +92,15 @@ impl Storm {
         let own_of = |rival: usize| &own[rival * own_inputs..][..own_inputs];
         let returning = if own_inputs > 0 { LOSERS_WHO_RETURN.min(count) } else { 0 };
         Ok(Self {
-            rivals: (0..count).map(|n| rival(witness, prize, own_of(n))).collect(),
+            rivals: (0..count).map(|n| rival(recording_client, prize, own_of(n))).collect(),
             second_thoughts: (0..returning)
-                .map(|n| witness.take(own_of(n * count / returning).to_vec()))
+                .map(|n| recording_client.take(own_of(n * count / returning).to_vec()))
                 .collect(),
             hot_range,
         })
     }
 
-    async fn break_out(&self, crowd: &Crowd) -> Result<Timings> {
+    async fn break_out(&self, crowd: &HotClients) -> Result<Timings> {
         let (heard, spread) = crowd.burst(&self.rivals, HANDS_PER_ENDPOINT * crowd.endpoints()).await;
         let winners = heard.iter().filter(|it| it.is_accepted()).count();
         ensure!(winners == 1, "{winners} rivals won");
@@ -105,7 +112,7 @@ impl Storm {
         ensure!(refused <= winners, "{refused} rivals could not spend their own coins");
 
         let began = heard.iter().map(|it| it.asked).min().expect("there are rivals");
-        let last_ms = |all: &[Heard]| quantile_ms(all.iter().map(|it| it.ended - began), 1.0);
+        let last_ms = |all: &[TimedResponse]| quantile_ms(all.iter().map(|it| it.ended - began), 1.0);
         Ok(Timings {
             released_ms: spread.as_secs_f64() * 1e3,
             answered_ms: last_ms(&heard),
@@ -115,16 +122,16 @@ impl Storm {
 }
 
 /// The prize is any of its inputs. So some rivals commit at the hot shard, and the others claim there.
-fn rival(witness: &Witness, prize: Input, own: &[Input]) -> SignedPayment {
+fn rival(recording_client: &RecordingClient, prize: Input, own: &[Input]) -> SignedPayment {
     let mut inputs = own.to_vec();
     inputs.insert(rand::random_range(0..=own.len()), prize);
-    witness.take(inputs)
+    recording_client.take(inputs)
 }
 
 /// All that has gone into the logs of this range's shards, once stragglers have arrived.
-async fn log_requests(stage: &Stage, range: IdRange) -> Result<u64> {
+async fn log_requests(harness: &Harness, range: IdRange) -> Result<u64> {
     tokio::time::sleep(Duration::from_millis(500)).await;
-    let (status, stats) = (stage.operator.status().await?, stage.operator.all_stats().await);
+    let (status, stats) = (harness.operator.status().await?, harness.operator.all_stats().await);
     let shards = status.shards.iter().filter(|shard| shard.range.overlaps(&range));
     let names: Vec<String> = shards.map(|shard| shard.group.to_string()).collect();
     Ok(stats.iter().flat_map(|node| names.iter().filter_map(|name| node.shard_writes.get(name))).sum())

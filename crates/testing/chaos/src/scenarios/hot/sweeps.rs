@@ -8,29 +8,31 @@ use futures::{StreamExt, channel::mpsc, stream};
 use tokio::task::JoinSet;
 use tollgate_payment::{Input, MAX_INPUTS, Placement, SignedPayment};
 
-use super::bystanders::{Bystanders, USUAL};
+use super::bystanders::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, WIDE, pay, scattered};
-use super::crowd::{Crowd, Heard};
-use super::{HELD, Pace, Scenario, quantile_ms, scenario};
-use crate::stage::Stage;
-use crate::witness::outputs;
+use super::crowd::{HotClients, TimedResponse};
+use super::{HELD, HotPace, Scenario, quantile_ms, scenario};
+use crate::harness::Harness;
+use crate::recording_client::outputs;
 
 pub const RIVALS: Scenario =
-    scenario("sweep-rivals", "Try to spend one output, again and again", |stage| Box::pin(rivals(stage)));
+    scenario("sweep-rivals", "Try to spend one output, again and again", |harness| Box::pin(rivals(harness)));
 pub const FAN_IN: Scenario =
-    scenario("sweep-fan-in", "Pay one merchant, who gathers it all in wide sweeps", |stage| {
-        Box::pin(fan_in(stage))
+    scenario("sweep-fan-in", "Pay one merchant, who gathers it all in wide sweeps", |harness| {
+        Box::pin(fan_in(harness))
     });
-pub const SIBLINGS: Scenario =
-    scenario("sweep-siblings", "Spend all the outputs of a wide payment at once, again and again", |stage| {
-        Box::pin(siblings(stage))
-    });
+pub const SIBLINGS: Scenario = scenario(
+    "sweep-siblings",
+    "Spend all the outputs of a wide payment at once, again and again",
+    |harness| Box::pin(siblings(harness)),
+);
 
-async fn rivals(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let (pace, prize) = (Pace::of(stage), slot.coins(&crowd, 1, 1).await?[0]);
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
-    stage.fault(format_args!("{} rivals a second", pace.per_s));
+async fn rivals(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (pace, prize) = (HotPace::of(harness), slot.coins(&crowd, 1, 1).await?[0]);
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    harness.fault(format_args!("{} rivals a second", pace.per_s));
     let attempts = pace.spread(pace.batches(), |_| {
         let crowd = crowd.clone();
         async move { crowd.insist(&take_each(&crowd, vec![prize; pace.batch_size()])).await }
@@ -38,16 +40,17 @@ async fn rivals(stage: &mut Stage) -> Result<()> {
     let heard = bystanders.during(USUAL, attempts).await.concat();
     let winners = heard.iter().filter(|it| it.is_accepted()).count();
     ensure!(winners == 1, "{winners} rivals won");
-    report(stage, ["rivals_per_s", "rivals_p99_ms"], &heard);
-    bystanders.report(stage).await.map(drop)
+    report(harness, ["rivals_per_s", "rivals_p99_ms"], &heard);
+    bystanders.report(harness).await.map(drop)
 }
 
-async fn fan_in(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let (merchant, pace) = (Crowd::gather(stage).await?, Pace::of(stage));
+async fn fan_in(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (merchant, pace) = (HotClients::gather(harness).await?, HotPace::of(harness));
     let (coins, head) = (scattered(&crowd, pace.total()).await?, slot.coins(&crowd, 1, 1).await?[0]);
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
-    stage.fault(format_args!("{} payments a second to one merchant", pace.per_s));
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    harness.fault(format_args!("{} payments a second to one merchant", pace.per_s));
 
     let (till, receipts) = mpsc::unbounded();
     let customers = pace.spread(coins.chunks(pace.batch_size()), move |coins| {
@@ -63,23 +66,24 @@ async fn fan_in(stage: &mut Stage) -> Result<()> {
     let both = async { tokio::join!(customers, sweep_up(merchant, head, receipts)) };
     let (paid, swept) = bystanders.during(USUAL, both).await;
     let paid = paid.concat();
-    ensure!(paid.iter().chain(&swept).all(Heard::is_accepted), "an honest payment was refused");
-    report(stage, ["receipts_per_s", "receipts_p99_ms"], &paid);
+    ensure!(paid.iter().chain(&swept).all(TimedResponse::is_accepted), "an honest payment was refused");
+    report(harness, ["receipts_per_s", "receipts_p99_ms"], &paid);
     let gathered_per_s = paid.len() as f64 / seconds_for(&[&paid[..], &swept].concat());
-    stage.report.at_least("gathered_per_s", gathered_per_s.round(), HELD * pace.per_s as f64);
-    stage.report.figure("sweeps_p99_ms", quantile_ms(swept.iter().map(Heard::latency), 0.99));
-    bystanders.report(stage).await.map(drop)
+    harness.report.at_least("gathered_per_s", gathered_per_s.round(), HELD * pace.per_s as f64);
+    harness.report.figure("sweeps_p99_ms", quantile_ms(swept.iter().map(TimedResponse::latency), 0.99));
+    bystanders.report(harness).await.map(drop)
 }
 
 /// Each sweep also spends the one before it, without waiting for its answer.
 async fn sweep_up(
-    merchant: Crowd,
+    merchant: HotClients,
     mut head: Input,
     receipts: impl StreamExt<Item = Input> + Unpin,
-) -> Vec<Heard> {
+) -> Vec<TimedResponse> {
     let (mut piles, mut sweeps) = (receipts.chunks(MAX_INPUTS - 1), JoinSet::new());
     while let Some(pile) = piles.next().await {
-        let (merchant, sweep) = (merchant.clone(), merchant.witness.take([head].into_iter().chain(pile)));
+        let (merchant, sweep) =
+            (merchant.clone(), merchant.recording_client.take([head].into_iter().chain(pile)));
         head = sweep.payment().spend(0);
         sweeps.spawn(async move { merchant.insist(&[sweep]).await[0] });
     }
@@ -87,39 +91,40 @@ async fn sweep_up(
 }
 
 /// The wide payments follow, against custom, so that they and all their children meet on one shard.
-async fn siblings(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let pace = Pace::of(stage);
+async fn siblings(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let pace = HotPace::of(harness);
     let coins = slot.coins(&crowd, pace.total().div_ceil(WIDE), WIDE as u64).await?;
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
-    stage.fault(format_args!("{} siblings a second", pace.per_s));
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    harness.fault(format_args!("{} siblings a second", pace.per_s));
     let families = pace.spread(coins.into_iter(), |coin| {
         let crowd = crowd.clone();
         async move {
-            let parent = pay(&crowd.witness, Placement::Follow, &[coin], [1; WIDE]);
+            let parent = pay(&crowd.recording_client, Placement::Follow, &[coin], [1; WIDE]);
             let children = take_each(&crowd, outputs(parent.payment()));
             crowd.insist(&[parent]).await;
             crowd.release(&children, crowd.endpoints()).await
         }
     });
     let heard = bystanders.during(USUAL, families).await.concat();
-    ensure!(heard.iter().all(Heard::is_accepted), "an honest payment was refused");
-    report(stage, ["siblings_per_s", "siblings_p99_ms"], &heard);
-    bystanders.report(stage).await.map(drop)
+    ensure!(heard.iter().all(TimedResponse::is_accepted), "an honest payment was refused");
+    report(harness, ["siblings_per_s", "siblings_p99_ms"], &heard);
+    bystanders.report(harness).await.map(drop)
 }
 
-fn take_each(crowd: &Crowd, coins: impl IntoIterator<Item = Input>) -> Vec<SignedPayment> {
-    coins.into_iter().map(|coin| crowd.witness.take([coin])).collect()
+fn take_each(crowd: &HotClients, coins: impl IntoIterator<Item = Input>) -> Vec<SignedPayment> {
+    coins.into_iter().map(|coin| crowd.recording_client.take([coin])).collect()
 }
 
-fn report(stage: &mut Stage, [rate, p99]: [&'static str; 2], heard: &[Heard]) {
+fn report(harness: &mut Harness, [rate, p99]: [&'static str; 2], heard: &[TimedResponse]) {
     let per_s = heard.len() as f64 / seconds_for(heard);
-    stage.report.at_least(rate, per_s.round(), HELD * stage.hot_rate as f64);
-    stage.report.figure(p99, quantile_ms(heard.iter().map(Heard::latency), 0.99));
+    harness.report.at_least(rate, per_s.round(), HELD * harness.hot_rate as f64);
+    harness.report.figure(p99, quantile_ms(heard.iter().map(TimedResponse::latency), 0.99));
 }
 
 /// From the first question to the last answer.
-fn seconds_for(heard: &[Heard]) -> f64 {
+fn seconds_for(heard: &[TimedResponse]) -> f64 {
     let first = heard.iter().map(|it| it.asked).min().unwrap_or_else(Instant::now);
     heard.iter().map(|it| (it.ended - first).as_secs_f64()).fold(0.0, f64::max)
 }

@@ -7,19 +7,19 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tollgate_admin::NodeStats;
 
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const MOST_GROWTH_MIB: f64 = 512.0;
 
-pub struct Vitals {
+pub struct StatsSampler {
     looks: Arc<Mutex<Vec<Vec<NodeStats>>>>,
     _watcher: JoinSet<()>,
 }
 
-impl Vitals {
-    pub async fn watch(stage: &Stage) -> Self {
-        let operator = stage.operator.clone();
+impl StatsSampler {
+    pub async fn watch(harness: &Harness) -> Self {
+        let operator = harness.operator.clone();
         let looks = Arc::new(Mutex::new(vec![operator.all_stats().await]));
         let seen = looks.clone();
         let watch = async move {
@@ -33,20 +33,20 @@ impl Vitals {
     }
 
     /// Returns whether it stayed within bounds.
-    pub fn report_memory(&self, stage: &mut Stage) -> bool {
+    pub fn report_memory(&self, harness: &mut Harness) -> bool {
         let growth = |node: &Vec<NodeStats>| {
             node.iter().map(|it| it.rss_bytes).max().map(|most| most - node[0].rss_bytes)
         };
         let most_bytes = self.by_node().iter().filter_map(growth).max().unwrap_or(0);
-        stage.report.at_most("memory_growth_mib", (most_bytes >> 20) as f64, MOST_GROWTH_MIB);
+        harness.report.at_most("memory_growth_mib", (most_bytes >> 20) as f64, MOST_GROWTH_MIB);
         (most_bytes >> 20) as f64 <= MOST_GROWTH_MIB
     }
 
-    pub fn report_leaders(&self, stage: &mut Stage) {
+    pub fn report_leaders(&self, harness: &mut Harness) {
         let nodes = self.by_node();
         let steps = nodes.iter().flat_map(|node| node.windows(2));
         let lost: u64 = steps.map(|step| step[0].leaders.saturating_sub(step[1].leaders)).sum();
-        stage.report.at_most("leaders_lost", lost as f64, 0.0);
+        harness.report.at_most("leaders_lost", lost as f64, 0.0);
     }
 
     fn by_node(&self) -> Vec<Vec<NodeStats>> {

@@ -12,84 +12,88 @@ use anyhow::{Context, Result, ensure};
 use tollgate_client::{Client, Endpoint};
 
 use self::strangers::{Attack, Strangers};
-use super::bystanders::{Bystanders, Figures};
+use super::bystanders::{BackgroundClients, FigureNames};
 use super::coins::HotSlot;
-use super::crowd::Crowd;
-use super::vitals::Vitals;
-use super::{Pace, Scenario, scenario};
+use super::crowd::HotClients;
+use super::vitals::StatsSampler;
+use super::{HotPace, Scenario, scenario};
 use crate::check::Promise;
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
     adjust: |spec| spec.secure = true,
-    ..scenario("hostile-client", "Attack the public port with no token, and the ledger with one", |stage| {
-        Box::pin(play(stage))
+    ..scenario("hostile-client", "Attack the public port with no token, and the ledger with one", |harness| {
+        Box::pin(play(harness))
     })
 };
 
-const FLOOD: Figures = [Some("flood_bystanders_p99_ms"), Some("flood_hot_shard_bystanders_p99_ms")];
-const UNREAD: Figures = [Some("unread_bystanders_p99_ms"), Some("unread_hot_shard_bystanders_p99_ms")];
-const CHILDREN: Figures = [Some("children_bystanders_p99_ms"), Some("children_hot_shard_bystanders_p99_ms")];
-const DUST: Figures = [Some("dust_bystanders_p99_ms"), Some("dust_hot_shard_bystanders_p99_ms")];
+const FLOOD: FigureNames = [Some("flood_bystanders_p99_ms"), Some("flood_hot_shard_bystanders_p99_ms")];
+const UNREAD: FigureNames = [Some("unread_bystanders_p99_ms"), Some("unread_hot_shard_bystanders_p99_ms")];
+const CHILDREN: FigureNames =
+    [Some("children_bystanders_p99_ms"), Some("children_hot_shard_bystanders_p99_ms")];
+const DUST: FigureNames = [Some("dust_bystanders_p99_ms"), Some("dust_hot_shard_bystanders_p99_ms")];
 
 /// So high that it never applies. The ledger must bear these attacks without a rate limit's help.
 const NO_LIMIT: [&str; 2] = ["--rate-limit", "1000000000"];
 
-async fn play(stage: &mut Stage) -> Result<()> {
-    let (crowd, mut slot) = (Crowd::gather(stage).await?, HotSlot::choose(&stage.witness).await?);
-    let metrics_token = issue(stage, "monitor", &["--scope", "metrics"])?;
-    let unread = Attack::unread(&issue(stage, "hoarder", &[])?);
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (crowd, mut slot) =
+        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let metrics_token = issue(harness, "monitor", &["--scope", "metrics"])?;
+    let unread = Attack::unread(&issue(harness, "hoarder", &[])?);
     let (limited, unlimited) =
-        (payer(stage, "limited", &[]).await?, payer(stage, "unlimited", &NO_LIMIT).await?);
-    let time = Duration::from_secs(Pace::of(stage).briefly().seconds);
-    let (strangers, nodes) = (Strangers::new(stage)?, stage.running());
-    let mut bystanders = Bystanders::watch(stage, &mut slot).await?;
+        (payer(harness, "limited", &[]).await?, payer(harness, "unlimited", &NO_LIMIT).await?);
+    let time = Duration::from_secs(HotPace::of(harness).briefly().seconds);
+    let (strangers, nodes) = (Strangers::new(harness)?, harness.running());
+    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
 
     let floods = Attack::floods(&metrics_token);
-    let per_node = floods.len().max(stage.hot_rate as usize / 400);
-    stage.fault(format_args!("floods on {per_node} connections to each node"));
+    let per_node = floods.len().max(harness.hot_rate as usize / 400);
+    harness.fault(format_args!("floods on {per_node} connections to each node"));
     bystanders.during(FLOOD, strangers.attack(&nodes, &floods, per_node, time)).await?;
 
-    let (connections, vitals) = (stage.hot_rate as usize / 50, Vitals::watch(stage).await);
-    stage.fault(format_args!("{connections} connections to one node that read no responses"));
+    let (connections, vitals) = (harness.hot_rate as usize / 50, StatsSampler::watch(harness).await);
+    harness.fault(format_args!("{connections} connections to one node that read no responses"));
     bystanders.during(UNREAD, strangers.attack(&nodes[..1], &unread, connections, time)).await?;
-    if !vitals.report_memory(stage) {
-        stage.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
+    if !vitals.report_memory(harness) {
+        harness.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
     }
     drop(vitals);
 
-    let family = payer::Family::prepare(stage, &crowd, &mut slot).await?;
-    stage.fault("children that each wait for 2,048 parents");
+    let family = payer::Family::prepare(harness, &crowd, &mut slot).await?;
+    harness.fault("children that each wait for 2,048 parents");
     bystanders.during(CHILDREN, family.send(&unlimited)).await?;
 
     let purses = slot.coins(&crowd, 2, 1 << 40).await?;
-    bystanders.during(DUST, payer::outrun_rate_limit(stage, &limited, purses[0], time)).await;
-    bystanders.during(DUST, payer::crowd_one_slot(stage, &unlimited, purses[1])).await?;
+    bystanders.during(DUST, payer::outrun_rate_limit(harness, &limited, purses[0], time)).await;
+    bystanders.during(DUST, payer::crowd_one_slot(harness, &unlimited, purses[1])).await?;
 
-    let (tally, _) = bystanders.report(stage).await?;
-    stage.demand_no_failed_payments(&tally);
+    let (tally, _) = bystanders.report(harness).await?;
+    harness.demand_no_failed_payments(&tally);
     // A full node rightly refuses other clients too, so this comes after the load.
-    payer::overfill_a_node(stage, &crowd).await
+    payer::overfill_a_node(harness, &crowd).await
 }
 
 /// As an operator would, so that the token gets the defaults.
-fn issue(stage: &Stage, name: &str, flags: &[&str]) -> Result<String> {
-    let output = stage.cluster.command().args(["credential", "issue", name]).args(flags).output()?;
+fn issue(harness: &Harness, name: &str, flags: &[&str]) -> Result<String> {
+    let output = harness.cluster.command().args(["credential", "issue", name]).args(flags).output()?;
     ensure!(output.status.success(), "no token for {name}: {}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?.trim().into())
 }
 
 /// A client with a new token of its own.
-async fn payer(stage: &mut Stage, name: &str, flags: &[&str]) -> Result<Crowd> {
-    let token = issue(stage, name, flags)?;
-    let endpoints = stage.traffic.endpoints.iter().map(|endpoint| endpoint.clone().with_token(&token));
+async fn payer(harness: &mut Harness, name: &str, flags: &[&str]) -> Result<HotClients> {
+    let token = issue(harness, name, flags)?;
+    let endpoints = harness.traffic.endpoints.iter().map(|endpoint| endpoint.clone().with_token(&token));
     let endpoints: Vec<Endpoint> = endpoints.collect::<Result<_, _>>()?;
     for endpoint in &endpoints {
-        let is_unknown = async |_: &Stage| {
+        let is_unknown = async |_: &Harness| {
             let client = Client::new([endpoint.clone()]).expect("there is an endpoint");
             client.ledger().await.err().map(|error| format!("{endpoint} says to {name}: {error}"))
         };
-        stage.wait_until(is_unknown).await?;
+        harness.wait_until(is_unknown).await?;
     }
-    Crowd::gather_through(stage, endpoints.iter().enumerate()).await.context("opening the attacker's streams")
+    HotClients::gather_through(harness, endpoints.iter().enumerate())
+        .await
+        .context("opening the attacker's streams")
 }

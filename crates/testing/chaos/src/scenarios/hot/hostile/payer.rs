@@ -9,12 +9,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_payment::{Draft, Input, MAX_INPUTS, Placement, RetryReason, SignedPayment};
 
 use super::super::coins::{HotSlot, WIDE, pay};
-use super::super::crowd::{Crowd, Heard};
+use super::super::crowd::{HotClients, TimedResponse};
 use crate::check::Promise;
+use crate::harness::Harness;
 use crate::operator::ranges_on;
-use crate::record::Reply;
-use crate::stage::Stage;
-use crate::witness::{Witness, outputs};
+use crate::record::RecordedReply;
+use crate::recording_client::{RecordingClient, outputs};
 
 /// Each payment of dust spends one coin and makes this many more.
 const DUST_PER_PAYMENT: usize = WIDE - 1;
@@ -38,104 +38,107 @@ pub struct Family {
 }
 
 impl Family {
-    pub async fn prepare(stage: &Stage, crowd: &Crowd, slot: &mut HotSlot) -> Result<Self> {
+    pub async fn prepare(harness: &Harness, crowd: &HotClients, slot: &mut HotSlot) -> Result<Self> {
         let mut rest = slot.coins(crowd, 1, MAX_INPUTS as u64 + 1).await?[0];
         let link = |_| {
-            let link = pay(&crowd.witness, Placement::Follow, &[rest], [rest.amount.get() - 1, 1]);
+            let link = pay(&crowd.recording_client, Placement::Follow, &[rest], [rest.amount.get() - 1, 1]);
             rest = link.payment().spend(0);
             link
         };
         let chain: Vec<_> = (0..MAX_INPUTS).map(link).collect();
         let inputs: Vec<_> = chain.iter().map(|link| link.payment().spend(1)).collect();
-        let child = |_| pay(&crowd.witness, Placement::Follow, &inputs, [MAX_INPUTS as u64]);
-        Ok(Self { children: (0..stage.hot_rate.div_ceil(500)).map(child).collect(), chain })
+        let child = |_| pay(&crowd.recording_client, Placement::Follow, &inputs, [MAX_INPUTS as u64]);
+        Ok(Self { children: (0..harness.hot_rate.div_ceil(500)).map(child).collect(), chain })
     }
 
     /// The first link goes last. Then each link in turn ends one more of every child's waits.
-    pub async fn send(&self, attacker: &Crowd) -> Result<()> {
+    pub async fn send(&self, attacker: &HotClients) -> Result<()> {
         let children = self.children.chunks(5).zip(0..).map(|(some, node)| attacker.submit(node, some));
         let first_link = async {
             sleep(Duration::from_secs(1)).await;
             attacker.submit(0, &self.chain[..1]).await
         };
         tokio::join!(join_all(children), attacker.submit(0, &self.chain[1..]), first_link);
-        ensure!(attacker.insist(&self.chain).await.iter().all(Heard::is_accepted), "the chain was refused");
+        ensure!(
+            attacker.insist(&self.chain).await.iter().all(TimedResponse::is_accepted),
+            "the chain was refused"
+        );
         Ok(())
     }
 }
 
 /// It follows the purse, so all its coins stay in one slot. The first output is the new purse.
-fn dust(witness: &Witness, purse: Input) -> SignedPayment {
+fn dust(recording_client: &RecordingClient, purse: Input) -> SignedPayment {
     let change = purse.amount.get() - DUST_PER_PAYMENT as u64;
-    pay(witness, Placement::Follow, &[purse], once(change).chain(repeat_n(1, DUST_PER_PAYMENT)))
+    pay(recording_client, Placement::Follow, &[purse], once(change).chain(repeat_n(1, DUST_PER_PAYMENT)))
 }
 
 /// Makes dust as fast as a token with the default rate limit can, at every node, and obeys no delay.
-pub async fn outrun_rate_limit(stage: &mut Stage, attacker: &Crowd, purse: Input, time: Duration) {
-    stage.fault("dust under the default rate limit");
+pub async fn outrun_rate_limit(harness: &mut Harness, attacker: &HotClients, purse: Input, time: Duration) {
+    harness.fault("dust under the default rate limit");
     let (began, mut coins) = (Instant::now(), 0);
-    let mut payment = dust(&attacker.witness, purse);
+    let mut payment = dust(&attacker.recording_client, purse);
     let most_coins = || {
         attacker.endpoints() as f64 * MOST_LIMITED_DUST_PER_NODE_PER_S * (began.elapsed().as_secs_f64() + 1.0)
     };
     while began.elapsed() < time {
         if attacker.submit(attacker.next_endpoint(), std::slice::from_ref(&payment)).await[0].is_accepted() {
             coins += DUST_PER_PAYMENT;
-            payment = dust(&attacker.witness, payment.payment().spend(0));
+            payment = dust(&attacker.recording_client, payment.payment().spend(0));
         } else {
             sleep(Duration::from_millis(10)).await;
         }
     }
-    stage.report.figure("limited_dust_coins_per_s", coins as f64 / began.elapsed().as_secs_f64());
+    harness.report.figure("limited_dust_coins_per_s", coins as f64 / began.elapsed().as_secs_f64());
     if coins as f64 > most_coins() {
-        stage
+        harness
             .fail(Promise::Scenario, format_args!("a token with the default rate limit added {coins} coins"));
     }
 }
 
 /// Fills one slot with dust, and then has its shard split, which writes a checkpoint of all of it.
-pub async fn crowd_one_slot(stage: &mut Stage, attacker: &Crowd, mut purse: Input) -> Result<()> {
-    let batches = (100 * stage.hot_rate as usize).div_ceil(DUST_PER_BATCH * DUST_PER_PAYMENT);
+pub async fn crowd_one_slot(harness: &mut Harness, attacker: &HotClients, mut purse: Input) -> Result<()> {
+    let batches = (100 * harness.hot_rate as usize).div_ceil(DUST_PER_BATCH * DUST_PER_PAYMENT);
     let coins = (batches * DUST_PER_BATCH * DUST_PER_PAYMENT) as u64;
-    let usual_split_coins = stage.operator.status().await?.settings.split_coins;
-    stage.operator.configure(|settings| settings.split_coins = u64::MAX).await?;
+    let usual_split_coins = harness.operator.status().await?.settings.split_coins;
+    harness.operator.configure(|settings| settings.split_coins = u64::MAX).await?;
 
-    stage.fault(format_args!("{coins} coins of dust in one slot"));
+    harness.fault(format_args!("{coins} coins of dust in one slot"));
     for _ in 0..batches {
         let next_batch = Instant::now() + DUST_BATCH_EVERY;
         let link = |_| {
-            let link = dust(&attacker.witness, purse);
+            let link = dust(&attacker.recording_client, purse);
             purse = link.payment().spend(0);
             link
         };
         let links: Vec<_> = (0..DUST_PER_BATCH).map(link).collect();
-        ensure!(attacker.insist(&links).await.iter().all(Heard::is_accepted), "dust was refused");
+        ensure!(attacker.insist(&links).await.iter().all(TimedResponse::is_accepted), "dust was refused");
         sleep_until(next_batch).await;
     }
 
-    stage.note("a checkpoint of the crowded slot");
-    let before = checkpoint_bytes(stage).await.context("a node has no metrics")?;
-    let status = stage.operator.status().await?;
+    harness.note("a checkpoint of the crowded slot");
+    let before = checkpoint_bytes(harness).await.context("a node has no metrics")?;
+    let status = harness.operator.status().await?;
     let crowded = status.shards.iter().find(|shard| shard.range.contains(&purse.coin.payment));
     let crowded = crowded.context("no shard holds the dust")?.range;
-    stage.operator.configure(|settings| settings.split_coins = coins * 3 / 4).await?;
+    harness.operator.configure(|settings| settings.split_coins = coins * 3 / 4).await?;
     let enough = before + u64::from(status.replication) * coins * CHECKPOINT_BYTES_PER_COIN;
-    let is_pending = async |stage: &Stage| {
-        let status = stage.operator.status().await;
+    let is_pending = async |harness: &Harness| {
+        let status = harness.operator.status().await;
         let is_split = status.is_ok_and(|status| status.shards.iter().all(|shard| shard.range != crowded));
-        let is_written = checkpoint_bytes(stage).await.is_some_and(|bytes| bytes >= enough);
+        let is_written = checkpoint_bytes(harness).await.is_some_and(|bytes| bytes >= enough);
         (!is_split || !is_written).then(|| "the crowded slot has had no checkpoint".into())
     };
-    let seconds = stage.wait_until(is_pending).await?;
-    stage.report.figure("crowded_checkpoint_s", seconds);
-    stage.operator.configure(|settings| settings.split_coins = usual_split_coins).await
+    let seconds = harness.wait_until(is_pending).await?;
+    harness.report.figure("crowded_checkpoint_s", seconds);
+    harness.operator.configure(|settings| settings.split_coins = usual_split_coins).await
 }
 
 /// What all nodes have written since they started.
-async fn checkpoint_bytes(stage: &Stage) -> Option<u64> {
+async fn checkpoint_bytes(harness: &Harness) -> Option<u64> {
     const SERIES: &str = r#"tollgate_disk_written_bytes_total{part="checkpoints"} "#;
     let mut sum = 0;
-    for node in &stage.operator.nodes {
+    for node in &harness.operator.nodes {
         let page = timeout(Duration::from_secs(10), node.metrics()).await.ok()?.ok()?;
         sum += page.lines().find_map(|line| line.strip_prefix(SERIES))?.parse::<u64>().ok()?;
     }
@@ -143,16 +146,17 @@ async fn checkpoint_bytes(stage: &Stage) -> Option<u64> {
 }
 
 /// Moves coins from other nodes onto a full one, by payments that have as many inputs as outputs.
-pub async fn overfill_a_node(stage: &mut Stage, attacker: &Crowd) -> Result<()> {
-    let (victim, witness) = (stage.any_node(), stage.witness.clone());
-    stage.operator.configure(|settings| settings.balancing = false).await?;
-    stage.settle().await?;
-    let on_victim = ranges_on(&stage.operator.status().await?, &[victim], 1);
+pub async fn overfill_a_node(harness: &mut Harness, attacker: &HotClients) -> Result<()> {
+    let (victim, recording_client) = (harness.any_node(), harness.recording_client.clone());
+    harness.operator.configure(|settings| settings.balancing = false).await?;
+    harness.settle().await?;
+    let on_victim = ranges_on(&harness.operator.status().await?, &[victim], 1);
     let mint = async |is_on_victim: bool, amounts: &[u64]| {
-        let draft = |_| Draft::mint(rand::random(), amounts.iter().map(|&it| witness.output(it)).collect());
+        let draft =
+            |_| Draft::mint(rand::random(), amounts.iter().map(|&it| recording_client.output(it)).collect());
         let mint = (0..1000)
             .map(draft)
-            .map(|draft| witness.sign(&draft))
+            .map(|draft| recording_client.sign(&draft))
             .find(|mint| is_on_victim == on_victim.iter().any(|range| range.contains(&mint.id())));
         let mint = [mint.context("a node holds every shard, or none")?];
         ensure!(attacker.insist(&mint).await[0].is_accepted(), "making coins failed");
@@ -161,37 +165,38 @@ pub async fn overfill_a_node(stage: &mut Stage, attacker: &Crowd) -> Result<()> 
     let anchor = mint(true, &[1 << 20]).await?[0];
     let elsewhere = try_join_all((0..IMPORTS).map(|_| mint(false, &[1; WIDE - 1]))).await?;
 
-    stage.cluster.node_mut(victim).set("memory_limit", "1MiB");
-    restart(stage, victim).await?;
+    harness.cluster.node_mut(victim).set("memory_limit", "1MiB");
+    restart(harness, victim).await?;
     let (mut anchor, mut imported) = (grow_until_full(attacker, anchor).await?, 0);
-    stage.fault(format_args!("{IMPORTS} payments that each move 2,047 coins onto the full node"));
+    harness.fault(format_args!("{IMPORTS} payments that each move 2,047 coins onto the full node"));
     for coins in elsewhere {
         let inputs = Vec::from_iter(once(anchor).chain(coins));
-        let import = pay(&witness, Placement::Follow, &inputs, inputs.iter().map(|input| input.amount.get()));
+        let import =
+            pay(&recording_client, Placement::Follow, &inputs, inputs.iter().map(|input| input.amount.get()));
         if !is_let_in(attacker, victim + 1, &import).await? {
             break;
         }
         anchor = import.payment().spend(0);
         imported += inputs.len() - 1;
     }
-    stage.report.figure("coins_moved_onto_full_node", imported as f64);
+    harness.report.figure("coins_moved_onto_full_node", imported as f64);
     if imported > MOST_GROWTH_OF_FULL_SHARD {
-        stage.fail(Promise::Scenario, format_args!("a full shard grew by {imported} coins"));
+        harness.fail(Promise::Scenario, format_args!("a full shard grew by {imported} coins"));
     }
 
-    stage.cluster.node_mut(victim).settings.pop();
-    restart(stage, victim).await
+    harness.cluster.node_mut(victim).settings.pop();
+    restart(harness, victim).await
 }
 
-async fn restart(stage: &mut Stage, node: usize) -> Result<()> {
-    stage.kill(&[node]);
-    stage.recover().await.map(drop)
+async fn restart(harness: &mut Harness, node: usize) -> Result<()> {
+    harness.kill(&[node]);
+    harness.recover().await.map(drop)
 }
 
 /// Splits one coin after another off the purse, until that is refused. Returns the purse.
-async fn grow_until_full(attacker: &Crowd, mut purse: Input) -> Result<Input> {
+async fn grow_until_full(attacker: &HotClients, mut purse: Input) -> Result<Input> {
     for _ in 0..MOST_TRIES {
-        let split = pay(&attacker.witness, Placement::Follow, &[purse], [purse.amount.get() - 1, 1]);
+        let split = pay(&attacker.recording_client, Placement::Follow, &[purse], [purse.amount.get() - 1, 1]);
         if !is_let_in(attacker, 0, &split).await? {
             return Ok(purse);
         }
@@ -202,11 +207,11 @@ async fn grow_until_full(attacker: &Crowd, mut purse: Input) -> Result<Input> {
 }
 
 /// Sends a valid payment until it is accepted, or is told `ledger_full`.
-async fn is_let_in(attacker: &Crowd, node: usize, payment: &SignedPayment) -> Result<bool> {
+async fn is_let_in(attacker: &HotClients, node: usize, payment: &SignedPayment) -> Result<bool> {
     for _ in 0..MOST_TRIES {
         match attacker.submit(node, std::slice::from_ref(payment)).await[0].reply() {
-            Reply::Accepted => return Ok(true),
-            Reply::NotNow(RetryReason::LedgerFull) => return Ok(false),
+            RecordedReply::Accepted => return Ok(true),
+            RecordedReply::NotNow(RetryReason::LedgerFull) => return Ok(false),
             reply => ensure!(reply.is_open(), "a valid payment was answered {reply:?}"),
         }
         sleep(TRY_EVERY).await;

@@ -16,7 +16,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::stage::Stage;
+use crate::harness::Harness;
 
 /// The attackers come from this many loopback addresses, which no other client uses.
 const ADDRESSES: usize = 4;
@@ -98,15 +98,15 @@ pub struct Strangers {
 }
 
 impl Strangers {
-    pub fn new(stage: &Stage) -> Result<Self> {
+    pub fn new(harness: &Harness) -> Result<Self> {
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(stage.cluster.ca_path())?)?;
+        roots.add(CertificateDer::from_pem_file(harness.cluster.ca_path())?)?;
         let mut tls = ClientConfig::builder_with_provider(tollgate_pki::provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
         (tls.alpn_protocols, tls.resumption) = (vec![b"h2".to_vec()], Resumption::disabled());
-        let nodes = stage.cluster.nodes().iter().map(|node| node.api_address).collect();
+        let nodes = harness.cluster.nodes().iter().map(|node| node.api_address).collect();
         Ok(Self { tls: Arc::new(tls).into(), nodes, handshakes: Arc::default() })
     }
 

@@ -1,0 +1,77 @@
+//! Writes that are ready to be screened, and wait only because a turn's work is bounded.
+//!
+//! This is fair queueing: the next write is from the client that has cost the least work, and each client's
+//! writes keep their order. So whoever sends much waits for it, and nobody else does.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tollgate_topology::ClientId;
+
+use super::PendingWrite;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    queues: BTreeMap<ClientId, Queue>,
+    /// Each client with a queue, by the work that it has cost.
+    order: BTreeSet<(u64, ClientId)>,
+    /// Where in `order` the last write was taken, which is where a newcomer starts.
+    served: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    writes: VecDeque<PendingWrite>,
+    bytes: usize,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queues.values().map(|queue| queue.bytes).sum()
+    }
+
+    /// Whether the client has used up an equal share of `max_bytes`.
+    pub fn is_over_share(&self, client: ClientId, max_bytes: usize) -> bool {
+        self.queues.get(&client).is_some_and(|queue| queue.bytes >= max_bytes / self.queues.len())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &PendingWrite> {
+        self.queues.values().flat_map(|queue| &queue.writes)
+    }
+
+    pub fn push(&mut self, pending: PendingWrite) {
+        let queue = self.queues.entry(pending.client).or_insert_with(|| {
+            self.order.insert((self.served, pending.client));
+            Queue::default()
+        });
+        queue.bytes += pending.write.size_bytes();
+        queue.writes.push_back(pending);
+    }
+
+    /// The next write. [`Backlog::charge`] must follow, once its cost is known.
+    pub fn pop(&mut self) -> Option<PendingWrite> {
+        let client;
+        (self.served, client) = self.order.pop_first()?;
+        let queue = self.queues.get_mut(&client).expect("only a client with a queue is in the order");
+        let pending = queue.writes.pop_front().expect("an empty queue is dropped");
+        queue.bytes -= pending.write.size_bytes();
+        Some(pending)
+    }
+
+    pub fn charge(&mut self, client: ClientId, work: usize) {
+        if self.queues[&client].writes.is_empty() {
+            self.queues.remove(&client);
+        } else {
+            self.order.insert((self.served + work as u64, client));
+        }
+    }
+}
+
+impl Extend<PendingWrite> for Backlog {
+    fn extend<T: IntoIterator<Item = PendingWrite>>(&mut self, writes: T) {
+        writes.into_iter().for_each(|pending| self.push(pending));
+    }
+}

@@ -1,0 +1,51 @@
+//! Keeping a shard from growing while one of its nodes is near its memory limit.
+//!
+//! Counting a payment's inputs against its outputs is not enough, since inputs on other shards free nothing here.
+//! Nor can every payment that adds a coin here be refused: a sweep that frees thousands elsewhere adds one. So a
+//! full shard has a ceiling, a little above the fewest coins that it has held since it became full.
+
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{MAX_OUTPUTS, Payment};
+
+use crate::{ShardState, Write};
+
+/// About 300 kB.
+const HEADROOM_COINS: u64 = 2 * MAX_OUTPUTS as u64;
+
+#[derive(Default)]
+pub(crate) struct Capacity {
+    /// Only while the shard is full.
+    ceiling: Option<u64>,
+    /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
+    /// they are applied, since a Commit may still fail.
+    queued_outputs: u64,
+}
+
+impl Capacity {
+    pub fn set_full(&mut self, is_full: bool, coin_count: u64) {
+        self.ceiling = is_full.then(|| self.ceiling.unwrap_or(u64::MAX).min(coin_count + HEADROOM_COINS));
+    }
+
+    pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {
+        let Some(ceiling) = self.ceiling else { return true };
+        let freed_here = payment.inputs().filter(|input| state.range().contains(&input.coin.payment)).count();
+        let growth = u64::from(payment.output_count()).saturating_sub(freed_here as u64);
+        let fits = state.coin_count() + self.queued_outputs + growth <= ceiling;
+        growth == 0 || (fits && payment.output_count() <= payment.input_count())
+    }
+
+    pub fn note_queued(&mut self, write: &Write) {
+        self.queued_outputs += outputs_of(write);
+    }
+
+    pub fn note_applied(&mut self, write: &Write) {
+        self.queued_outputs -= outputs_of(write);
+    }
+}
+
+fn outputs_of(write: &Write) -> u64 {
+    match write {
+        Write::Commit { payment, .. } => payment.output_count().into(),
+        _ => 0,
+    }
+}

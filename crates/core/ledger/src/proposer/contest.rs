@@ -1,0 +1,166 @@
+//! Who gets a coin that several payments want.
+//!
+//! A payment's first attempt claims its inputs without knowing whether it can have them all. That costs the ordinary
+//! payment nothing, but a doomed one holds coins for a while. So only a coin that nobody else wants is given on trust.
+//! A coin is *contested* once one payment has found it held by another, or a dry run has named it. It then goes only to
+//! an attempt that has just passed a dry run of all its writes, which a doomed payment never does. Among those the
+//! oldest goes first. Nothing here is replicated, and nothing bears on safety.
+
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{CoinId, Input};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{IdRange, Now};
+
+use super::parking::Awaited;
+use super::{PendingWrite, Proposer, coin_at, coins_taken};
+use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
+
+/// A coin stays contested for between one and two generations after it was last fought over.
+const GENERATION: Duration = Duration::from_secs(10);
+/// A generation also ends when it has this many coins.
+const GENERATION_COINS: usize = 32 << 10;
+/// A wait for a coin counts as unbroken over a gap this long, in which a client may be coming back.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Contests {
+    /// The contested coins, each with its holder's seniority if that is known.
+    newer: HashMap<CoinId, Option<Ticket>>,
+    older: HashMap<CoinId, Option<Ticket>>,
+    generation_ends: Now,
+    /// When requests were first and last seen to wait for each coin. It serves only the statistics.
+    waits: HashMap<CoinId, (Now, Now)>,
+}
+
+impl Contests {
+    fn get(&self, coin: &CoinId) -> Option<Option<Ticket>> {
+        self.newer.get(coin).or_else(|| self.older.get(coin)).copied()
+    }
+
+    /// Makes the coin contested, and returns its holder's seniority.
+    fn mark(&mut self, coin: CoinId) -> &mut Option<Ticket> {
+        if self.newer.len() >= GENERATION_COINS {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).flatten())
+    }
+
+    /// For a write that has been applied. Any sooner, and the release of an earlier claim could wipe the note.
+    pub fn note_holder(&mut self, pending: &PendingWrite, reply: ShardReply) {
+        if let (Write::Claim { input, .. }, Some(seniority), ShardReply::Granted) =
+            (&pending.write, pending.waiting.seniority, reply)
+        {
+            let holder = self.mark(input.coin);
+            *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
+        }
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        if now >= self.generation_ends {
+            (self.older, self.generation_ends) = (std::mem::take(&mut self.newer), now + GENERATION);
+        }
+    }
+}
+
+impl Proposer {
+    /// Adds the rules for contested coins to what the book has `judged`.
+    pub(super) fn judge_contest<H: History>(
+        &mut self,
+        state: &ShardState<H>,
+        pending: &PendingWrite,
+        judged: Result<(), ShardReply>,
+    ) -> Result<(), ShardReply> {
+        let met_holder = match judged {
+            Ok(()) => None,
+            Err(ShardReply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
+                Some(coin_at(&pending.write, input))
+            }
+            Err(_) => return judged,
+        };
+        met_holder.into_iter().for_each(|coin| _ = self.contests.mark(coin));
+        let Write::Claim { payment, ticket, input: Input { coin, .. } } = pending.write else {
+            // A Commit takes a coin only to spend it, so it can keep nobody waiting.
+            return if pending.is_dry_run { Ok(()) } else { judged };
+        };
+        let refuse = |obstacle| Err(ShardReply::Refused { input: 0, obstacle });
+        let holder = state.holder(&coin);
+        let is_stale = |proposer: &Self| proposer.is_stale(coin, state.claim_age(&coin, pending.arrived));
+        if pending.is_dry_run {
+            self.contests.mark(coin);
+            // A claim that is being resolved may last as long as its home is down. That is waited out with no claims.
+            return holder
+                .filter(|_| is_stale(self))
+                .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
+        }
+        let is_repeated = || state.has_ticket(&coin, ticket) || self.taking.get(&coin) == Some(&payment);
+        let is_contested = self.contests.get(&coin).is_some();
+        // A further ticket would prolong the claim, so it must not overtake a rival or the resolver.
+        let must_queue = holder == Some(payment)
+            && (is_stale(self) || (is_contested && self.parking.has(Awaited::Coin(coin))));
+        if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
+            judged
+        } else if is_contested && met_holder.is_none() && pending.waiting.seniority.is_none() {
+            refuse(Obstacle::Contested)
+        } else if must_queue {
+            refuse(Obstacle::Held { holder: payment })
+        } else {
+            judged
+        }
+    }
+
+    /// Whether a request may wait for a held coin beyond the grace. This is wait-die: an attempt with claims in hand
+    /// waits only for its juniors, so no ring of waits can close. A first attempt is junior to all.
+    pub(super) fn may_wait(&self, pending: &PendingWrite, coin: CoinId) -> bool {
+        let is_senior = |own| self.contests.get(&coin).flatten().is_none_or(|holder| own <= holder);
+        pending.waiting.empty_handed || pending.waiting.seniority.is_some_and(is_senior)
+    }
+
+    /// Gives a coin that has just been released to the most senior payment that waits for it. The others must do a new
+    /// dry run: any number of them may have lost another input meanwhile, and each would hold the coin in its turn.
+    pub(super) fn hand_over<H: History>(&mut self, state: &ShardState<H>, coin: CoinId) {
+        let mut waiters: Vec<PendingWrite> = Vec::new();
+        self.parking.wake(Awaited::Coin(coin), &mut waiters);
+        if self.contests.get(&coin).is_some() {
+            *self.contests.mark(coin) = None;
+        }
+        let claimant = |pending: &PendingWrite| match pending.write {
+            Write::Claim { payment, .. } if !pending.is_dry_run => {
+                Some((pending.waiting.seniority?, payment))
+            }
+            _ => None,
+        };
+        let winner = waiters.iter().filter_map(claimant).min().map(|(_, payment)| payment);
+        for pending in waiters {
+            match winner.filter(|_| !pending.is_dry_run) {
+                None => self.backlog.push(pending),
+                // At once, so that nothing in the backlog can overtake it.
+                Some(holder) if claimant(&pending).is_some_and(|(_, payment)| payment == holder) => {
+                    self.screen(state, pending, false)
+                }
+                Some(holder) => {
+                    reached("desk: a released coin went to a senior");
+                    let mut wanted = coins_taken(IdRange::ALL, &pending.write);
+                    let (input, _) = wanted.find(|(_, it)| *it == coin).expect("it waited for the coin");
+                    pending.caller.reply(
+                        &mut self.replies,
+                        ShardReply::Refused { input, obstacle: Obstacle::Held { holder } },
+                    );
+                }
+            }
+        }
+    }
+
+    /// The longest time for which some coin has had requests waiting, however often it has changed hands.
+    pub fn longest_wait(&mut self, now: Now) -> Duration {
+        let (waits, mut longest) = (&mut self.contests.waits, Duration::ZERO);
+        waits.retain(|_, (_, last)| now <= *last + LONGEST_GAP);
+        for coin in self.parking.coins() {
+            let (first, last) = waits.entry(coin).or_insert((now, now));
+            (*last, longest) = (now, longest.max(now - *first));
+        }
+        longest
+    }
+}

@@ -1,0 +1,523 @@
+//! What a shard's leader does with requests on their way to the log.
+//!
+//! It screens each against what is applied and what is already on its way. Replies that can never change
+//! (accepted, spent, invalid, dead) are given at once, from however old a state. Of the rivals for a coin,
+//! one enters the log and the rest wait for it. A child waits for its parent, and enters right behind it.
+//! Screening is only a hint: every write is judged again when it is applied.
+
+mod backlog;
+mod capacity;
+mod contest;
+mod parking;
+mod spenders;
+mod turn;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hashbrown::{HashMap, HashSet};
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{CoinId, PaymentId, RetryReason};
+use tollgate_probe::reached;
+use tollgate_topology::{ClientId, IdRange, Now};
+
+use self::backlog::Backlog;
+use self::capacity::Capacity;
+use self::contest::Contests;
+use self::parking::{Awaited, Parked, Parking};
+use self::spenders::Spenders;
+use self::turn::Progress;
+use crate::{
+    Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, Ticket, Waiting, Write, entry,
+};
+
+/// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
+const MAX_QUEUED_ENTRIES: usize = 16;
+
+/// Timings and bounds, for each shard. None of them bears on safety.
+#[derive(Debug, Clone)]
+pub struct LedgerTuning {
+    /// How long a request waits for a coin or a parent.
+    pub patience: Duration,
+    /// How long it waits for a coin when it must give way to the holder. Most holders finish sooner, and
+    /// giving way costs log entries.
+    pub grace: Duration,
+    /// The tickets of a claim that has lasted this long are resolved.
+    pub resolve_after: Duration,
+    /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt,
+    /// so it must outlast a ring: `grace` and three round trips.
+    pub resolve_awaited_after: Duration,
+    /// An abort record is kept for between one and two of these.
+    pub floor_interval: Duration,
+    pub max_entry_bytes: usize,
+    /// Writes on their way through the log. Those that finish a payment may go to four times as much.
+    pub max_queued_bytes: usize,
+    pub max_parked_bytes: usize,
+    pub max_waiting_reads: usize,
+    pub remembered_spenders: usize,
+}
+
+impl Default for LedgerTuning {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_secs(2),
+            grace: Duration::from_millis(200),
+            resolve_after: Duration::from_secs(3),
+            resolve_awaited_after: Duration::from_millis(700),
+            floor_interval: Duration::from_secs(10),
+            max_entry_bytes: 512 << 10,
+            max_queued_bytes: 4 << 20,
+            max_parked_bytes: 48 << 20,
+            max_waiting_reads: 32_768,
+            remembered_spenders: 4096,
+        }
+    }
+}
+
+/// A ticket that has been on a claim for too long. Only the payment's home can say what becomes of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StaleTicket {
+    pub coin: CoinId,
+    pub payment: PaymentId,
+    pub ticket: Ticket,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ShardStats {
+    /// Requests received while leading, since this replica started.
+    pub requests: u64,
+    /// Writes that it has put into the log.
+    pub writes: u64,
+    pub queued_bytes: usize,
+    pub parked_bytes: usize,
+    /// The longest that a coin has now been unavailable: under one claim, or waited for under any number.
+    pub oldest_claim: Duration,
+    /// The greatest that `oldest_claim` has been.
+    pub longest_claim: Duration,
+}
+
+/// Replies that are ready, for each requester in the order in which they came about.
+pub(crate) type Replies = BTreeMap<Requester, Vec<(u64, ShardReply)>>;
+
+#[derive(Clone, Copy)]
+struct ReplyTo(Option<(Requester, u64)>);
+
+impl ReplyTo {
+    fn reply(self, replies: &mut Replies, reply: ShardReply) {
+        if let Some((requester, call)) = self.0 {
+            replies.entry(requester).or_default().push((call, reply));
+        }
+    }
+}
+
+struct PendingWrite {
+    caller: ReplyTo,
+    client: ClientId,
+    waiting: Waiting,
+    is_dry_run: bool,
+    arrived: Now,
+    progress: Progress,
+    write: Write,
+}
+
+/// Waits for a quorum to confirm that this leader's book is current.
+enum Waiter {
+    Read(ReplyTo, Read),
+    /// Before saying that a parent is unseen.
+    LastLook(PendingWrite),
+}
+
+pub(crate) struct Proposer {
+    tuning: LedgerTuning,
+    pub replies: Replies,
+    /// Writes in log order: those in entries, then those that wait for one.
+    queue: VecDeque<PendingWrite>,
+    /// How many writes each unapplied entry holds, and their sum.
+    entries: VecDeque<usize>,
+    proposed: usize,
+    queued_bytes: usize,
+    last_claim: Option<Ticket>,
+    /// The coins that queued writes would take and for whom, and the payments that they would accept.
+    taking: HashMap<CoinId, PaymentId>,
+    accepting: HashSet<PaymentId>,
+    /// The coins that queued writes would settle.
+    settling: HashSet<CoinId>,
+    parking: Parking,
+    contests: Contests,
+    backlog: Backlog,
+    /// Inputs screened in this turn.
+    screened: usize,
+    open_reads: Vec<Waiter>,
+    closed_reads: Vec<Waiter>,
+    spenders: Spenders,
+    /// Refuses payments that add coins.
+    pub capacity: Capacity,
+}
+
+impl Proposer {
+    pub fn new(tuning: LedgerTuning) -> Self {
+        Self {
+            spenders: Spenders::new(tuning.remembered_spenders),
+            tuning,
+            replies: Replies::new(),
+            queue: VecDeque::new(),
+            entries: VecDeque::new(),
+            proposed: 0,
+            queued_bytes: 0,
+            last_claim: None,
+            taking: HashMap::new(),
+            accepting: HashSet::new(),
+            settling: HashSet::new(),
+            parking: Parking::default(),
+            contests: Contests::default(),
+            backlog: Backlog::default(),
+            screened: 0,
+            open_reads: Vec::new(),
+            closed_reads: Vec::new(),
+            capacity: Capacity::default(),
+        }
+    }
+
+    pub fn take<H: History>(
+        &mut self,
+        now: Now,
+        state: &ShardState<H>,
+        from: Requester,
+        request: ShardRequest,
+    ) {
+        let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
+        let is_dry_run = matches!(request.op, Op::DryRun(_));
+        match request.op {
+            Op::Read(read) => match state.read(&read) {
+                reply @ (ShardReply::Accepted | ShardReply::Spent | ShardReply::Elsewhere) => {
+                    caller.reply(&mut self.replies, reply)
+                }
+                _ if self.open_reads.len() < self.tuning.max_waiting_reads => {
+                    self.open_reads.push(Waiter::Read(caller, read));
+                }
+                _ => caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded)),
+            },
+            // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
+            Op::Write(Write::Settle { coin })
+                if state.holder(&coin).is_none() || !self.settling.insert(coin) => {}
+            Op::Write(write) | Op::DryRun(write) => {
+                let (client, waiting, progress) = (request.client, request.waiting, Progress::New);
+                let pending =
+                    PendingWrite { caller, client, waiting, is_dry_run, arrived: now, progress, write };
+                self.take_write(state, pending);
+            }
+        }
+    }
+
+    /// Queues a write of the leader's own.
+    pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
+        let (caller, client, waiting, progress) =
+            (ReplyTo(None), ClientId(0), Waiting::default(), Progress::New);
+        self.enqueue(
+            state.range(),
+            PendingWrite { caller, client, waiting, is_dry_run: false, arrived: now, progress, write },
+        );
+    }
+
+    fn screen<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite, is_new: bool) {
+        let range = state.range();
+        let judged = self.recall_spender(state, &pending.write);
+        let judged =
+            judged.and_then(|()| state.judge(&pending.write, |parent| self.accepting.contains(parent)));
+        let patience = self.patience(&pending);
+        let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
+            Ok(()) if pending.is_dry_run => {
+                let reply =
+                    self.refusal(state, &pending.write, is_new).map_or(ShardReply::Granted, ShardReply::Busy);
+                return pending.caller.reply(&mut self.replies, reply);
+            }
+            Ok(()) => {
+                // Claims for one payment share the coin, so neither has anything to wait for.
+                let is_rival =
+                    |taker| !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker);
+                let contested = coins_taken(range, &pending.write)
+                    .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
+                match (contested, self.refusal(state, &pending.write, is_new)) {
+                    (Some((_, coin)), _) => {
+                        // It may be waiting for a copy of itself, and then only the log is to blame.
+                        let is_own = self.taking.get(&coin).copied() == payment_of(&pending.write);
+                        let reason = if is_own { RetryReason::Overloaded } else { RetryReason::InputHeld };
+                        (Awaited::Coin(coin), patience, ShardReply::Busy(reason))
+                    }
+                    (None, Some(reason)) => {
+                        return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
+                    }
+                    (None, None) => return self.enqueue(range, pending),
+                }
+            }
+            Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
+                let coin = coin_at(&pending.write, input);
+                let wait = if self.may_wait(&pending, coin) { patience } else { self.tuning.grace };
+                (Awaited::Coin(coin), wait, reply)
+            }
+            Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen }) => {
+                (Awaited::Parent(coin_at(&pending.write, input).payment), patience, reply)
+            }
+            Err(reply) => return pending.caller.reply(&mut self.replies, reply),
+        };
+        if is_new {
+            let for_parent = matches!(awaited, Awaited::Parent(_));
+            pending.caller.reply(&mut self.replies, ShardReply::Parked { for_parent });
+        }
+        self.park(pending, awaited, wait, reply);
+    }
+
+    fn park(&mut self, mut pending: PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
+        if let ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen } = reply {
+            pending.progress = Progress::WaitedForParent(input);
+        }
+        self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
+        if self.parking.bytes() > self.tuning.max_parked_bytes {
+            reached("desk: parked requests evicted");
+            for Parked { pending, .. } in self.parking.evict() {
+                pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
+            }
+        }
+    }
+
+    fn patience(&self, pending: &PendingWrite) -> Duration {
+        self.tuning.patience.min(Duration::from_millis(pending.waiting.limit_ms.into()))
+    }
+
+    fn recall_spender<H: History>(&self, state: &ShardState<H>, write: &Write) -> Result<(), ShardReply> {
+        // The coins are in the cache by now, and the spenders are not.
+        let mut gone = coins_taken(state.range(), write).filter(|(_, coin)| !state.has(coin));
+        match gone.find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
+            None => Ok(()),
+            Some((_, spender)) if payment_of(write) == Some(spender) => Err(ShardReply::Accepted),
+            Some((input, spender)) => {
+                Err(ShardReply::Refused { input, obstacle: Obstacle::Spent { spender: Some(spender) } })
+            }
+        }
+    }
+
+    /// Why there is no room for the write, if there is none. What has waited here already is let in.
+    fn refusal<H: History>(&self, state: &ShardState<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
+        let share = match write {
+            Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
+                return Some(RetryReason::LedgerFull);
+            }
+            // Nobody would send these again, and there are no more of them than there are claims.
+            Write::Settle { .. } | Write::Release { .. } => return None,
+            // To refuse some of a payment's claims is to waste the others.
+            Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
+            Write::Commit { claimed, .. } if claimed.is_empty() => 1,
+            _ => 4,
+        };
+        let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
+        (is_new && self.queued_bytes >= share * room).then_some(RetryReason::Overloaded)
+    }
+
+    fn enqueue(&mut self, range: IdRange, pending: PendingWrite) {
+        if let Some(taker) = payment_of(&pending.write) {
+            self.taking.extend(coins_taken(range, &pending.write).map(|(_, coin)| (coin, taker)));
+        }
+        if let Write::Commit { payment, .. } = &pending.write {
+            self.accepting.insert(payment.id());
+            self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
+        }
+        if let Write::Claim { ticket, .. } = pending.write {
+            self.last_claim = Some(ticket);
+        }
+        self.queued_bytes += pending.write.size_bytes();
+        self.capacity.note_queued(&pending.write);
+        self.queue.push_back(pending);
+    }
+
+    pub fn has_proposal(&self) -> bool {
+        self.proposed < self.queue.len()
+    }
+
+    /// The next entry, and how many writes it holds.
+    pub fn take_proposal(&mut self) -> (Vec<u8>, usize) {
+        let (mut writes, mut bytes) = (Vec::new(), 0);
+        for pending in self.queue.range(self.proposed..) {
+            if bytes >= self.tuning.max_entry_bytes {
+                break;
+            }
+            bytes += pending.write.size_bytes();
+            writes.push(&pending.write);
+        }
+        let count = writes.len();
+        self.proposed += count;
+        self.entries.push_back(count);
+        (entry::encode(writes, bytes), count)
+    }
+
+    /// Applies this leader's oldest entry, from the writes that it was made of.
+    pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
+        let count = self.entries.pop_front().expect("the entry is ours");
+        self.proposed -= count;
+        state.warm(self.queue.range(..count).map(|pending| &pending.write));
+        for _ in 0..count {
+            let pending = self.queue.pop_front().expect("the entry was made of the queue");
+            self.queued_bytes -= pending.write.size_bytes();
+            self.capacity.note_applied(&pending.write);
+            match self.apply_write(state, &pending.write) {
+                ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
+                    reached("desk: the log overruled the screening");
+                    self.backlog.push(pending);
+                }
+                reply => {
+                    self.contests.note_holder(&pending, reply);
+                    pending.caller.reply(&mut self.replies, reply);
+                }
+            }
+        }
+        self.screen_backlog(state);
+    }
+
+    fn apply_write<H: History>(&mut self, state: &mut ShardState<H>, write: &Write) -> ShardReply {
+        if let Write::Settle { coin } = write {
+            self.settling.remove(coin);
+            state.holder(coin).into_iter().for_each(|spender| self.spenders.remember(*coin, spender));
+        }
+        let releases = matches!(write, Write::Release { coin, ticket } if state.has_ticket(coin, *ticket));
+        let reply = state.apply(write);
+        match *write {
+            Write::Settle { coin } => self.parking.wake(Awaited::Coin(coin), &mut self.backlog),
+            Write::Release { coin, .. } if releases && state.holder(&coin).is_none() => {
+                self.hand_over(state, coin)
+            }
+            _ => {}
+        }
+        // The whole range of IDs, since a split may have come between queueing and applying.
+        for (_, coin) in coins_taken(IdRange::ALL, write) {
+            if self.taking.remove(&coin).is_some() {
+                self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
+            }
+            if let (Write::Commit { payment, .. }, ShardReply::Accepted) = (write, reply) {
+                self.spenders.remember(coin, payment.id());
+            }
+        }
+        if let Write::Commit { payment, .. } = write {
+            self.accepting.remove(&payment.id());
+        }
+        reply
+    }
+
+    /// After a split, some of those who wait belong elsewhere.
+    pub fn screen_parked<H: History>(&mut self, state: &ShardState<H>) {
+        self.backlog.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
+        if self
+            .backlog
+            .iter()
+            .any(|pending| pending.write.address().is_some_and(|id| !state.range().contains(&id)))
+        {
+            reached("split: parked requests followed their range");
+        }
+        self.screen_backlog(state);
+    }
+
+    /// Tables that a burst has left far too large miss the cache at every use.
+    pub fn shrink(&mut self) {
+        let room = 2 * self.queue.len() + 256;
+        self.taking.shrink_to(room);
+        self.accepting.shrink_to(room);
+        self.settling.shrink_to(room);
+        if self.queue.capacity() > 4 * room {
+            self.queue.shrink_to(room);
+        }
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        self.contests.expire(now);
+        for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
+            match reply {
+                ShardReply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
+                    self.open_reads.push(Waiter::LastLook(pending))
+                }
+                reply => pending.caller.reply(&mut self.replies, reply),
+            }
+        }
+    }
+
+    pub fn close_reads(&mut self) -> bool {
+        self.closed_reads = std::mem::take(&mut self.open_reads);
+        !self.closed_reads.is_empty()
+    }
+
+    pub fn answer_reads<H: History>(&mut self, state: &ShardState<H>) {
+        for waiter in std::mem::take(&mut self.closed_reads) {
+            match waiter {
+                Waiter::Read(caller, read) => caller.reply(&mut self.replies, state.read(&read)),
+                Waiter::LastLook(pending) => {
+                    self.backlog.push(PendingWrite { progress: Progress::LastLook, ..pending })
+                }
+            }
+        }
+        self.screen_backlog(state);
+    }
+
+    /// Sends everyone on to the next leader.
+    pub fn close(mut self) -> Replies {
+        if self.parking.bytes() > 0 {
+            reached("desk: parked requests sent on to the next leader");
+        }
+        let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
+        let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
+        let writers = writers.chain(self.backlog.iter().map(|pending| pending.caller));
+        let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
+            Waiter::Read(caller, _) | Waiter::LastLook(PendingWrite { caller, .. }) => caller,
+        });
+        writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, ShardReply::Elsewhere));
+        self.replies
+    }
+
+    /// Whether the coin's claim is to be resolved at this `age`.
+    pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
+        age >= self.tuning.resolve_after
+            || (age >= self.tuning.resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
+    }
+
+    /// Drops the tickets whose end is in the queue already. Resolving them again would only lengthen it.
+    pub fn omit_resolved(&self, stale: &mut Vec<StaleTicket>) {
+        if stale.is_empty() {
+            return;
+        }
+        let end = |pending: &PendingWrite| match pending.write {
+            Write::Settle { coin } => Some((coin, None)),
+            Write::Release { coin, ticket } => Some((coin, Some(ticket))),
+            _ => None,
+        };
+        let ends: HashSet<_> = self.queue.iter().filter_map(end).collect();
+        stale.retain(|it| !ends.contains(&(it.coin, None)) && !ends.contains(&(it.coin, Some(it.ticket))));
+    }
+
+    pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
+        (self.queued_bytes, self.parking.bytes() + self.backlog.bytes())
+    }
+}
+
+/// The coins in `range` that a Claim or a Commit would take, each with its position among the inputs.
+fn coins_taken(range: IdRange, write: &Write) -> impl Iterator<Item = (u16, CoinId)> {
+    let count = match write {
+        Write::Claim { .. } => 1,
+        Write::Commit { payment, .. } => payment.input_count(),
+        _ => 0,
+    };
+    (0..count)
+        .map(move |input| (input, coin_at(write, input)))
+        .filter(move |(_, coin)| range.contains(&coin.payment))
+}
+
+fn coin_at(write: &Write, position: u16) -> CoinId {
+    match write {
+        Write::Claim { input, .. } => input.coin,
+        Write::Commit { payment, .. } => payment.input(position).coin,
+        _ => unreachable!("only a Claim or a Commit has inputs"),
+    }
+}
+
+fn payment_of(write: &Write) -> Option<PaymentId> {
+    match write {
+        Write::Claim { payment, .. } => Some(*payment),
+        Write::Commit { payment, .. } => Some(payment.id()),
+        _ => None,
+    }
+}

@@ -1,0 +1,106 @@
+//! Requests that wait at the leader: for a coin to be decided, or for a parent to arrive.
+
+use std::collections::BTreeMap;
+
+use tollgate_payment::{CoinId, PaymentId};
+use tollgate_topology::{ClientId, Now};
+
+use super::PendingWrite;
+use crate::ShardReply;
+
+/// What each parked request costs beyond its own bytes.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Awaited {
+    Coin(CoinId),
+    Parent(PaymentId),
+}
+
+pub(super) struct Parked {
+    pub pending: PendingWrite,
+    pub until: Now,
+    /// What to say if the time runs out.
+    pub reply: ShardReply,
+}
+
+#[derive(Default)]
+pub(super) struct Parking {
+    waiting: BTreeMap<Awaited, Vec<Parked>>,
+    bytes_by_client: BTreeMap<ClientId, usize>,
+    bytes: usize,
+}
+
+impl Parking {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn has(&self, awaited: Awaited) -> bool {
+        self.waiting.contains_key(&awaited)
+    }
+
+    /// The coins that are waited for. They sort before the parents.
+    pub fn coins(&self) -> impl Iterator<Item = CoinId> {
+        self.waiting.keys().map_while(|awaited| match awaited {
+            Awaited::Coin(coin) => Some(*coin),
+            Awaited::Parent(_) => None,
+        })
+    }
+
+    pub fn park(&mut self, awaited: Awaited, parked: Parked) {
+        *self.bytes_by_client.entry(parked.pending.client).or_default() += parked.size_bytes();
+        self.bytes += parked.size_bytes();
+        self.waiting.entry(awaited).or_default().push(parked);
+    }
+
+    /// Takes out those who wait for this, in the order in which they came.
+    #[inline]
+    pub fn wake(&mut self, awaited: Awaited, woken: &mut impl Extend<PendingWrite>) {
+        if !self.waiting.is_empty()
+            && let Some(parked) = self.waiting.remove(&awaited)
+        {
+            self.account_for_leaving(&parked);
+            woken.extend(parked.into_iter().map(|parked| parked.pending));
+        }
+    }
+
+    pub fn take_if(&mut self, mut leaves: impl FnMut(&Parked) -> bool) -> Vec<Parked> {
+        let mut taken = Vec::new();
+        self.waiting.retain(|_, parked| {
+            taken.extend(parked.extract_if(.., |parked| leaves(parked)));
+            !parked.is_empty()
+        });
+        self.account_for_leaving(&taken);
+        taken
+    }
+
+    /// Makes room at the cost of whoever takes the most: the older quarter of that client's requests go.
+    pub fn evict(&mut self) -> Vec<Parked> {
+        let Some((&greediest, _)) = self.bytes_by_client.iter().max_by_key(|(_, bytes)| **bytes) else {
+            return Vec::new();
+        };
+        let theirs = self.waiting.values().flatten().filter(|parked| parked.pending.client == greediest);
+        let mut arrivals: Vec<Now> = theirs.map(|parked| parked.pending.arrived).collect();
+        let quarter = arrivals.len() / 4;
+        let (_, &mut cutoff, _) = arrivals.select_nth_unstable(quarter);
+        self.take_if(|parked| parked.pending.client == greediest && parked.pending.arrived <= cutoff)
+    }
+
+    fn account_for_leaving(&mut self, leaving: &[Parked]) {
+        for parked in leaving {
+            self.bytes -= parked.size_bytes();
+            let theirs = self.bytes_by_client.get_mut(&parked.pending.client).expect("it was counted");
+            *theirs -= parked.size_bytes();
+            if *theirs == 0 {
+                self.bytes_by_client.remove(&parked.pending.client);
+            }
+        }
+    }
+}
+
+impl Parked {
+    fn size_bytes(&self) -> usize {
+        self.pending.write.size_bytes() + OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,93 @@
+//! Bounding the screening that a leader does in one turn of its lane.
+//!
+//! One small request can wake tens of megabytes of parked ones, while the lane has heartbeats to send. So a
+//! turn has an allowance, counted in inputs, and what does not fit waits in the backlog for the next.
+
+use tollgate_multiraft::disk::History;
+use tollgate_payment::RetryReason;
+use tollgate_probe::reached;
+
+use super::parking::Awaited;
+use super::{PendingWrite, Proposer, coin_at};
+use crate::{Obstacle, ShardReply, ShardState, Write};
+
+/// A turn screens about as many inputs as would fill one log entry, so the log is never kept waiting.
+const ENTRY_BYTES_PER_INPUT: usize = 64;
+
+/// How far a write has got with its screening.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Progress {
+    New,
+    /// It has waited here before.
+    Waited,
+    /// It waited for the parent of this input. The parents of those before it have been seen.
+    WaitedForParent(u16),
+    /// It waited in vain, and a quorum has since confirmed this leader, so a parent may now be called unseen.
+    LastLook,
+}
+
+impl Proposer {
+    /// Renews the allowance, and spends it on the backlog first.
+    pub fn begin_turn<H: History>(&mut self, state: &ShardState<H>) {
+        self.screened = 0;
+        self.screen_backlog(state);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub(super) fn take_write<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite) {
+        // These are cheap, and free what others wait for.
+        let ends_a_claim = !matches!(pending.write, Write::Claim { .. } | Write::Commit { .. });
+        if ends_a_claim || self.has_allowance() {
+            self.resume(state, pending);
+            self.screen_backlog(state);
+        } else if self.backlog.is_over_share(pending.client, self.tuning.max_parked_bytes) {
+            pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
+        } else {
+            reached("desk: a write waited for the next turn");
+            self.backlog.push(pending);
+        }
+    }
+
+    /// A loop, since each link of a chain wakes the next. It leaves either no backlog or no allowance.
+    pub(super) fn screen_backlog<H: History>(&mut self, state: &ShardState<H>) {
+        while self.has_allowance()
+            && let Some(pending) = self.backlog.pop()
+        {
+            let (client, before) = (pending.client, self.screened);
+            self.resume(state, pending);
+            self.backlog.charge(client, self.screened - before);
+        }
+    }
+
+    fn has_allowance(&self) -> bool {
+        self.screened <= self.tuning.max_entry_bytes / ENTRY_BYTES_PER_INPUT
+    }
+
+    /// Takes a write's screening up where it was left, and counts the inputs looked at.
+    fn resume<H: History>(&mut self, state: &ShardState<H>, mut pending: PendingWrite) {
+        let progress = std::mem::replace(&mut pending.progress, Progress::Waited);
+        // Judging all of a child's inputs as each of its parents arrives would be quadratic.
+        if let (Progress::WaitedForParent(last), Write::Commit { payment, .. }) = (progress, &pending.write)
+            && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.accepting.contains(it))
+        {
+            self.screened += usize::from(input - last);
+            let parent = Awaited::Parent(coin_at(&pending.write, input).payment);
+            let reply = ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen };
+            let patience = self.patience(&pending);
+            return self.park(pending, parent, patience, reply);
+        }
+        self.screened += match &pending.write {
+            Write::Commit { payment, .. } => usize::from(payment.input_count().max(1)),
+            _ => 1,
+        };
+        if progress == Progress::LastLook
+            && let Err(reply) = state.judge(&pending.write, |_| false)
+        {
+            return pending.caller.reply(&mut self.replies, reply);
+        }
+        self.screen(state, pending, progress == Progress::New);
+    }
+}

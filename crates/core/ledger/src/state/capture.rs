@@ -1,0 +1,70 @@
+//! The book as the pieces of a checkpoint.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{CoinId, PaymentId};
+
+use super::slot::{COIN_BYTES, StoredCoin};
+use super::{ShardState, Totals};
+use crate::Ticket;
+
+/// Claims or abort records in one piece.
+const ROWS_PER_PIECE: usize = 4096;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StateChunk {
+    Totals(Totals),
+    Claims(Vec<(CoinId, PaymentId, Ticket)>),
+    Aborts(Vec<(PaymentId, Ticket)>),
+    Coins(Vec<StoredCoin>),
+}
+
+impl StateChunk {
+    fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("writing to memory cannot fail")
+    }
+}
+
+impl<H: History> ShardState<H> {
+    /// Everything but the coins is small, and is copied at once.
+    pub fn begin_capture(&mut self) {
+        let tickets = |(coin, claim): (&CoinId, &super::Claim)| {
+            claim.tickets.iter().map(|ticket| (*coin, claim.holder, *ticket)).collect::<Vec<_>>()
+        };
+        let mut claims: Vec<_> = self.claims.iter().flat_map(tickets).collect();
+        claims.sort_unstable();
+        let aborts: Vec<_> = self.aborts.iter().copied().collect();
+        let claims = claims.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Claims(rows.to_vec()));
+        let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
+        self.captured =
+            claims.chain(aborts).chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
+        self.coins.begin_capture();
+    }
+
+    pub fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
+        self.captured.pop().or_else(|| {
+            let coins = self.coins.capture(max_bytes.div_ceil(COIN_BYTES));
+            (!coins.is_empty()).then(|| StateChunk::Coins(coins).encode())
+        })
+    }
+
+    pub fn abandon_capture(&mut self) {
+        self.captured.clear();
+        self.coins.abandon_capture();
+    }
+
+    pub fn restore_piece(&mut self, piece: &[u8]) {
+        match borsh::from_slice(piece).expect("a piece that passed its checksum is whole") {
+            StateChunk::Totals(totals) => self.totals = totals,
+            StateChunk::Claims(rows) => {
+                rows.into_iter().for_each(|(coin, holder, ticket)| self.claim(coin, holder, ticket))
+            }
+            StateChunk::Aborts(rows) => self.aborts.extend(rows),
+            StateChunk::Coins(coins) => coins.iter().for_each(|coin| self.coins.insert_coin(coin)),
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.coins.count() * COIN_BYTES as u64
+    }
+}

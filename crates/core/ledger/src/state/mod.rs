@@ -1,0 +1,374 @@
+//! The replicated state of a shard, and the rules by which the log changes it.
+//!
+//! Invariants:
+//! 1. Every coin, claim and abort record lies in the range.
+//! 2. A claim is on a coin that is here, for one payment, and has at least one ticket.
+//! 3. A coin leaves only when its spender is accepted, and never comes back.
+//! 4. A payment is accepted once, with all its outputs; a dead ticket stays dead.
+
+mod audit;
+mod capture;
+mod coins;
+mod index;
+mod slot;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use tollgate_multiraft::disk::{History, HistoryRecord};
+use tollgate_payment::{CoinId, Input, Payment, PaymentId, PaymentKind, RejectReason};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{IdRange, Now};
+
+pub use self::audit::ShardAudit;
+use self::coins::CoinTable;
+use crate::{Obstacle, Read, ShardReply, Ticket, Write};
+
+#[derive(Clone)]
+pub struct ShardState<H> {
+    range: IdRange,
+    coins: CoinTable,
+    claims: HashMap<CoinId, Claim>,
+    /// Dead tickets above the floor.
+    aborts: BTreeSet<(PaymentId, Ticket)>,
+    totals: Totals,
+    history: H,
+    /// The parts of the capture under way that come before the coins, last first.
+    captured: Vec<Vec<u8>>,
+}
+
+#[derive(Clone)]
+struct Claim {
+    holder: PaymentId,
+    tickets: SmallVec<[Ticket; 1]>,
+    /// When this replica first looked and found the claim here, which is not replicated.
+    seen: Option<Now>,
+}
+
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Totals {
+    floor: Ticket,
+    /// Payments accepted by this shard and its ancestors: the serial of the last.
+    accepted: u64,
+    accepted_digest: u64,
+    /// These two stay with the parent in a split. Only their sums over all shards mean anything.
+    minted: u128,
+    redeemed: u128,
+}
+
+impl<H: History> ShardState<H> {
+    pub fn new(range: IdRange, history: H) -> Self {
+        let (claims, aborts, totals) = Default::default();
+        Self { range, coins: CoinTable::new(range), claims, aborts, totals, history, captured: Vec::new() }
+    }
+
+    pub fn range(&self) -> IdRange {
+        self.range
+    }
+
+    /// Applies one write of the log. A Settle or a Release has no reply worth sending.
+    pub fn apply(&mut self, write: &Write) -> ShardReply {
+        if let Err(reply) = self.judge(write, |_| false) {
+            if let (Write::Commit { payment, .. }, ShardReply::Accepted, true) =
+                (write, reply, planted(Bug::Recreate))
+            {
+                self.create_outputs(payment);
+            }
+            return reply;
+        }
+        match *write {
+            Write::Claim { payment, ticket, input } => self.claim(input.coin, payment, ticket),
+            Write::Commit { ref payment, .. } => {
+                self.accept(payment);
+                return ShardReply::Accepted;
+            }
+            Write::Abort { payment, ticket } => {
+                self.aborts.insert((payment, ticket));
+                return ShardReply::Dead { floor: self.totals.floor };
+            }
+            Write::Settle { coin } => {
+                let (claimed, present) = (self.claims.remove(&coin).is_some(), self.coins.remove(&coin));
+                assert_eq!(claimed, present, "an accepted payment's input {coin} was not held");
+            }
+            Write::Release { coin, ticket } => self.release(coin, ticket),
+            Write::RaiseFloor(floor) => {
+                reached("ledger: floor raised");
+                self.aborts.retain(|(_, ticket)| *ticket > floor);
+                if !planted(Bug::NoFloor) {
+                    self.totals.floor = self.totals.floor.max(floor);
+                }
+            }
+        }
+        ShardReply::Granted
+    }
+
+    /// Makes applying these writes faster, and changes nothing.
+    pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
+        self.warm_coins(writes, Payment::output_count);
+    }
+
+    /// The same for judging them, which does not touch outputs. An orphan may never get further.
+    pub fn warm_inputs<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
+        self.warm_coins(writes, |_| 0);
+    }
+
+    fn warm_coins<'a>(&self, writes: impl IntoIterator<Item = &'a Write>, outputs: impl Fn(&Payment) -> u16) {
+        let mut coins = Vec::with_capacity(256);
+        for write in writes {
+            match write {
+                Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => coins.push(*coin),
+                Write::Commit { payment, .. } => {
+                    coins.extend(payment.inputs().map(|input| input.coin));
+                    coins.extend((0..outputs(payment)).map(|index| payment.id().coin(index)));
+                }
+                _ => {}
+            }
+        }
+        coins.retain(|coin| self.range.contains(&coin.payment));
+        self.coins.warm(&coins);
+    }
+
+    /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
+    /// are taken on trust: a leader knows of parents that are ahead in its log.
+    pub fn judge(&self, write: &Write, expected: impl Fn(&PaymentId) -> bool) -> Result<(), ShardReply> {
+        if write.address().is_some_and(|id| !self.range.contains(&id)) {
+            return Err(ShardReply::Elsewhere);
+        }
+        match write {
+            Write::Claim { payment, input, .. } => match self.examine(input, payment, &expected) {
+                Ok(_) => Ok(()),
+                Err(obstacle) => Err(ShardReply::Refused { input: 0, obstacle }),
+            },
+            Write::Commit { payment, ticket, claimed } => {
+                self.judge_commit(payment, *ticket, claimed, &expected)
+            }
+            Write::Abort { payment, .. } if self.record(payment).is_some() => Err(ShardReply::Accepted),
+            Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
+            Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_) => Ok(()),
+        }
+    }
+
+    /// The first input from position `from` on whose parent belongs here and is neither seen nor `expected`.
+    /// `None` also if only [judging](Book::judge) the payment can say what it waits for.
+    pub(crate) fn unseen_parent(
+        &self,
+        payment: &Payment,
+        from: u16,
+        expected: impl Fn(&PaymentId) -> bool,
+    ) -> Option<u16> {
+        let id = Some(payment.id()).filter(|id| self.range.contains(id))?;
+        let inputs = (from..payment.input_count()).map(|position| (position, payment.input(position)));
+        let (position, obstacle) = inputs
+            .filter(|(_, input)| self.range.contains(&input.coin.payment))
+            .find_map(|(position, input)| Some((position, self.examine(&input, &id, &expected).err()?)))?;
+        (obstacle == Obstacle::ParentUnseen).then_some(position)
+    }
+
+    pub fn read(&self, read: &Read) -> ShardReply {
+        match read {
+            _ if !self.range.contains(&read.address()) => ShardReply::Elsewhere,
+            Read::Status(payment) => {
+                self.record(payment).map_or(ShardReply::NotFound, |_| ShardReply::Accepted)
+            }
+            Read::Coin(coin) => match self.coins.get(coin) {
+                Some(output) => ShardReply::Present { output, holder: self.holder(coin) },
+                None if self.record(&coin.payment).is_some_and(|it| coin.index < it.outputs) => {
+                    ShardReply::Spent
+                }
+                None => ShardReply::NotFound,
+            },
+        }
+    }
+
+    pub fn has(&self, coin: &CoinId) -> bool {
+        self.coins.get(coin).is_some()
+    }
+
+    pub fn holder(&self, coin: &CoinId) -> Option<PaymentId> {
+        self.claims.get(coin).map(|claim| claim.holder)
+    }
+
+    pub(crate) fn has_ticket(&self, coin: &CoinId, ticket: Ticket) -> bool {
+        self.claims.get(coin).is_some_and(|claim| claim.tickets.contains(&ticket))
+    }
+
+    /// Zero if the coin is not claimed.
+    pub(crate) fn claim_age(&self, coin: &CoinId, now: Now) -> Now {
+        now.saturating_sub(self.claims.get(coin).and_then(|claim| claim.seen).unwrap_or(now))
+    }
+
+    /// Each claimed coin with its holder, in no order.
+    pub fn claims(&self) -> impl Iterator<Item = (CoinId, PaymentId)> {
+        self.claims.iter().map(|(coin, claim)| (*coin, claim.holder))
+    }
+
+    fn judge_commit(
+        &self,
+        payment: &Payment,
+        ticket: Ticket,
+        claimed: &[u16],
+        expected: &impl Fn(&PaymentId) -> bool,
+    ) -> Result<(), ShardReply> {
+        let id = payment.id();
+        // An input that this payment has neither spent nor claimed shows that it is not accepted, which
+        // spares most payments a look into the history.
+        let mut surely_new = false;
+        let mut fault: Option<(u16, Obstacle)> = None;
+        for (position, input) in (0..).zip(payment.inputs()) {
+            let examined = match self.range.contains(&input.coin.payment) {
+                true => self.examine(&input, &id, expected),
+                false if claimed.binary_search(&position).is_ok() => continue,
+                false => Err(Obstacle::Stray),
+            };
+            surely_new |= matches!(examined, Ok(true) | Err(Obstacle::Held { .. }));
+            match examined {
+                // No later input can change the answer, and each that is spent may cost a read from disk.
+                Err(obstacle) if obstacle.is_final() => {
+                    fault = Some((position, obstacle));
+                    break;
+                }
+                Err(obstacle) => fault = fault.or(Some((position, obstacle))),
+                Ok(_) => {}
+            }
+        }
+        if !surely_new && self.record(&id).is_some() {
+            return Err(ShardReply::Accepted);
+        }
+        // A new ticket would only wait for the same parent again, and its client never learn why.
+        if !matches!(fault, Some((_, Obstacle::ParentUnseen))) {
+            self.check_alive(id, ticket)?;
+        }
+        fault.map_or(Ok(()), |(input, obstacle)| Err(ShardReply::Refused { input, obstacle }))
+    }
+
+    /// Whether `payment` may take the input, and if so whether the coin is here and unclaimed.
+    fn examine(
+        &self,
+        input: &Input,
+        payment: &PaymentId,
+        expected: &impl Fn(&PaymentId) -> bool,
+    ) -> Result<bool, Obstacle> {
+        let Some(output) = self.coins.get(&input.coin) else {
+            if expected(&input.coin.payment) {
+                return Ok(false);
+            }
+            return Err(match self.record(&input.coin.payment) {
+                Some(parent) if input.coin.index < parent.outputs => Obstacle::Spent { spender: None },
+                Some(_) => Obstacle::Invalid(RejectReason::NoSuchOutput),
+                None => Obstacle::ParentUnseen,
+            });
+        };
+        match self.holder(&input.coin) {
+            _ if output.owner != input.owner => Err(Obstacle::Invalid(RejectReason::WrongOwner)),
+            _ if output.amount != input.amount => Err(Obstacle::Invalid(RejectReason::WrongAmount)),
+            Some(holder) if holder != *payment => Err(Obstacle::Held { holder }),
+            holder => Ok(holder.is_none()),
+        }
+    }
+
+    fn check_alive(&self, payment: PaymentId, ticket: Ticket) -> Result<(), ShardReply> {
+        let dead = ticket <= self.totals.floor || self.aborts.contains(&(payment, ticket));
+        if dead { Err(ShardReply::Dead { floor: self.totals.floor }) } else { Ok(()) }
+    }
+
+    /// The payment's record, if this shard has applied its log as far as that.
+    fn record(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+        let record = self.history.get(payment)?;
+        if record.serial > self.totals.accepted && !planted(Bug::HistoryAhead) {
+            reached("ledger: history ahead of the coins ignored");
+            return None;
+        }
+        Some(record)
+    }
+
+    fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {
+        let claim =
+            self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new(), seen: None });
+        if !claim.tickets.contains(&ticket) {
+            claim.tickets.push(ticket);
+        }
+    }
+
+    fn release(&mut self, coin: CoinId, ticket: Ticket) {
+        let Some(claim) = self.claims.get_mut(&coin) else { return };
+        claim.tickets.retain(|held| *held != ticket);
+        if claim.tickets.is_empty() || planted(Bug::NoTickets) {
+            self.claims.remove(&coin);
+        }
+    }
+
+    fn accept(&mut self, payment: &Payment) {
+        for input in payment.inputs().filter(|input| self.range.contains(&input.coin.payment)) {
+            self.claims.remove(&input.coin);
+            assert!(self.coins.remove(&input.coin), "the input was just examined");
+        }
+        self.create_outputs(payment);
+        let totals = &mut self.totals;
+        match payment.kind() {
+            PaymentKind::Transfer => {}
+            PaymentKind::Mint => totals.minted += u128::from(payment.output_sum()),
+            PaymentKind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
+        }
+        totals.accepted += 1;
+        totals.accepted_digest = totals.accepted_digest.wrapping_add(audit::digest(&payment.id().0));
+        self.history
+            .insert(payment.id(), HistoryRecord { serial: totals.accepted, outputs: payment.output_count() });
+    }
+
+    fn create_outputs(&mut self, payment: &Payment) {
+        for (index, output) in (0..).zip(payment.outputs()) {
+            self.coins.insert(&payment.id().coin(index), output);
+        }
+    }
+
+    /// Gives up everything from prefix `at` on. History needs no dividing: the node keeps it by ID.
+    pub fn split(&mut self, at: u32) -> Self {
+        let (lower, upper) = self.range.split(at).expect("the replica checked the split");
+        self.range = lower;
+        Self {
+            range: upper,
+            coins: self.coins.split(at),
+            claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
+            aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
+            totals: Totals { minted: 0, redeemed: 0, ..self.totals },
+            history: self.history.clone(),
+            captured: Vec::new(),
+        }
+    }
+
+    /// Every ticket on a claim, with the claim's age. None is taken to be younger than `since`. In no particular order.
+    pub(crate) fn ticket_ages(
+        &mut self,
+        now: Now,
+        since: Now,
+    ) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
+        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets, seen })| {
+            let (holder, seen) = (*holder, *seen.insert(seen.map_or(since, |seen| seen.min(since))));
+            tickets.iter().map(move |ticket| (*coin, holder, *ticket, now - seen))
+        })
+    }
+
+    /// A table that a burst has left far too large misses the cache at every use.
+    pub(crate) fn shrink(&mut self) {
+        self.claims.shrink_to(2 * self.claims.len() + 256);
+    }
+
+    pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {
+        self.aborts.iter().map(|(_, ticket)| *ticket).max()
+    }
+
+    pub fn coin_count(&self) -> u64 {
+        self.coins.count()
+    }
+
+    pub fn claim_count(&self) -> u64 {
+        self.claims.len() as u64
+    }
+
+    /// Where a split would halve the coins.
+    pub fn median_prefix(&self) -> Option<u32> {
+        self.coins.median().filter(|&at| self.range.split(at).is_some())
+    }
+}

@@ -1,0 +1,193 @@
+//! Taking in messages: checking who wrote, and finding or creating the replica that is meant.
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
+
+use super::MultiRaft;
+use crate::disk::{Disk, DiskJob, LogWrite, Position};
+use crate::log::RaftLog;
+use crate::message::{Envelope, MessageBody, Payload, RaftMessage, RecoveryState};
+use crate::replica::{Replica, SavedReplica};
+use crate::starts::{Start, Starts};
+use crate::{ReplicaMessage, StateMachine};
+
+/// Each snapshot on its way in holds a second copy of at most one shard.
+const MAX_FETCHES: usize = 2;
+const MAX_PIECES_BEING_READ: usize = 16;
+
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
+    pub fn receive(&mut self, now: Now, from: NodeId, message: ReplicaMessage) {
+        self.io.now = now;
+        let ReplicaMessage { group, sender, sent_ms, body } = message;
+        self.io.unreachable.remove(&from);
+        let known = self.io.incarnations.current(from) == Some(sender);
+        match body {
+            MessageBody::Hello { nonce } => {
+                self.io.send(from, group, MessageBody::HelloBack { nonce });
+                if !known {
+                    self.io.greet(from, group);
+                }
+            }
+            MessageBody::HelloBack { nonce } => {
+                // A node may come to greet itself. A leader that forgot its own log could not commit.
+                if self.io.incarnations.hello_back(now, from, sender, nonce) && sender != self.io.incarnation
+                {
+                    self.replicas.values_mut().for_each(|replica| replica.forget(&self.io, from));
+                }
+            }
+            MessageBody::Canvass => {
+                let membership = self.membership(group);
+                self.io.send(from, group, MessageBody::Hearsay { asker: sender, membership });
+            }
+            MessageBody::Hearsay { asker, membership } => {
+                self.learn_membership(group, &membership);
+                if let Some(replica) = self.replicas.get_mut(&group).filter(|_| asker == self.io.incarnation)
+                {
+                    replica.note_non_member(&mut self.io, from);
+                }
+            }
+            MessageBody::Letter(envelope) if !known || envelope.recipient != self.io.incarnation => {
+                reached("greeting: a letter of another start dropped");
+                self.io.greet(from, group);
+            }
+            MessageBody::Letter(envelope) => self.deliver(group, envelope, sent_ms),
+        }
+    }
+
+    fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let here =
+            self.replicas.get(&group).map(|it| it.id).or_else(|| Some(self.tombstones.get(&group)?.id));
+        here.is_none_or(|here| here.serial < replica.serial)
+    }
+
+    fn deliver(&mut self, group: GroupId, envelope: Envelope, sent_ms: u64) {
+        if self.is_stranger(group, envelope.to) {
+            // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
+            if self.membership_hints.get(&group).is_some_and(|membership| membership.has_removed(envelope.to))
+            {
+                reached("rejoin: a forgotten tombstone made up for");
+                return self.answer_for_the_removed(group, &envelope);
+            }
+            if self.is_pinned(group)
+                || !matches!(envelope.payload, Payload::Raft(_) | Payload::Question { .. })
+            {
+                return;
+            }
+            self.create_uninitialized(group, envelope.to, envelope.newborn, Starts::default());
+        }
+
+        let io = &mut self.io;
+        let is_offer = matches!(&envelope.payload, Payload::Raft(RaftMessage(it)) if it.has_snapshot());
+        let has_room =
+            is_offer && self.replicas.values().filter(|it| it.fetch.is_some()).count() < MAX_FETCHES;
+        let Some(replica) =
+            self.replicas.get_mut(&group).filter(|it| it.id == envelope.to && it.removed.is_none())
+        else {
+            return self.answer_for_the_removed(group, &envelope);
+        };
+        if let Some(membership) = replica.membership().filter(|it| it.has_removed(envelope.from)) {
+            // Its answers are still worth hearing, since it may be the only one to know of a later term.
+            if !matches!(
+                envelope.payload,
+                Payload::Answer { .. } | Payload::Piece { .. } | Payload::Farewell(_)
+            ) {
+                return io.reply(group, &envelope, Payload::Farewell(membership.clone()));
+            }
+        }
+        replica.note_sender(envelope.from);
+        if !replica.admit(io, &envelope) {
+            return;
+        }
+        match envelope.payload {
+            Payload::Outranked => {}
+            Payload::Raft(RaftMessage(message)) if replica.is_overtaken(&message, sent_ms) => {
+                reached("a leader's late message dropped");
+            }
+            Payload::Raft(RaftMessage(message)) => {
+                let may_fetch = |range| has_room.then(|| (self.new_machine)(group, range));
+                replica.step(io, *message, &may_fetch);
+            }
+            Payload::Question { round, committed } => {
+                replica.learn_commit(committed);
+                replica.send_once_saved(
+                    io,
+                    envelope.from,
+                    Payload::Answer { round, recovery_state: replica.recovery_state() },
+                );
+            }
+            Payload::Answer { round, recovery_state } => {
+                replica.take_recovery_response(io, envelope.from, round, recovery_state)
+            }
+            Payload::Farewell(membership) => replica.learn_membership(io, &membership),
+            Payload::Fetch { index, cursor } if self.lending.len() < MAX_PIECES_BEING_READ => {
+                replica.lend(io);
+                let token = io.token();
+                io.disk.submit(DiskJob::ReadPiece { group, index, cursor, token });
+                self.lending.insert(token, (envelope, index, cursor));
+            }
+            Payload::Fetch { .. } => {}
+            Payload::Piece { index, cursor, read } => {
+                replica.take_piece(io, (envelope.from, index, cursor), read)
+            }
+        }
+    }
+
+    /// Tells a replica that still counts on a removed one what has become of the group.
+    fn answer_for_the_removed(&mut self, group: GroupId, envelope: &Envelope) {
+        let round = match envelope.payload {
+            Payload::Question { round, .. } => round,
+            // No inquiry has this round, but the answer still says what is committed.
+            Payload::Raft(_) => 0,
+            _ => return,
+        };
+        let recovery_state = self.recovery_state(group);
+        if recovery_state.membership.has_removed(envelope.to) {
+            reached("rejoin: a removed replica answered");
+            self.io.reply(group, envelope, Payload::Answer { round, recovery_state });
+        }
+    }
+
+    /// The newest that this host knows of, if only from a tombstone. Empty if it knows none.
+    pub fn membership(&self, group: GroupId) -> Membership {
+        self.recovery_state(group).membership
+    }
+
+    /// All that this host knows of the group, with or without a replica.
+    fn recovery_state(&self, group: GroupId) -> RecoveryState {
+        let tombstone = || Some(self.tombstones.get(&group)?.recovery_state.clone());
+        let own =
+            self.replicas.get(&group).map(Replica::recovery_state).or_else(tombstone).unwrap_or_default();
+        match self.membership_hints.get(&group).filter(|heard| heard.is_newer_than(&own.membership)) {
+            Some(heard) => RecoveryState { membership: heard.clone(), ..own },
+            None => own,
+        }
+    }
+
+    /// Every replica begins like this. It takes the place of an older one. A `newborn` was added to the group
+    /// during this start of the node.
+    pub(super) fn create_uninitialized(
+        &mut self,
+        group: GroupId,
+        id: ReplicaId,
+        newborn: bool,
+        mut starts: Starts,
+    ) {
+        // One that will not rejoin may claim no more than this start has been granted.
+        let first = Start { generation: 0, incarnation: self.io.incarnation };
+        if let Some(granted) = newborn.then_some(first).or_else(|| self.io.start_before_split(group)) {
+            starts.set(id, granted);
+        }
+        self.delete(group);
+        self.tombstones.remove(&group);
+        let log = RaftLog::new(group, self.io.disk.clone(), Position::default());
+        let mut replica =
+            Replica::new(&mut self.io, group, &SavedReplica::at(id, Position::default(), starts), log, None);
+        if newborn {
+            replica.skip_rejoin();
+        }
+        replica.skip_rejoin_if_new(&self.io);
+        self.io.writes.push(LogWrite::Clear(group));
+        replica.save(&mut self.io);
+        self.take_in(replica);
+    }
+}

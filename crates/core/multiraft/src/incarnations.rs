@@ -1,0 +1,53 @@
+//! Which start of each other node is the current one.
+//!
+//! What an earlier start sent must not count: its disk may since have forgotten what it acknowledged.
+//! So we ask. A reply to a nonce drawn after we last changed our mind comes from a start that was alive after
+//! the one that we then believed in. Belief therefore never returns to a start that has ended, however late
+//! messages are. It can return to one that was only asleep, which [`crate::starts`] deals with.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, rngs::StdRng};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
+
+const HELLO_INTERVAL: Duration = Duration::from_millis(40);
+
+#[derive(Default)]
+pub(crate) struct Incarnations(BTreeMap<NodeId, PeerIncarnation>);
+
+#[derive(Default)]
+struct PeerIncarnation {
+    /// With the time of the last reply that confirmed it.
+    current: Option<(Incarnation, Now)>,
+    nonce: Option<u64>,
+    /// A hello travels as its group does, so one group whose hellos are lost must not silence the others.
+    next_hello: BTreeMap<GroupId, Now>,
+}
+
+impl Incarnations {
+    pub fn current(&self, node: NodeId) -> Option<Incarnation> {
+        self.confirmed_since(node, Now::ZERO)
+    }
+
+    pub fn confirmed_since(&self, node: NodeId, since: Now) -> Option<Incarnation> {
+        let (incarnation, confirmed) = self.0.get(&node)?.current?;
+        (confirmed >= since).then_some(incarnation)
+    }
+
+    /// The nonce for a hello, unless one went out just now.
+    pub fn hello(&mut self, now: Now, node: NodeId, group: GroupId, random: &mut StdRng) -> Option<u64> {
+        let peer = self.0.entry(node).or_default();
+        peer.next_hello.retain(|_, due| now < *due);
+        (!peer.next_hello.contains_key(&group)).then(|| {
+            peer.next_hello.insert(group, now + HELLO_INTERVAL);
+            *peer.nonce.get_or_insert_with(|| random.next_u64())
+        })
+    }
+
+    /// Returns whether the reply showed a start that is new to us.
+    pub fn hello_back(&mut self, now: Now, node: NodeId, sender: Incarnation, nonce: u64) -> bool {
+        let Some(peer) = self.0.get_mut(&node).filter(|peer| peer.nonce == Some(nonce)) else { return false };
+        peer.nonce = None;
+        peer.current.replace((sender, now)).is_none_or(|(earlier, _)| earlier != sender)
+    }
+}

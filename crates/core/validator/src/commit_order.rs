@@ -1,0 +1,87 @@
+//! Keeping the Commits of a chain in order.
+//!
+//! The claims of its links are granted in any order. The shard would park each Commit that came before its
+//! parent's, and judge it twice, on the one thread that the whole chain depends on. So a Commit waits here while
+//! the parent of its first input is still claiming at this validator. To the shard it is only a late message.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+use tollgate_payment::PaymentId;
+
+/// `T` is a Commit.
+pub(crate) struct CommitOrder<T> {
+    /// The payments whose Commit is still to go, each with the children that wait behind it.
+    behind: HashMap<PaymentId, Vec<(PaymentId, T)>>,
+}
+
+impl<T> CommitOrder<T> {
+    pub fn new() -> Self {
+        Self { behind: HashMap::new() }
+    }
+
+    /// The payment's children will wait, until it has its turn or [steps aside](Self::step_aside).
+    pub fn expect(&mut self, payment: PaymentId) {
+        self.behind.entry(payment).or_default();
+    }
+
+    /// Sends the Commit now, or right after its parent's.
+    pub fn join(
+        &mut self,
+        payment: PaymentId,
+        parent: Option<PaymentId>,
+        commit: T,
+        mut send: impl FnMut(T),
+    ) {
+        if let Some(children) = parent.and_then(|parent| self.behind.get_mut(&parent)) {
+            children.push((payment, commit));
+            self.expect(payment);
+        } else {
+            send(commit);
+            self.step_aside(payment, send);
+        }
+    }
+
+    /// Sends all that waits behind the payment, parents first.
+    pub fn step_aside(&mut self, payment: PaymentId, mut send: impl FnMut(T)) {
+        let mut free = VecDeque::from(self.behind.remove(&payment).unwrap_or_default());
+        while let Some((child, commit)) = free.pop_front() {
+            send(commit);
+            free.extend(self.behind.remove(&child).into_iter().flatten());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn link(number: u8) -> PaymentId {
+        PaymentId([number; 32])
+    }
+
+    /// The Commits that are sent when this link's claims are granted.
+    fn granted(commit_order: &mut CommitOrder<u8>, number: u8) -> Vec<u8> {
+        let mut sent = Vec::new();
+        commit_order.join(link(number), Some(link(number - 1)), number, |commit| sent.push(commit));
+        sent
+    }
+
+    #[test]
+    fn links_go_in_order_however_their_claims_are_granted() {
+        let mut commit_order = CommitOrder::new();
+        (1..=5).for_each(|number| commit_order.expect(link(number)));
+        let sent = [3, 2, 5, 1, 4].map(|number| granted(&mut commit_order, number));
+        assert_eq!(sent, [&[][..], &[], &[], &[1, 2, 3], &[4, 5]]);
+        assert!(commit_order.behind.is_empty());
+    }
+
+    #[test]
+    fn a_link_that_steps_aside_holds_up_nobody() {
+        let (mut commit_order, mut sent) = (CommitOrder::new(), Vec::new());
+        commit_order.expect(link(1));
+        assert!(granted(&mut commit_order, 2).is_empty() && granted(&mut commit_order, 3).is_empty());
+        commit_order.step_aside(link(1), |commit| sent.push(commit));
+        assert_eq!((sent, granted(&mut commit_order, 4)), (vec![2, 3], vec![4]));
+    }
+}

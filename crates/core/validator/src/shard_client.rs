@@ -1,0 +1,448 @@
+//! Getting each request to the leader of its ID, and its reply back.
+//!
+//! When a shard falls silent the courier asks its members who leads, and when that has changed it sends
+//! everything outstanding again. A slow timer covers requests that were simply lost. It also limits new
+//! work for a shard that is down or congested: work that waits past its deadline is only thrown away.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use slab::Slab;
+use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting};
+use tollgate_payment::{PaymentId, RetryReason};
+use tollgate_probe::reached;
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
+
+use crate::health::{Period, ShardHealth, restraint};
+
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// Longer than a shard waits for a parent. A wait for a coin is short, so there silence means a lost reply.
+const RESEND_ORPHAN_AFTER: Duration = Duration::from_millis(2500);
+/// Far below what a link will carry. A message beyond that would be lost each time that it was sent.
+const FULL_MESSAGE_BYTES: usize = 1 << 20;
+/// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
+const PLACE_BITS: u32 = 24;
+/// Requests for one shard in one round, under load.
+const USUAL_BATCH: usize = 16;
+
+/// Something to send to a node.
+#[derive(Debug)]
+pub enum Dispatch {
+    /// On a `detour`, the node is a follower that is to pass them on.
+    Requests { group: GroupId, requests: Vec<ShardRequest>, detour: bool },
+    /// Who leads the shard that starts at this group's first prefix?
+    Probe { group: GroupId, term: u64 },
+}
+
+/// `T` tells the owner of a call what it was for.
+pub(crate) struct ShardClient<T> {
+    pub map: RangeMap,
+    calls: Slab<Outstanding<T>>,
+    issued: u64,
+    outbox: BTreeMap<GroupId, Vec<ShardRequest>>,
+    probes: Vec<(NodeId, Dispatch)>,
+    healths: BTreeMap<GroupId, ShardHealth>,
+    /// In ID order, and nearly always empty.
+    limits: Vec<ShardLimit>,
+    /// What the replies that are being taken have shown.
+    replies: Period,
+    /// Some call may now have a better place to go.
+    news: bool,
+}
+
+/// A request to make, and what its reply is for.
+pub struct Call<T> {
+    pub purpose: T,
+    pub client: ClientId,
+    pub waiting: Waiting,
+    pub op: Op,
+}
+
+struct Outstanding<T> {
+    purpose: T,
+    request: ShardRequest,
+    /// The shard and the leader that it was meant for. `None` if it has to go again.
+    sent_to: Option<(NodeId, GroupId)>,
+    resend_at: Now,
+    sent: Now,
+    /// It has gone more than once, so a reply may be to an earlier copy.
+    copied: bool,
+    /// The leader has it, and its delay says nothing about the shard.
+    parked: bool,
+}
+
+struct ShardLimit {
+    range: IdRange,
+    calls_left: usize,
+    reason: RetryReason,
+}
+
+impl<T> ShardClient<T> {
+    pub fn new(map: RangeMap) -> Self {
+        let (calls, outbox, probes, healths, limits, replies) = Default::default();
+        Self { map, calls, issued: 0, outbox, probes, healths, limits, replies, news: false }
+    }
+
+    /// Counts new work against the limits of the shards that it needs, or says why it must not start.
+    pub fn admit(&mut self, prefixes: impl Iterator<Item = u32> + Clone) -> Result<(), RetryReason> {
+        if self.limits.is_empty() {
+            return Ok(());
+        }
+        let limit_of = |limits: &[ShardLimit], prefix| {
+            let position = limits.partition_point(|limit| limit.range.last < prefix);
+            limits.get(position).is_some_and(|limit| limit.range.first <= prefix).then_some(position)
+        };
+        let mut limited = prefixes.clone().filter_map(|prefix| limit_of(&self.limits, prefix));
+        if let Some(spent) = limited.find(|&position| self.limits[position].calls_left == 0) {
+            return Err(self.limits[spent].reason);
+        }
+        for prefix in prefixes {
+            if let Some(position) = limit_of(&self.limits, prefix) {
+                self.limits[position].calls_left = self.limits[position].calls_left.saturating_sub(1);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn down(&self, now: Now) -> impl Iterator<Item = GroupId> {
+        self.healths.iter().filter(move |(_, health)| health.is_down(now)).map(|(group, _)| *group)
+    }
+
+    pub fn is_down(&self, now: Now, prefix: u32) -> bool {
+        self.healths.get(&self.map.route(prefix).group).is_some_and(|health| health.is_down(now))
+    }
+
+    /// The calls whose shards have no leader that answers.
+    pub fn stranded(&self, now: Now) -> impl Iterator<Item = &T> {
+        let restraint = restraint(self.map.routes().len());
+        let is_stranded = move |call: &&Outstanding<T>| {
+            let group = self.map.route(call.request.op.prefix()).group;
+            self.healths.get(&group).is_some_and(|it| it.is_unreachable(now, restraint))
+        };
+        self.calls.iter().map(|(_, call)| call).filter(is_stranded).map(|call| &call.purpose)
+    }
+
+    pub fn ask(&mut self, now: Now, Call { purpose, client, waiting, op }: Call<T>) {
+        self.issued += 1;
+        let place = self.calls.vacant_key();
+        let request = ShardRequest { call: self.issued << PLACE_BITS | place as u64, client, waiting, op };
+        let sent_to = self.send(request.clone());
+        if sent_to.is_none() {
+            self.probe(now, request.op.prefix());
+        }
+        let (resend_at, copied, parked) = (now + RESEND_AFTER, false, false);
+        self.calls.insert(Outstanding { purpose, request, sent_to, resend_at, sent: now, copied, parked });
+    }
+
+    pub fn tell(&mut self, op: Op) {
+        self.send(ShardRequest { call: 0, client: ClientId(0), waiting: Waiting::default(), op });
+    }
+
+    fn send(&mut self, request: ShardRequest) -> Option<(NodeId, GroupId)> {
+        let (leader, group) = destination(self.map.route(request.op.prefix()))?;
+        self.outbox.entry(group).or_insert_with(|| Vec::with_capacity(USUAL_BATCH)).push(request);
+        Some((leader, group))
+    }
+
+    /// Ends the call and returns what it was, unless the reply only says to wait or to look elsewhere.
+    pub fn take_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<(T, Op)> {
+        let place = (call & ((1 << PLACE_BITS) - 1)) as usize;
+        let outstanding = self.calls.get_mut(place).filter(|it| it.request.call == call)?;
+        if let ShardReply::Parked { for_parent } = *reply {
+            if for_parent {
+                outstanding.resend_at = outstanding.sent + RESEND_ORPHAN_AFTER;
+            }
+            outstanding.parked = true;
+            return None;
+        }
+        if *reply != ShardReply::Elsewhere {
+            let Outstanding { purpose, request, sent, copied, parked, .. } = self.calls.remove(place);
+            let logged =
+                matches!((&request.op, reply), (Op::Write(_), ShardReply::Granted | ShardReply::Accepted));
+            self.replies.count((logged && !parked).then(|| now - sent));
+            if logged && !copied {
+                self.replies.reach(sent);
+            }
+            return Some((purpose, request.op));
+        }
+        let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
+        if destination(self.map.route(prefix)) == Some(denied) {
+            self.healths.entry(denied.1).or_default().leaderless = true;
+            self.probe(now, prefix);
+        } else {
+            self.news = true;
+        }
+        None
+    }
+
+    /// The shard's leader has spoken, with the replies that were just taken if any.
+    pub fn heard(&mut self, now: Now, group: GroupId) {
+        let health = self.healths.entry(group).or_default();
+        self.news |= health.leaderless;
+        if health.is_down(now) {
+            self.limits.retain(|limit| limit.range.first != group.first());
+        }
+        health.heard(&std::mem::take(&mut self.replies));
+    }
+
+    pub fn learn(&mut self, route: &Route) {
+        if self.map.learn(route) {
+            self.news = true;
+            if let Some(health) = self.healths.get_mut(&route.group) {
+                health.leaderless = false;
+                health.end_detour();
+            }
+        }
+    }
+
+    /// `serving` says that the node which answers the probe is the leader.
+    pub fn take_probe_answer(&mut self, now: Now, from: NodeId, route: &Route, serving: bool) {
+        self.learn(route);
+        let leader = self.map.route(route.range.first).serving_node();
+        let Some(health) = self.healths.get_mut(&route.group) else { return };
+        if serving {
+            self.news |= health.end_detour();
+            self.heard(now, route.group);
+        } else if leader.is_some()
+            && leader == route.leader
+            && leader != Some(from)
+            && route.membership.on(from).is_some()
+            && health.offer_detour(now, from)
+        {
+            reached("courier: took a detour");
+            self.news = true;
+            let stuck = self
+                .calls
+                .iter_mut()
+                .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
+            stuck.for_each(|(_, call)| call.sent_to = None);
+            // A shard that counts as down gets no work, so something else must show that the detour leads there.
+            let mut any_id = PaymentId([0; 32]);
+            any_id.0[..4].copy_from_slice(&route.range.first.to_be_bytes());
+            self.tell(Op::Read(Read::Status(any_id)));
+        }
+    }
+
+    fn probe(&mut self, now: Now, prefix: u32) {
+        let route = self.map.route(prefix);
+        if self.healths.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
+            let probe = || Dispatch::Probe { group: route.group, term: route.term };
+            self.probes.extend(route.membership.nodes().map(|node| (node, probe())));
+        }
+    }
+
+    /// Looks over every call, if there is news or `ticked`. Those no longer `wanted` are not sent again.
+    pub fn review(&mut self, now: Now, ticked: bool, wanted: impl Fn(&T) -> bool) {
+        if !std::mem::take(&mut self.news) && !ticked {
+            return;
+        }
+        let mut due = Vec::new();
+        let mut owed = vec![None; self.map.routes().len()];
+        for (place, call) in &self.calls {
+            let position = self.map.position(call.request.op.prefix());
+            let route = &self.map.routes()[position];
+            *owed[position].get_or_insert(0) += usize::from(!call.parked);
+            let is = |state: &dyn Fn(&ShardHealth) -> bool| self.healths.get(&route.group).is_some_and(state);
+            // A copy would only add to the queue.
+            let lost =
+                now >= call.resend_at && (!is(&|it| it.has_queued(call.sent)) || !wanted(&call.purpose));
+            if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {
+                due.push((call.request.call, place));
+            }
+        }
+        // In the order of their asking, so that the links of a chain arrive parents first.
+        due.sort_unstable();
+        for (_, place) in due {
+            if wanted(&self.calls[place].purpose) {
+                let sent_to = self.send(self.calls[place].request.clone());
+                let call = &mut self.calls[place];
+                (call.sent_to, call.sent, call.resend_at) = (sent_to, now, now + RESEND_AFTER);
+                (call.copied, call.parked) = (true, false);
+            } else {
+                self.calls.remove(place);
+            }
+        }
+        if ticked {
+            self.watch_shards(now, &owed);
+            shrink_after_burst(&mut self.calls);
+        }
+    }
+
+    /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
+    fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
+        let mut suspects = Vec::new();
+        self.limits.clear();
+        self.healths.retain(|group, health| {
+            owed[self.map.position(group.first())].is_some() || health.is_troubled(now)
+        });
+        for (route, _) in self.map.routes().iter().zip(owed).filter(|(_, owed)| owed.is_some()) {
+            self.healths.entry(route.group).or_default();
+        }
+        for (group, health) in &mut self.healths {
+            let position = self.map.position(group.first());
+            let route = &self.map.routes()[position];
+            if let Some((calls_left, reason)) = health.tick(now, owed[position].unwrap_or(0)) {
+                self.limits.push(ShardLimit { range: route.range, calls_left, reason });
+            }
+            if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
+                suspects.push(route.range.first);
+            }
+        }
+        suspects.into_iter().for_each(|prefix| self.probe(now, prefix));
+    }
+
+    pub fn dispatch(&mut self) -> impl Iterator<Item = (NodeId, Dispatch)> {
+        let Self { map, outbox, healths, probes, .. } = self;
+        let requests = std::mem::take(outbox).into_iter().filter_map(|(group, requests)| {
+            let detour = healths.get(&group).and_then(ShardHealth::detour);
+            let to = detour.or(map.route(group.first()).serving_node())?;
+            let dispatch = move |requests| Dispatch::Requests { group, requests, detour: detour.is_some() };
+            Some(in_messages(requests).map(move |requests| (to, dispatch(requests))))
+        });
+        requests.flatten().chain(probes.drain(..))
+    }
+}
+
+/// Otherwise every tick would scan the room that the burst needed, and new work would lie scattered over it.
+pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
+    if slab.capacity() > 8 * slab.len() + 1024 {
+        slab.shrink_to_fit();
+    }
+}
+
+fn in_messages(mut requests: Vec<ShardRequest>) -> impl Iterator<Item = Vec<ShardRequest>> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let last = requests.iter().position(|request| {
+            bytes += request.op.size_bytes();
+            bytes >= FULL_MESSAGE_BYTES
+        });
+        let rest = last.map_or_else(Vec::new, |last| requests.split_off(last + 1));
+        Some(std::mem::replace(&mut requests, rest)).filter(|message| !message.is_empty())
+    })
+}
+
+fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
+    Some((route.serving_node()?, route.group))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Ticket, Write};
+    use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
+    use tollgate_topology::Membership;
+
+    use super::*;
+
+    fn to_one_shard() -> (ShardClient<()>, GroupId) {
+        let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
+        let membership = Membership::founding([leader]);
+        let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
+        (ShardClient::new(RangeMap::new([route])), group)
+    }
+
+    /// Whether a shard is given new work after its writes have each taken half a second.
+    fn admits_after_slow_writes(were_parked: bool) -> bool {
+        let (mut shard_client, group) = to_one_shard();
+        let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+        (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(Op::Write(write.clone()))));
+        let calls: Vec<u64> = shard_client.outbox[&group].iter().map(|request| request.call).collect();
+        for &call in calls.iter().filter(|_| were_parked) {
+            assert_eq!(
+                shard_client.take_reply(Now::ZERO, call, &ShardReply::Parked { for_parent: true }),
+                None
+            );
+        }
+
+        let later = Duration::from_millis(500);
+        calls[..10]
+            .iter()
+            .for_each(|&call| assert!(shard_client.take_reply(later, call, &ShardReply::Accepted).is_some()));
+        shard_client.heard(later, group);
+        shard_client.review(later, true, |()| true);
+        shard_client.admit([0].into_iter()).is_ok()
+    }
+
+    fn call(op: Op) -> Call<()> {
+        Call { purpose: (), client: ClientId(1), waiting: Waiting::default(), op }
+    }
+
+    #[test]
+    fn a_shard_that_is_down_comes_back_by_the_second_detour() {
+        let (group, nodes) = (GroupId::shard(0, 0), [1, 2, 3].map(NodeId));
+        let membership = Membership::founding(nodes);
+        let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(nodes[0]) };
+        let mut shard_client = ShardClient::new(RangeMap::new([route.clone()]));
+        shard_client.ask(Now::ZERO, call(Op::Read(Read::Status(PaymentId([0; 32])))));
+        shard_client.review(Now::ZERO, true, |()| true);
+        shard_client.review(Duration::from_secs(5), true, |()| false);
+        assert_eq!(shard_client.admit([0].into_iter()), Err(RetryReason::NoMajority));
+        shard_client.dispatch().for_each(drop);
+
+        for (seconds, expected) in [(6, nodes[1]), (7, nodes[2])] {
+            for follower in [nodes[1], nodes[2]] {
+                shard_client.take_probe_answer(Duration::from_secs(seconds), follower, &route, false);
+            }
+            let sent: Vec<_> = shard_client.dispatch().collect();
+            assert!(matches!(sent[..], [(to, Dispatch::Requests { detour: true, .. })] if to == expected));
+        }
+        shard_client.heard(Duration::from_secs(7), group);
+        assert_eq!(shard_client.admit([0].into_iter()), Ok(()));
+    }
+
+    #[test]
+    fn parked_writes_do_not_make_a_shard_look_congested() {
+        assert!(!admits_after_slow_writes(false));
+        assert!(admits_after_slow_writes(true));
+    }
+
+    fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
+        let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+        shard_client.ask(Duration::from_millis(at_ms), call(Op::Write(write)));
+        calls_sent(shard_client)[0]
+    }
+
+    fn calls_sent(shard_client: &mut ShardClient<()>) -> Vec<u64> {
+        std::mem::take(&mut shard_client.outbox).into_values().flatten().map(|request| request.call).collect()
+    }
+
+    #[test]
+    fn a_rival_is_sent_again_sooner_than_an_orphan() {
+        let (mut shard_client, _) = to_one_shard();
+        let [rival, orphan] = [0, 0].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));
+        shard_client.take_reply(Now::ZERO, rival, &ShardReply::Parked { for_parent: false });
+        shard_client.take_reply(Now::ZERO, orphan, &ShardReply::Parked { for_parent: true });
+        shard_client.review(RESEND_AFTER, true, |()| true);
+        assert_eq!(calls_sent(&mut shard_client), [rival]);
+    }
+
+    #[test]
+    fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
+        let (mut shard_client, group) = to_one_shard();
+        let [lost, answered, _queued] = [0, 10, 20].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));
+        let later = Duration::from_millis(1100);
+        shard_client.take_reply(later, answered, &ShardReply::Accepted);
+        shard_client.heard(later, group);
+        shard_client.watch_shards(later, &[Some(2)]);
+        shard_client.review(later, true, |()| true);
+        assert_eq!(calls_sent(&mut shard_client), [lost]);
+    }
+
+    #[test]
+    fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
+        let (mut shard_client, _) = to_one_shard();
+        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+        let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
+        let bytes = payment.body().len();
+        let commit = Op::Write(Write::Commit { payment, ticket: Ticket::default(), claimed: Vec::new() });
+        (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
+
+        let mut calls = Vec::new();
+        for (_, dispatch) in shard_client.dispatch() {
+            let Dispatch::Requests { requests, .. } = dispatch else { continue };
+            assert!(requests.len() * bytes < 2 << 20, "{} payments in one message", requests.len());
+            calls.extend(requests.iter().map(|request| request.call));
+        }
+        assert!(calls.len() == 120 && calls.is_sorted());
+    }
+}

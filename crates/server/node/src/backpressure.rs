@@ -1,0 +1,82 @@
+//! Shards that floods must keep off for a moment.
+//!
+//! A lane does its shards' work first, and takes new questions in the time that is left. So the floods that
+//! quick nodes let in could leave a slower one no time for its own clients. Such a lane is *strained*. Its shards
+//! say so with their replies, and whoever hears that turns away what a flood asks of them, before any signature
+//! is checked. The flood's other questions go on, and nobody else is touched. Nor is a flood that has had under a quarter
+//! of an equal share: it may be only a burst, beside a greedy client that is never refused and so is no flood.
+
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::{GroupId, RangeMap};
+
+/// A few rounds of a strained lane.
+const BELIEVED_FOR: Duration = Duration::from_millis(20);
+
+/// When each shard last said that it was strained.
+#[derive(Default)]
+pub struct Backpressure(HashMap<GroupId, Instant>);
+
+impl Backpressure {
+    pub fn hear(&mut self, now: Instant, shard: GroupId) {
+        self.0.insert(shard, now);
+    }
+
+    pub fn is_needed_by(
+        &self,
+        now: Instant,
+        shards: &RangeMap,
+        client_request: &ClientRequest<impl AsRef<Payment>>,
+    ) -> bool {
+        let mut heard = shards
+            .prefixes_needed_by(client_request)
+            .filter_map(|prefix| self.0.get(&shards.route(prefix).group));
+        heard.any(|&heard| now < heard + BELIEVED_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey};
+    use tollgate_topology::{IdRange, Membership, NodeId, Route};
+
+    use super::*;
+
+    fn two_shards(split_at: u32) -> [Route; 2] {
+        <[IdRange; 2]>::from(IdRange::ALL.split(split_at).unwrap()).map(|range| Route {
+            group: GroupId::shard(range.first, 0),
+            range,
+            membership: Membership::founding([NodeId(1)]),
+            term: 1,
+            leader: Some(NodeId(1)),
+        })
+    }
+
+    #[test]
+    fn only_the_shard_that_spoke_is_spared_and_not_for_long() {
+        let routes = two_shards(1 << 31);
+        let (now, mut backpressure) = (Instant::now(), Backpressure::default());
+        backpressure.hear(now, routes[0].group);
+
+        let shards = RangeMap::new(routes);
+        let spared = |now, byte| {
+            backpressure.is_needed_by(now, &shards, &ClientRequest::<Payment>::Status(PaymentId([byte; 32])))
+        };
+        assert_eq!([spared(now, 0), spared(now, 255), spared(now + BELIEVED_FOR, 0)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_payment_needs_the_other_half_of_its_slot_if_its_input_lies_there() {
+        let (owner, amount) = (PublicKey([1; 32]), Amount::new(1).unwrap());
+        let input = Input { coin: PaymentId([0; 32]).coin(0), owner, amount };
+        let payment = Draft::transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+        assert_eq!(payment.id().slot(), 0);
+        let routes = two_shards(payment.id().prefix());
+        let (now, mut backpressure) = (Instant::now(), Backpressure::default());
+        backpressure.hear(now, routes[0].group);
+
+        assert!(backpressure.is_needed_by(now, &RangeMap::new(routes), &ClientRequest::Submit(payment)));
+    }
+}

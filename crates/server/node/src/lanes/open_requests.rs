@@ -1,0 +1,83 @@
+//! The questions that a lane is working on, and where their answers go.
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use slab::Slab;
+use tollgate_api::Tag;
+use tollgate_payment::{ClientResponse, Verdict};
+use tollgate_topology::Now;
+
+use crate::{admission::AdmittedStream, meters::Meters};
+
+#[derive(Default)]
+pub struct OpenRequests {
+    /// The keys are the tags that the lane sees.
+    requests: Slab<OpenRequest>,
+    streams: HashMap<u64, WaitingStream>,
+    /// The streams that have answers to send.
+    answered: Vec<u64>,
+}
+
+struct OpenRequest {
+    stream: u64,
+    tag: Tag,
+    cost: u64,
+    /// At the node.
+    arrived: Now,
+    /// When the lane got it.
+    at: Now,
+}
+
+struct WaitingStream {
+    stream: Arc<AdmittedStream>,
+    requests: usize,
+    responses: Vec<(Tag, ClientResponse)>,
+    answered_cost: u64,
+}
+
+impl OpenRequests {
+    /// Expects this many of the stream's questions to be [added](Self::add).
+    pub fn expect(&mut self, stream: Arc<AdmittedStream>, requests: usize) {
+        let number = stream.number;
+        let new = || WaitingStream { stream, requests: 0, responses: Vec::new(), answered_cost: 0 };
+        self.streams.entry(number).or_insert_with(new).requests += requests;
+    }
+
+    pub fn add(&mut self, now: Now, arrived: Now, stream: u64, tag: Tag, cost: u64) -> u64 {
+        self.requests.insert(OpenRequest { stream, tag, cost, arrived, at: now }) as u64
+    }
+
+    /// Sends each stream its answers, all at once.
+    pub fn answer(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, meters: &Meters) {
+        if responses.is_empty() {
+            return;
+        }
+        let (mut times, mut accepted) = (meters.ledger.lock(), meters.accepted.lock());
+        for (key, answer) in responses.drain(..) {
+            let asked = self.requests.remove(key as usize);
+            times.record(now - asked.at, 1);
+            if answer == ClientResponse::Submit(Verdict::Accepted) {
+                accepted.record(now.saturating_sub(asked.arrived), 1);
+            }
+            let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has questions");
+            if waiting.responses.is_empty() {
+                self.answered.push(asked.stream);
+            }
+            waiting.responses.push((asked.tag, answer));
+            waiting.answered_cost += asked.cost;
+        }
+        drop((times, accepted));
+
+        for number in self.answered.drain(..) {
+            let mut waiting = self.streams.remove(&number).expect("it was just answered");
+            waiting.requests -= waiting.responses.len();
+            waiting
+                .stream
+                .answer(std::mem::take(&mut waiting.responses), std::mem::take(&mut waiting.answered_cost));
+            if waiting.requests > 0 {
+                self.streams.insert(number, waiting);
+            }
+        }
+    }
+}

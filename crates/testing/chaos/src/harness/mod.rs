@@ -1,0 +1,218 @@
+//! Where a scenario plays: a local cluster under recorded load.
+//!
+//! Nodes are numbered from zero, in the cluster and among the endpoints alike. Time passes through
+//! [`Harness::wait`], which also notices nodes that stop by themselves.
+
+mod harm;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use tollgate_bench::{Tally, endpoints_of};
+use tollgate_client::Timeouts;
+use tollgate_local::{LocalCluster, Spec};
+use tollgate_topology::IdRange;
+
+use self::watch::ClaimWatch;
+use crate::Args;
+use crate::check::{self, Promise};
+use crate::faults::network::Network;
+use crate::operator::Operator;
+use crate::record::{Micros, Outage, RecordEntry};
+use crate::recording_client::RecordingClient;
+use crate::report::ScenarioReport;
+use crate::scenarios::{Scenario, measure_rest};
+use crate::traffic::RecordedLoad;
+
+const WARM_UP_S: f64 = 2.0;
+/// So that even a short run holds checkpoints, truncated logs, and replicas that must catch up by snapshot.
+const HURRY: [(&str, &str); 2] = [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB")];
+
+pub struct Harness {
+    pub cluster: LocalCluster,
+    pub operator: Operator,
+    pub traffic: RecordedLoad,
+    pub recording_client: Arc<RecordingClient>,
+    pub report: ScenarioReport,
+    pub random: Xoshiro256PlusPlus,
+    pub hot_rate: u64,
+    /// How long the scenario is meant to last.
+    pub seconds: u64,
+    /// Nodes that have reason to stop by themselves. They are started again, as a supervisor would.
+    pub may_stop: BTreeSet<usize>,
+    network: Network,
+    claims: ClaimWatch,
+    /// Nodes that were killed or paused and should come back.
+    absent: BTreeSet<usize>,
+    last_round_starts: Instant,
+}
+
+/// Plays one scenario on a cluster of its own, and judges the record.
+pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport> {
+    let machine = std::thread::available_parallelism()?.get();
+    let hurry = HURRY.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
+    let nodes = if scenario.is_large { args.nodes.into() } else { scenario.nodes };
+    let mut spec = Spec {
+        proxied: !scenario.is_timed && !scenario.is_large,
+        settings: hurry.chain(args.node_settings.clone()).collect(),
+        cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
+        binary: crate::server_binary(&std::env::current_exe()?)?,
+        ..Spec::new(nodes)
+    };
+    if let Some(binary) = &args.binary {
+        spec.binary = binary.clone();
+    }
+    (scenario.adjust)(&mut spec);
+    let mut cluster = LocalCluster::temporary(spec)?;
+    if args.keep {
+        cluster.keep_files();
+        eprintln!("{}: the nodes' logs are in {}", scenario.name, cluster.dir().display());
+    }
+    let record = args.record.clone().unwrap_or_else(|| cluster.dir().join("record"));
+    let founders = cluster.nodes().len();
+    for _ in 0..scenario.spare_nodes {
+        cluster.add_node()?;
+    }
+    let mut network = Network::default();
+    for node in cluster.nodes().iter().filter(|_| cluster.spec().proxied) {
+        network.proxy(node.peer_address, node.peer_listen).await?;
+    }
+    let started = Instant::now();
+    cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
+    cluster.wait_until_ready().await?;
+
+    let endpoints = endpoints_of(&cluster)?;
+    let operator = Operator::new(&endpoints)?;
+    let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
+    let mut report =
+        ScenarioReport { scenario: scenario.name, seed: args.seed, coins, ..ScenarioReport::default() };
+    if scenario.is_large {
+        report.figure("nodes", nodes as f64);
+        report.figure("formed_s", started.elapsed().as_secs_f64());
+        measure_rest(&operator, &mut report).await?;
+        eprintln!("{} at rest: {:?}", scenario.name, report.figures);
+    }
+    let threads = if scenario.is_timed { (machine / 5).max(2) } else { args.load.threads() };
+    let mut traffic =
+        RecordedLoad::prepare(endpoints, cluster.issuer()?, &args.load, threads, args.seed, &record).await?;
+    let rate = match args.heat.capacity {
+        _ if !scenario.is_timed => args.load.rate,
+        Some(capacity) => capacity / 2,
+        None => traffic.find_capacity(args.load.rate).await? / 2,
+    };
+    let mut harness = Harness {
+        claims: ClaimWatch::start(&operator, &traffic.recording_client),
+        recording_client: traffic.recording_client.clone(),
+        report: ScenarioReport { rate, ..report },
+        random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
+        hot_rate: args.heat.hot_rate,
+        seconds,
+        may_stop: BTreeSet::new(),
+        absent: BTreeSet::new(),
+        last_round_starts: Instant::now(),
+        cluster,
+        operator,
+        traffic,
+        network,
+    };
+    harness.traffic.start(rate, None).await?;
+    harness.wait(WARM_UP_S).await;
+    harness.last_round_starts = Instant::now() + Duration::from_secs(seconds);
+    if let Err(error) = (scenario.play)(&mut harness).await {
+        harness.fail(Promise::Scenario, format_args!("{error:#}"));
+    }
+    if let Err(error) = harness.close().await {
+        harness.fail(Promise::Recovers, format_args!("{error:#}"));
+    }
+
+    let Harness { mut cluster, recording_client, mut report, .. } = harness;
+    cluster.kill_all();
+    recording_client.record.finish()?;
+    report.judgement = check::judge(&[record])?;
+    if args.keep || report.judgement.violations > 0 {
+        cluster.keep_files();
+        report.kept = Some(cluster.dir().to_owned());
+    }
+    Ok(report)
+}
+
+impl Harness {
+    /// Whether there is time for another round of faults.
+    pub fn goes_on(&self) -> bool {
+        Instant::now() < self.last_round_starts
+    }
+
+    pub fn now(&self) -> Micros {
+        self.recording_client.record.now()
+    }
+
+    pub fn seconds_since(&self, time: Micros) -> f64 {
+        (self.now() - time) as f64 / 1e6
+    }
+
+    /// Adds a line to the timeline.
+    pub fn note(&mut self, what: impl Display) {
+        let line = format!("{:.1} s: {what}", self.seconds_since(0));
+        eprintln!("{} {line}", self.report.scenario);
+        self.report.timeline.push(line);
+    }
+
+    /// Counts a fault, and adds it to the timeline.
+    pub fn fault(&mut self, what: impl Display) {
+        self.report.faults += 1;
+        self.note(what);
+    }
+
+    /// Records a violation, and goes on. An error from a scenario is one too, and ends it.
+    pub fn fail(&mut self, promise: Promise, what: impl Display) {
+        self.note(format_args!("VIOLATION: {what}"));
+        self.recording_client.fail(promise, what.to_string());
+    }
+
+    /// Says that since `from` these ranges have certainly had no majority.
+    pub fn outage_since(&self, from: Micros, ranges: &[IdRange]) {
+        let outage = Outage { from, until: self.now(), ranges: ranges.to_vec(), is_certain: true };
+        self.recording_client.record.write(&RecordEntry::Outage(outage));
+    }
+
+    /// Says that for some or all of this time these ranges may have had no majority.
+    pub fn possible_outage(&self, time: Range<Micros>, ranges: &[IdRange]) {
+        let outage = Outage { from: time.start, until: time.end, ranges: ranges.to_vec(), is_certain: false };
+        self.recording_client.record.write(&RecordEntry::Outage(outage));
+    }
+
+    /// Ends the load, and reports its figures. A scenario that has no use for them need not call it.
+    pub async fn stop_load(&mut self) -> Result<Tally> {
+        let tally = self.traffic.stop().await?;
+        self.report.load(&tally);
+        Ok(tally)
+    }
+
+    /// An honest payment fails if it has no final answer within a client's usual deadline.
+    pub fn demand_no_failed_payments(&mut self, tally: &Tally) {
+        let (window, deadline) = (tally.window(), Timeouts::default().deadline);
+        let failed = window.unanswered() + window.latencies.slower_than(deadline);
+        self.report.figure("failed_payments", failed as f64);
+        if failed > 0 {
+            self.fail(Promise::Scenario, format_args!("{failed} payments took longer than {deadline:?}"));
+        }
+    }
+
+    async fn close(&mut self) -> Result<()> {
+        let recovered = self.recover().await;
+        if self.traffic.run().is_some() {
+            self.stop_load().await?;
+        }
+        self.note("the closing questions");
+        self.recording_client.close(self.report.rate).await;
+        self.audit().await;
+        self.wait(0.0).await;
+        recovered.map(drop)
+    }
+}

@@ -1,0 +1,98 @@
+//! The closing questions, asked once the faults are over. The checker judges the answers.
+//!
+//! Replies alone can look right while the ledger is wrong: a loser's release may have freed the winner's
+//! coins. So the witness tries to spend.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use hashbrown::HashMap;
+use tokio::task::JoinSet;
+use tollgate_payment::{ClientRequest, CoinId, Input, Payment};
+
+use super::{RecordingClient, memory::SeenPayments, outputs, submit};
+use crate::check::Promise;
+use crate::record::{RecordEntry, RecordedReply};
+
+/// Of a sampled payment's inputs, and of its outputs. A payment in doubt has all of them tried.
+const MOST_SAMPLED_COINS: usize = 4;
+const TASKS: usize = 4;
+
+struct Closing {
+    recording_client: Arc<RecordingClient>,
+    open_per_task: usize,
+    /// After one question has gone unanswered for a minute, the rest are not asked.
+    stuck: AtomicBool,
+}
+
+impl RecordingClient {
+    /// Looks for every ack. Then tries to spend the inputs and outputs of every payment in doubt, and of a
+    /// sample of the others. `rate` is that of the load, and so what the cluster is known to bear.
+    pub async fn close(self: &Arc<Self>, rate: u64) {
+        self.record.write(&RecordEntry::Closing(self.record.now()));
+        let SeenPayments { acked, in_doubt, troubled, calm, misstated, .. } =
+            mem::take(&mut *self.memory.lock());
+        let mut coins = HashMap::new();
+        coins.extend(in_doubt.values().flat_map(|payment| coins_of(payment, usize::MAX)));
+        let sampled = troubled.payments.iter().chain(&calm.payments);
+        coins.extend(sampled.flat_map(|payment| coins_of(payment, MOST_SAMPLED_COINS)));
+        coins.extend(misstated.into_iter().map(|truth| (truth.coin, truth)));
+
+        let open_per_task = (rate as usize / 2 / TASKS).clamp(64, 4096);
+        let closing =
+            Arc::new(Closing { recording_client: self.clone(), open_per_task, stuck: false.into() });
+        let doubts: Vec<_> = in_doubt.into_keys().collect();
+        let look_for =
+            |closing: Arc<Closing>, id| async move { _ = closing.ask(ClientRequest::Status(id)).await };
+        closing.for_each(doubts.clone(), look_for).await;
+        closing.for_each(acked.into_iter().flatten().collect(), look_for).await;
+        closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
+        // Only now that their inputs are taken is "not found" the last word.
+        closing.for_each(doubts, look_for).await;
+    }
+}
+
+fn coins_of(payment: &Payment, most: usize) -> impl Iterator<Item = (CoinId, Input)> {
+    payment.inputs().take(most).chain(outputs(payment).take(most)).map(|input| (input.coin, input))
+}
+
+impl Closing {
+    async fn try_to_spend(self: Arc<Self>, input: Input) {
+        if matches!(
+            self.ask(ClientRequest::Coin(input.coin)).await,
+            RecordedReply::Spent | RecordedReply::Unspent
+        ) {
+            self.ask(submit(&self.recording_client.take([input]))).await;
+        }
+    }
+
+    async fn ask(&self, question: ClientRequest<Bytes>) -> RecordedReply {
+        if self.stuck.load(Relaxed) {
+            return RecordedReply::Lost;
+        }
+        let reply = self.recording_client.insist(question).await;
+        if reply.is_open() && !self.stuck.swap(true, Relaxed) {
+            let description = format!("a closing question was still answered {reply:?} after a minute");
+            self.recording_client.fail(Promise::Recovers, description);
+        }
+        reply
+    }
+
+    async fn for_each<T, F>(self: &Arc<Self>, items: Vec<T>, work: fn(Arc<Self>, T) -> F)
+    where
+        T: Copy + Send + Sync + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (items, mut tasks) = (Arc::new(items), JoinSet::new());
+        for task in 0..TASKS {
+            let (closing, items) = (self.clone(), items.clone());
+            let share = (task..items.len()).step_by(TASKS);
+            let ask = move |place| work(closing.clone(), items[place]);
+            tasks.spawn(futures::stream::iter(share).for_each_concurrent(self.open_per_task, ask));
+        }
+        tasks.join_all().await;
+    }
+}

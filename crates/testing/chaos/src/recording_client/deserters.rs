@@ -1,0 +1,41 @@
+//! Clients that send a payment once and never come back for it, which the load's clients always do.
+//!
+//! They leave claims that only the cluster can end, and payments in doubt for the closing questions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_payment::{Draft, Input, Placement, SignedPayment};
+
+use super::{RecordingClient, outputs, submit};
+use crate::record::RecordedReply;
+
+impl RecordingClient {
+    /// Enough that some nearly always lie on shards other than the home.
+    pub const SCATTERED_INPUTS: usize = 5;
+
+    /// Passes coins on to itself with a `pause` between payments, until it is dropped.
+    pub async fn desert(self: Arc<Self>, pause: Duration) {
+        loop {
+            let Ok(mut coins) = self.mint(Self::SCATTERED_INPUTS, 1).await else { continue };
+            loop {
+                let payment = self.scatter(&coins);
+                if self.ask(self.next_endpoint(), submit(&payment)).await != RecordedReply::Accepted {
+                    break;
+                }
+                coins = outputs(payment.payment()).collect();
+                tokio::time::sleep(pause.mul_f64(rand::random_range(0.0..2.0))).await;
+            }
+            // Being refused for these coins is how a client learns how long their claims last.
+            if rand::random() {
+                self.insist(submit(&self.take(coins))).await;
+            }
+        }
+    }
+
+    /// A payment with an output for each input, whose home is any shard.
+    pub fn scatter(&self, inputs: &[Input]) -> SignedPayment {
+        let outputs = inputs.iter().map(|input| self.output(input.amount.get())).collect();
+        self.sign(&Draft { placement: Placement::Scatter, ..Draft::transfer(inputs.to_vec(), outputs) })
+    }
+}

@@ -1,0 +1,72 @@
+//! The payments that the witness will come back to.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+use tollgate_payment::{Input, Payment, PaymentId};
+
+use crate::record::RecordedReply;
+
+const RECENT_ACKS: usize = 100_000;
+const ACKS_PER_PAGE: usize = 4096;
+const SAMPLE_SIZE: usize = 20_000;
+
+#[derive(Default)]
+pub struct SeenPayments {
+    /// Every ack, in pages: while one long vector grew, all clients would wait, and count that as latency.
+    pub acked: Vec<Vec<PaymentId>>,
+    /// The latest acks, oldest first.
+    pub recent: VecDeque<Payment>,
+    /// Every payment whose last reply left the outcome open.
+    pub in_doubt: HashMap<PaymentId, Payment>,
+    /// Of the payments that were rejected, or that a fault made try again.
+    pub troubled: Sample,
+    /// Of the others.
+    pub calm: Sample,
+    /// The truth about the coins that some payment has misstated.
+    pub misstated: Vec<Input>,
+}
+
+/// An even sample of a stream of unknown length: the payments whose digests end in enough zeros.
+#[derive(Default)]
+pub struct Sample {
+    pub payments: Vec<Payment>,
+    zeros: u32,
+}
+
+impl SeenPayments {
+    pub fn note(&mut self, payment: Payment, reply: RecordedReply) {
+        if reply.is_open() {
+            self.in_doubt.insert(payment.id(), payment);
+            return;
+        }
+        let troubled = self.in_doubt.remove(&payment.id()).is_some() || reply != RecordedReply::Accepted;
+        if troubled { &mut self.troubled } else { &mut self.calm }.offer(&payment);
+        if reply == RecordedReply::Accepted {
+            match self.acked.last_mut().filter(|page| page.len() < ACKS_PER_PAGE) {
+                Some(page) => page.push(payment.id()),
+                None => self.acked.push(vec![payment.id()]),
+            }
+            if self.recent.len() == RECENT_ACKS {
+                self.recent.pop_front();
+            }
+            self.recent.push_back(payment);
+        }
+    }
+}
+
+impl Sample {
+    fn offer(&mut self, payment: &Payment) {
+        if final_zeros(payment) >= self.zeros {
+            self.payments.push(payment.clone());
+        }
+        if self.payments.len() > SAMPLE_SIZE {
+            self.zeros += 1;
+            self.payments.retain(|payment| final_zeros(payment) >= self.zeros);
+        }
+    }
+}
+
+fn final_zeros(payment: &Payment) -> u32 {
+    u32::from_be_bytes(*payment.id().0.last_chunk().expect("an ID has 32 bytes")).trailing_zeros()
+}

@@ -1,0 +1,241 @@
+//! A client that writes down all it sees: its own exchanges, and those of the load.
+
+mod closing;
+mod deserters;
+mod http;
+mod memory;
+mod probes;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tollgate_bench::{Stock, Tally};
+use tollgate_client::{Client, Endpoint};
+use tollgate_payment::{
+    Amount, ClientRequest, Draft, Input, Output, Payment, PublicKey, SecretKey, SignedPayment,
+};
+
+pub use self::http::Http;
+use self::memory::SeenPayments;
+use crate::check::Promise;
+use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedRequest, Recorder};
+
+/// How long to keep asking before a question counts as unanswerable.
+const PERSIST_FOR: Duration = Duration::from_secs(60);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+pub struct RecordingClient {
+    pub record: Recorder,
+    /// One for each endpoint, so that we choose who answers.
+    clients: Vec<Client>,
+    /// Takes their place while it is set.
+    http: Mutex<Option<Arc<Http>>>,
+    turn: AtomicUsize,
+    stock: Arc<Stock>,
+    /// Each owner's place among the stock's keys.
+    owners: HashMap<PublicKey, usize>,
+    issuer: SecretKey,
+    memory: Mutex<SeenPayments>,
+}
+
+impl RecordingClient {
+    pub fn new(
+        record: Recorder,
+        endpoints: &[Endpoint],
+        stock: Arc<Stock>,
+        issuer: SecretKey,
+    ) -> Result<Self> {
+        let clients = endpoints.iter().map(|endpoint| Client::new([endpoint.clone()]));
+        Ok(Self {
+            record,
+            clients: clients.collect::<Result<_, _>>()?,
+            http: Mutex::default(),
+            turn: AtomicUsize::new(0),
+            owners: stock.keys().iter().map(SecretKey::public).zip(0..).collect(),
+            stock,
+            issuer,
+            memory: Mutex::default(),
+        })
+    }
+
+    /// Records exchanges, and keeps in mind what the closing questions must come back to.
+    ///
+    /// It takes each lock once. Threads that took them for every exchange would keep all clients waiting, and
+    /// that would pass for the cluster's latency.
+    pub fn observe(&self, exchanges: &[tollgate_bench::Exchange]) {
+        let mut payments = Vec::new();
+        self.record.write_all(exchanges.iter().map(|seen| {
+            let reply = RecordedReply::from(seen.answer);
+            let question = match seen.question {
+                ClientRequest::Submit(bytes) => {
+                    let signed =
+                        SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
+                    let question = RecordedRequest::submit(signed.payment(), seen.forged);
+                    payments.extend((!seen.forged).then(|| (signed.into_payment(), reply)));
+                    question
+                }
+                ClientRequest::Status(payment) => RecordedRequest::Status((*payment).into()),
+                ClientRequest::Coin(coin) => RecordedRequest::Coin((*coin).into()),
+            };
+            let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
+            RecordEntry::Exchange(RecordedExchange {
+                asked,
+                answered,
+                endpoint: seen.endpoint as u16,
+                question,
+                reply,
+            })
+        }));
+        if !payments.is_empty() {
+            let mut memory = self.memory.lock();
+            payments.into_iter().for_each(|(payment, reply)| memory.note(payment, reply));
+        }
+    }
+
+    /// Records that the payment states a wrong amount for a coin, of which this is the `truth`.
+    pub fn note_misstated(&self, payment: &SignedPayment, truth: Input) {
+        self.record.write(&RecordEntry::Misstated(payment.id().into(), truth.coin.into()));
+        self.memory.lock().misstated.push(truth);
+    }
+
+    /// Records a violation that shows in no exchange.
+    pub fn fail(&self, promise: Promise, description: impl Into<String>) {
+        self.record.write(&RecordEntry::Failure(promise, description.into()));
+    }
+
+    /// Records the violations that a load found by itself.
+    pub fn heed(&self, tally: &Tally) {
+        if tally.left_open > 0 {
+            let description =
+                format!("{} questions had no final answer a minute after the load", tally.left_open);
+            self.fail(Promise::Recovers, description);
+        }
+        for example in &tally.examples {
+            self.fail(Promise::Scenario, format!("the load says that {example}"));
+        }
+    }
+
+    /// One try at one endpoint. It is recorded even if the caller stops waiting.
+    pub async fn ask(&self, endpoint: usize, question: ClientRequest<Bytes>) -> RecordedReply {
+        let mut open =
+            OpenExchange { recording_client: self, endpoint, question, asked: Instant::now(), answer: None };
+        let http = self.http.lock().clone();
+        open.answer = match http {
+            None => self.clients[endpoint].ask_once(open.question.clone()).await.ok(),
+            Some(http) => http.ask(endpoint, &open.question).await.unwrap_or_else(|misfit| {
+                self.fail(Promise::NeverGuesses, format!("{misfit:#}"));
+                None
+            }),
+        };
+        open.answer.into()
+    }
+
+    /// From now on, asks in this way, or else by gRPC.
+    pub fn use_http(&self, http: Option<Http>) {
+        *self.http.lock() = http.map(Arc::new);
+    }
+
+    /// Tries one endpoint after another for up to a minute, until the reply is not [open](Reply::is_open).
+    pub async fn insist(&self, question: ClientRequest<Bytes>) -> RecordedReply {
+        let (began, mut endpoint) = (Instant::now(), self.next_endpoint());
+        loop {
+            let reply = self.ask(endpoint, question.clone()).await;
+            if !reply.is_open() || began.elapsed() > PERSIST_FOR {
+                return reply;
+            }
+            endpoint = (endpoint + 1) % self.endpoints();
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    pub fn endpoints(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Each in turn.
+    pub fn next_endpoint(&self) -> usize {
+        self.turn.fetch_add(1, Relaxed) % self.clients.len()
+    }
+
+    /// Owns the coins that the witness mints, and all that it takes.
+    pub fn key(&self) -> &SecretKey {
+        &self.stock.keys()[0]
+    }
+
+    /// Signs for the issuer and for any owner of the load's coins.
+    pub fn sign(&self, draft: &Draft) -> SignedPayment {
+        let payment = draft.seal().expect("the draft obeys the rules");
+        let owners = payment.inputs().map(|input| &self.stock.keys()[self.owners[&input.owner]]);
+        let keys: Vec<&SecretKey> = owners.chain([&self.issuer]).collect();
+        payment.sign(self.stock.ledger(), &keys).expect("we hold every key")
+    }
+
+    /// A new payment that takes `inputs` as one coin. If it is accepted, no other spend of them can be.
+    pub fn take(&self, inputs: impl IntoIterator<Item = Input>) -> SignedPayment {
+        let inputs: Vec<Input> = inputs.into_iter().collect();
+        let whole = self.output(inputs.iter().map(|input| input.amount.get()).sum());
+        self.sign(&Draft { nonce: rand::random(), ..Draft::transfer(inputs, vec![whole]) })
+    }
+
+    /// An output that the witness can spend.
+    pub fn output(&self, amount: u64) -> Output {
+        Output { owner: self.key().public(), amount: Amount::new(amount).expect("an amount is positive") }
+    }
+
+    /// New coins of this amount, each from a mint of its own and so on any shard.
+    pub async fn mint(&self, coins: usize, amount: u64) -> Result<Vec<Input>> {
+        let mint = async |_| {
+            let mint = self.sign(&Draft::mint(rand::random(), vec![self.output(amount)]));
+            let reply = self.insist(submit(&mint)).await;
+            ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
+            Ok(mint.payment().spend(0))
+        };
+        at_once(0..coins, mint).await.into_iter().collect()
+    }
+}
+
+pub fn submit(payment: &SignedPayment) -> ClientRequest<Bytes> {
+    ClientRequest::Submit(payment.bytes().clone())
+}
+
+/// The inputs by which all of a payment's outputs would be spent.
+pub fn outputs(payment: &Payment) -> impl Iterator<Item = Input> {
+    (0..payment.output_count()).map(|index| payment.spend(index))
+}
+
+/// Works on a few thousand items at a time. The results come in any order.
+pub async fn at_once<I, F: Future>(
+    items: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> F,
+) -> Vec<F::Output> {
+    use futures::StreamExt;
+    futures::stream::iter(items).map(work).buffer_unordered(4096).collect().await
+}
+
+struct OpenExchange<'a> {
+    recording_client: &'a RecordingClient,
+    endpoint: usize,
+    question: ClientRequest<Bytes>,
+    asked: Instant,
+    answer: Option<tollgate_payment::ClientResponse>,
+}
+
+impl Drop for OpenExchange<'_> {
+    fn drop(&mut self) {
+        let Self { recording_client, endpoint, ref question, asked, answer } = *self;
+        let ended = Instant::now();
+        recording_client.observe(&[tollgate_bench::Exchange {
+            endpoint,
+            question,
+            forged: false,
+            asked,
+            ended,
+            answer,
+        }]);
+    }
+}

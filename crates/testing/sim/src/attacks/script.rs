@@ -1,0 +1,249 @@
+//! The moves from which attacks are made. Nothing happens on a stage but what the script does.
+
+use std::time::Duration;
+
+use tollgate_lane::Phase;
+use tollgate_multiraft::ReplicaStatus;
+use tollgate_payment::{ClientRequest, Payment, PaymentId};
+use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
+
+use crate::network::{Cut, Packet, Tap};
+use crate::server::SimInput;
+use crate::world::World;
+
+/// The shard under attack. It is founded on the same nodes as the directory, and the first of them leads it.
+pub const SHARD: GroupId = GroupId::shard(0, 0);
+/// Enough for some round trips and syncs, and too little for any timeout.
+pub const MOMENT: Duration = Duration::from_millis(150);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct AttackScript<'a> {
+    pub world: &'a mut World,
+}
+
+impl<'a> AttackScript<'a> {
+    pub fn set(world: &'a mut World) -> Self {
+        world.start_founders();
+        let mut script = Self { world };
+        script.wait(Duration::from_secs(2));
+        script
+    }
+
+    /// Ends the attack, and demands what is demanded after a storm.
+    pub fn clear(self) {
+        self.world.cuts.clear();
+        self.world.mix.storm = self.world.event_queue.now();
+        self.world.begin();
+        self.world.finish();
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        self.world.run_until(self.world.event_queue.now() + time);
+    }
+
+    pub fn wait_for(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        self.repeat(what, |_| {}, is_so);
+    }
+
+    /// Acts once a second, and stops at the very event that brings `what` about.
+    pub fn repeat(&mut self, what: &str, act: impl Fn(&mut Self), is_so: impl Fn(&Self) -> bool) {
+        for _ in 0..PATIENCE.as_secs() {
+            act(self);
+            let again = self.world.event_queue.now() + Duration::from_secs(1);
+            while !is_so(self) && self.world.step(again) {}
+            if is_so(self) {
+                return;
+            }
+        }
+        panic!("the script waited in vain for {what}");
+    }
+
+    pub fn membership(&self, group: GroupId) -> &Membership {
+        &self.world.raft_checker.groups[&group].membership
+    }
+
+    pub fn applied(&self, group: GroupId) -> u64 {
+        self.world.raft_checker.groups[&group].applied
+    }
+
+    pub fn members<const N: usize>(&self) -> [NodeId; N] {
+        Vec::from_iter(self.membership(SHARD).nodes()).try_into().expect("the mix fits the script")
+    }
+
+    pub fn outsiders<const N: usize>(&self) -> [NodeId; N] {
+        let mut nodes = self.world.nodes();
+        nodes.retain(|&node| self.membership(SHARD).on(node).is_none());
+        nodes.try_into().expect("the mix fits the script")
+    }
+
+    pub fn has_reached(&self, mark: &str) -> bool {
+        self.world.steps_taken.contains_key(mark)
+    }
+
+    pub fn term_on(&self, node: NodeId) -> u64 {
+        self.status_on(node).route.expect("it is not blank").term
+    }
+
+    pub fn has_joined(&self, node: NodeId) -> bool {
+        !matches!(self.status_on(node).phase, Phase::Rejoining { .. })
+    }
+
+    pub fn leads(&self, node: NodeId) -> bool {
+        self.status_on(node).phase == Phase::Leading
+    }
+
+    fn status_on(&self, node: NodeId) -> ReplicaStatus {
+        let mut statuses = self.world.servers[self.server(node)].lanes().flat_map(|lane| lane.statuses());
+        statuses.find(|status| status.group == SHARD).expect("it has a replica")
+    }
+
+    fn server(&self, node: NodeId) -> usize {
+        self.world.server_of(node).expect("it exists")
+    }
+
+    /// One that belongs on the shard.
+    pub fn new_mint(&mut self) -> Payment {
+        let range = self.world.raft_checker.groups[&SHARD].range;
+        let mut mints = std::iter::repeat_with(|| self.world.workload.new_mint());
+        mints.find(|mint| range.contains(&mint.id())).expect("there is no end to them")
+    }
+
+    /// A node that is not running refuses the connection.
+    pub fn ask(&mut self, node: NodeId, client_request: ClientRequest<Payment>) {
+        let server = self.server(node);
+        if self.world.servers[server].process.is_some() {
+            self.world.call(server, client_request);
+        }
+    }
+
+    /// Has the shard accept something. A client's own retries go to any node, and perhaps to one that is stuck.
+    pub fn pay(&mut self, node: NodeId) -> PaymentId {
+        let mint = self.new_mint();
+        let is_accepted = |Self { world }: &Self| {
+            world.ledger_checker.was_accepted(mint.id(), world.ledger_checker.moment())
+        };
+        self.repeat("a payment", |script| script.ask(node, ClientRequest::Submit(mint.clone())), is_accepted);
+        mint.id()
+    }
+
+    /// Asks after the payment for long enough that the nodes could rejoin, elect a leader and deny it.
+    pub fn pester(&mut self, nodes: &[NodeId], payment: PaymentId) {
+        for _ in 0..40 {
+            nodes.iter().for_each(|&node| self.ask(node, ClientRequest::Status(payment)));
+            self.wait(MOMENT);
+        }
+    }
+
+    pub fn order(&mut self, group: GroupId, step: ChangeKind, is_done: impl Fn(&Membership) -> bool) {
+        self.repeat(
+            "an order",
+            |script| script.world.order(group, step),
+            |script| is_done(script.membership(group)),
+        );
+    }
+
+    /// Halves the shard, and returns the child once it has a leader.
+    pub fn split(&mut self) -> GroupId {
+        let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
+        let child = SHARD.child(at);
+        let is_led = |Self { world }: &Self| {
+            world.replicas().any(|(_, it)| it.status.group == child && it.status.phase == Phase::Leading)
+        };
+        self.repeat("a split", |script| script.world.order(SHARD, ChangeKind::Split(at)), is_led);
+        child
+    }
+
+    /// Halves the shard with the help of `holder`, and cuts all links before that hears of the commit.
+    pub fn split_in_secret(&mut self, leader: NodeId, holder: NodeId) -> GroupId {
+        self.cut_one_way(holder, leader);
+        self.tap(&[holder], leader);
+        let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
+        self.world.order(SHARD, ChangeKind::Split(at));
+        self.wait(MOMENT);
+        let acks = self.untap();
+        self.link_only(&[]);
+        self.deliver(acks);
+        self.wait_for("the split", |script| script.has_reached("split: applied"));
+        SHARD.child(at)
+    }
+
+    /// Moves a node's replicas of the shard and of the directory.
+    pub fn hand_on(&mut self, from: NodeId, to: NodeId) {
+        for group in [SHARD, GroupId::DIRECTORY] {
+            self.order(group, ChangeKind::Move { from: Some(from), to }, |members| {
+                members.on(from).is_none()
+            });
+        }
+    }
+
+    /// Mends these links, and cuts all others.
+    pub fn link_only(&mut self, links: &[(NodeId, NodeId)]) {
+        self.world.cuts.retain(|cut| cut.only.is_some());
+        for from in self.world.nodes() {
+            let mut to = self.world.nodes();
+            to.retain(|&to| !links.contains(&(from, to)) && !links.contains(&(to, from)));
+            self.world.cuts.push(Cut { from: vec![from], to, only: None });
+        }
+    }
+
+    pub fn cut_one_way(&mut self, from: NodeId, to: NodeId) {
+        self.world.cuts.push(Cut { from: vec![from], to: vec![to], only: None });
+    }
+
+    pub fn silence_directory(&mut self) {
+        self.world.cuts.push(self.world.silence(GroupId::DIRECTORY));
+    }
+
+    /// Begins to keep copies of what the shard's replicas send this way.
+    pub fn tap(&mut self, from: &[NodeId], to: NodeId) {
+        let way = Cut { from: from.to_vec(), to: vec![to], only: Some(SHARD) };
+        self.world.tap = Some(Tap { way, copies: Vec::new() });
+    }
+
+    pub fn untap(&mut self) -> Vec<Packet> {
+        self.world.tap.take().expect("a tap was set").copies
+    }
+
+    pub fn deliver(&mut self, packets: Vec<Packet>) {
+        packets.into_iter().for_each(|packet| self.world.arrive(packet));
+    }
+
+    /// Its timeouts will take a hundred times as long.
+    pub fn slow_down(&mut self, node: NodeId) {
+        let (server, now) = (self.server(node), self.world.event_queue.now());
+        self.world.servers[server].process.as_mut().expect("it runs").clock.set_pace(now, 1);
+    }
+
+    pub fn back_up(&mut self, node: NodeId) -> usize {
+        let server = self.server(node);
+        self.world.back_up(server);
+        self.world.servers[server].backups.len() - 1
+    }
+
+    /// As if the backup left out the file in which the node saves its view.
+    pub fn put_view_in_backup(&mut self, node: NodeId, backup: usize) {
+        let (server, newest) = (self.server(node), self.back_up(node));
+        let backups = &mut self.world.servers[server].backups;
+        backups[backup].1 = backups[newest].1.clone();
+    }
+
+    pub fn roll_back(&mut self, node: NodeId, backup: usize) {
+        let server = self.server(node);
+        assert!(self.world.roll_back(server, backup, Duration::ZERO), "{node} may not forget");
+        self.world.start(server);
+    }
+
+    pub fn destroy(&mut self, node: NodeId) {
+        let server = self.server(node);
+        assert!(self.world.raft_checker.try_to_forget(node), "{node} may not be lost");
+        self.world.crash(server);
+        self.world.lose_disk(server, true);
+    }
+
+    pub fn restart_vouched_for(&mut self, node: NodeId) {
+        let server = self.server(node);
+        self.world.crash(server);
+        self.world.start(server);
+        self.world.feed_all(server, || SimInput::Vouch(PATIENCE));
+    }
+}

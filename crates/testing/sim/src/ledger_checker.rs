@@ -1,0 +1,131 @@
+//! The true ledger, kept outside the cluster by rules of its own, and the judge of every answer.
+//!
+//! A payment enters the books at the instant when any replica first applies it. That is earlier than any
+//! client can hear of it, so judging answers by the books is stricter than linearizability.
+
+use std::collections::BTreeMap;
+
+use tollgate_multiraft::disk::HistoryRecord;
+use tollgate_payment::{
+    ClientRequest, ClientResponse, CoinId, CoinStatus, Input, Output, Payment, PaymentId, PaymentStatus,
+    RejectReason, Rejection, RetryReason, Verdict,
+};
+
+/// How many payments had been accepted at some instant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AcceptedCount(usize);
+
+#[derive(Default)]
+pub struct LedgerChecker {
+    submitted: BTreeMap<PaymentId, Payment>,
+    accepted: BTreeMap<PaymentId, (AcceptedCount, HistoryRecord)>,
+    spenders: BTreeMap<CoinId, PaymentId>,
+}
+
+impl LedgerChecker {
+    pub fn moment(&self) -> AcceptedCount {
+        AcceptedCount(self.accepted.len())
+    }
+
+    pub fn note_submission(&mut self, payment: &Payment) {
+        self.submitted.entry(payment.id()).or_insert_with(|| payment.clone());
+    }
+
+    /// A replica has applied the payment. The first to do so must have been right, and the others agree.
+    pub fn record(&mut self, id: PaymentId, record: HistoryRecord) {
+        if let Some((_, first)) = self.accepted.get(&id) {
+            return assert_eq!(*first, record, "{id} was accepted twice");
+        }
+        let payment = self.submitted.get(&id).unwrap_or_else(|| panic!("nobody submitted {id}")).clone();
+        assert_eq!(record.outputs, payment.output_count(), "{id} is recorded wrongly");
+        for Input { coin, owner, amount } in payment.inputs() {
+            let stated = Some(Output { owner, amount });
+            assert_eq!(self.output(coin, self.moment()), stated, "{id} spent {coin}, which is not as stated");
+            if let Some(rival) = self.spenders.insert(coin, id) {
+                panic!("{coin} was spent twice, by {rival} and by {id}");
+            }
+        }
+        self.accepted.insert(id, (AcceptedCount(self.accepted.len() + 1), record));
+    }
+
+    /// Whether `answer` was true at some instant since the question was `asked`.
+    ///
+    /// Each cause for a rejection lasts for good and bars the payment from the books, so final answers
+    /// that pass here cannot contradict each other.
+    pub fn allow(
+        &self,
+        client_request: &ClientRequest<Payment>,
+        asked: AcceptedCount,
+        answer: ClientResponse,
+    ) -> bool {
+        let now = self.moment();
+        match (client_request, answer) {
+            (ClientRequest::Submit(payment), ClientResponse::Submit(verdict)) => match verdict {
+                Verdict::Accepted => self.was_accepted(payment.id(), now),
+                Verdict::Rejected(rejection) => self.has_cause(payment, rejection),
+                Verdict::Retry(retry) if retry.reason == RetryReason::ParentUnseen => {
+                    payment.inputs().any(|input| !self.was_accepted(input.coin.payment, asked))
+                }
+                Verdict::Retry(_) => true,
+            },
+            (&ClientRequest::Status(id), ClientResponse::Status(status)) => match status {
+                PaymentStatus::Accepted => self.was_accepted(id, now),
+                PaymentStatus::NotFound => !self.was_accepted(id, asked),
+                PaymentStatus::Unavailable(_) => true,
+            },
+            (&ClientRequest::Coin(coin), ClientResponse::Coin(status)) => match status {
+                CoinStatus::Unspent(output) => {
+                    self.output(coin, now) == Some(output) && !self.was_spent(coin, asked)
+                }
+                CoinStatus::Spent => self.was_spent(coin, now),
+                CoinStatus::NotFound => self.output(coin, asked).is_none(),
+                CoinStatus::Unavailable(_) => true,
+            },
+            _ => false,
+        }
+    }
+
+    /// Whether some parent has not been accepted so far.
+    pub fn is_orphan(&self, payment: &Payment) -> bool {
+        payment.inputs().any(|input| !self.was_accepted(input.coin.payment, self.moment()))
+    }
+
+    pub fn submitted(&self) -> impl Iterator<Item = &Payment> {
+        self.submitted.values()
+    }
+
+    pub fn accepted(&self) -> impl ExactSizeIterator<Item = &Payment> {
+        self.accepted.keys().map(|id| &self.submitted[id])
+    }
+
+    /// Every coin that was ever created, with whether it is spent.
+    pub fn coins(&self) -> impl Iterator<Item = (Input, bool)> {
+        let coins = self.accepted().flat_map(|payment| (0..payment.output_count()).map(|n| payment.spend(n)));
+        coins.map(|input| (input, self.spenders.contains_key(&input.coin)))
+    }
+
+    fn has_cause(&self, payment: &Payment, rejection: Rejection) -> bool {
+        let Some(input) = rejection.input.map(|position| payment.input(position)) else { return false };
+        let output = self.output(input.coin, self.moment());
+        match rejection.reason {
+            RejectReason::InputSpent => self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id()),
+            RejectReason::WrongOwner => output.is_some_and(|output| output.owner != input.owner),
+            RejectReason::WrongAmount => output.is_some_and(|output| output.amount != input.amount),
+            RejectReason::NoSuchOutput => output.is_none() && self.accepted.contains_key(&input.coin.payment),
+            _ => false,
+        }
+    }
+
+    pub fn was_accepted(&self, id: PaymentId, by: AcceptedCount) -> bool {
+        self.accepted.get(&id).is_some_and(|(moment, _)| *moment <= by)
+    }
+
+    pub fn was_spent(&self, coin: CoinId, by: AcceptedCount) -> bool {
+        self.spenders.get(&coin).is_some_and(|spender| self.was_accepted(*spender, by))
+    }
+
+    fn output(&self, coin: CoinId, by: AcceptedCount) -> Option<Output> {
+        let parent = self.submitted.get(&coin.payment).filter(|_| self.was_accepted(coin.payment, by))?;
+        (coin.index < parent.output_count()).then(|| parent.output(coin.index))
+    }
+}
