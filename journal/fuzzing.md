@@ -39,6 +39,7 @@ Each had one thread on a busy 32-core machine, with overflow checks and debug as
 | `stored_files` | about 6 min | 46,075 | 4,683 | bug 1 |
 | `stored_files`, with up to four edits from the start | about 30 s | 8,827 | 4,529 | bug 1 again |
 | `stored_files`, after that fix | about 3.5 min | 62,563 | 4,771 | bug 2 |
+| `stored_files`, after both fixes | 10 min | 197,540 | 4,698 | nothing found |
 
 The first three ran on the code just before storage format 4 landed, with inputs of up to 4 KiB.
 
