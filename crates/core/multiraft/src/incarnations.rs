@@ -45,7 +45,7 @@ impl Incarnations {
     }
 
     /// Returns whether the reply showed a start that is new to us.
-    pub fn hello_back(&mut self, now: Now, node: NodeId, sender: Incarnation, nonce: u64) -> bool {
+    pub fn take_hello_reply(&mut self, now: Now, node: NodeId, sender: Incarnation, nonce: u64) -> bool {
         let Some(peer) = self.0.get_mut(&node).filter(|peer| peer.nonce == Some(nonce)) else { return false };
         peer.nonce = None;
         peer.current.replace((sender, now)).is_none_or(|(earlier, _)| earlier != sender)

@@ -57,7 +57,7 @@ impl<D> HostContext<D> {
         self.outbox.push((to, ReplicaMessage { group, sender: self.incarnation, sent_ms, body }));
     }
 
-    pub fn greet(&mut self, node: NodeId, group: GroupId) {
+    pub fn send_hello(&mut self, node: NodeId, group: GroupId) {
         if let Some(nonce) = self.incarnations.hello(self.now, node, group, &mut self.random) {
             self.send(node, group, MessageBody::Hello { nonce });
         }
@@ -74,19 +74,26 @@ impl<D> HostContext<D> {
     ) -> Option<Envelope> {
         let recipient = self.incarnations.current(to.node);
         if recipient.is_none() {
-            self.greet(to.node, group);
+            self.send_hello(to.node, group);
         }
-        Some(Envelope { recipient: recipient?, from, to, newborn: false, starts: Starts::default(), payload })
+        Some(Envelope {
+            recipient: recipient?,
+            from,
+            to,
+            is_new_member: false,
+            starts: Starts::default(),
+            payload,
+        })
     }
 
     /// If `group` was split off during this start of the node: the start under which its ancestor had rejoined.
     pub fn start_before_split(&self, group: GroupId) -> Option<Start> {
-        let ancestor = self.unsplit.values().find(|(range, _)| range.split(group.first()).is_some());
-        ancestor.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
+        let source = self.unsplit.values().find(|(range, _)| range.split(group.first()).is_some());
+        source.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
     }
 
     pub fn post(&mut self, group: GroupId, envelope: Envelope) {
-        self.send(envelope.to.node, group, MessageBody::Letter(envelope));
+        self.send(envelope.to.node, group, MessageBody::Envelope(envelope));
     }
 
     pub fn reply(&mut self, group: GroupId, envelope: &Envelope, payload: Payload) {

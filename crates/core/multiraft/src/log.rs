@@ -10,7 +10,7 @@ use crate::disk::{CheckpointHeader, Disk, Entry, Position};
 use crate::io::encode;
 
 /// In one message to a follower that is catching up. At full speed it would take a small leader's whole processor.
-const MOST_BYTES_FROM_DISK: usize = 16 << 10;
+const MAX_BYTES_FROM_DISK: usize = 16 << 10;
 
 pub(crate) struct RaftLog<D> {
     group: GroupId,
@@ -116,7 +116,7 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
         let first_cached = self.last_index + 1 - self.cache.len() as u64;
         if first < first_cached {
             // Only a follower that is catching up asks for these, and a short answer will do for it.
-            let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MOST_BYTES_FROM_DISK));
+            let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MAX_BYTES_FROM_DISK));
             return Ok(self.disk.entries(self.group, first, end, max_bytes));
         }
         let mut bytes = 0;

@@ -27,7 +27,7 @@ impl ReplicaMessage {
 
     /// Whether somebody waits for it. A plain heartbeat can ride along with other traffic.
     pub fn is_urgent(&self) -> bool {
-        let MessageBody::Letter(Envelope { payload: Payload::Raft(RaftMessage(raft)), .. }) = &self.body
+        let MessageBody::Envelope(Envelope { payload: Payload::Raft(RaftMessage(raft)), .. }) = &self.body
         else {
             return true;
         };
@@ -42,14 +42,14 @@ pub(crate) enum MessageBody {
     Hello {
         nonce: u64,
     },
-    HelloBack {
+    HelloReply {
         nonce: u64,
     },
-    Letter(Envelope),
+    Envelope(Envelope),
     /// A starting replica asks a node outside its group which members it knows of.
-    Canvass,
+    MembershipQuery,
     /// For the start that asked. The membership is empty if the node knows none.
-    Hearsay {
+    MembershipHint {
         asker: Incarnation,
         membership: Membership,
     },
@@ -62,7 +62,7 @@ pub(crate) struct Envelope {
     pub from: ReplicaId,
     pub to: ReplicaId,
     /// The recipient was added to the group during this very start of its node.
-    pub newborn: bool,
+    pub is_new_member: bool,
     /// All that the sender knows, its own included. Empty if the host writes on a replica's behalf.
     pub starts: Starts,
     pub payload: Payload,
@@ -72,18 +72,18 @@ pub(crate) struct Envelope {
 pub(crate) enum Payload {
     Raft(RaftMessage),
     /// A starting replica asks what it may have forgotten.
-    Question {
+    RecoveryRequest {
         round: u64,
         committed: Position,
     },
-    Answer {
+    RecoveryResponse {
         round: u64,
         recovery_state: RecoveryState,
     },
     /// To a start that is below the one in this letter's table.
     Outranked,
     /// To a replica that does not know that it was removed.
-    Farewell(Membership),
+    Removed(Membership),
     /// Asks for a piece of the checkpoint at this log index.
     Fetch {
         index: u64,

@@ -88,8 +88,8 @@ impl GroupId {
         self.0 as u8
     }
 
-    /// The shard that a split at `first` creates. It shares its parent's lane, so a split crosses no thread.
-    pub fn child(self, first: u32) -> Self {
+    /// The shard that a split at `first` creates. It shares the source shard's lane, so a split crosses no thread.
+    pub fn new_shard_at(self, first: u32) -> Self {
         Self::shard(first, self.lane_key())
     }
 

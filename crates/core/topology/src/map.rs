@@ -108,7 +108,7 @@ impl RangeMap {
         // so that the guess comes from an ancestor and not from `news`, which may have moved since.
         let child = news.range.last.checked_add(1).is_some_and(|next| {
             let parent = self.route(next).clone();
-            self.divide_at(next, &Route { group: parent.group.child(next), term: 0, ..parent })
+            self.divide_at(next, &Route { group: parent.group.new_shard_at(next), term: 0, ..parent })
         });
         let added = self.divide_at(news.range.first, news);
         let position = self.position(news.range.first);
@@ -143,7 +143,7 @@ mod tests {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         map.learn(&Route { range: lower, ..parent });
 
-        let (group, membership) = (group.child(upper.first), Membership::founding(founding));
+        let (group, membership) = (group.new_shard_at(upper.first), Membership::founding(founding));
         map.learn(&Route { group, range: upper, membership, term: 3, leader: Some(founding[2]) });
         assert_eq!(map.route(upper.first).serving_node(), Some(founding[2]));
     }

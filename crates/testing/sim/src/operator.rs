@@ -99,7 +99,7 @@ impl World {
         let anywhere = self.rng.number(range.first as usize..=range.last as usize) as u32;
         let at = self.rng.pick(&[anywhere, anywhere & 0xffff_0000]);
         self.order(group, ChangeKind::Split(at));
-        Some(group.child(at))
+        Some(group.new_shard_at(at))
     }
 
     pub fn buy_server(&mut self, zone: String) {

@@ -23,57 +23,58 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let known = self.io.incarnations.current(from) == Some(sender);
         match body {
             MessageBody::Hello { nonce } => {
-                self.io.send(from, group, MessageBody::HelloBack { nonce });
+                self.io.send(from, group, MessageBody::HelloReply { nonce });
                 if !known {
-                    self.io.greet(from, group);
+                    self.io.send_hello(from, group);
                 }
             }
-            MessageBody::HelloBack { nonce } => {
+            MessageBody::HelloReply { nonce } => {
                 // A node may come to greet itself. A leader that forgot its own log could not commit.
-                if self.io.incarnations.hello_back(now, from, sender, nonce) && sender != self.io.incarnation
+                if self.io.incarnations.take_hello_reply(now, from, sender, nonce)
+                    && sender != self.io.incarnation
                 {
                     self.replicas.values_mut().for_each(|replica| replica.forget(&self.io, from));
                 }
             }
-            MessageBody::Canvass => {
+            MessageBody::MembershipQuery => {
                 let membership = self.membership(group);
-                self.io.send(from, group, MessageBody::Hearsay { asker: sender, membership });
+                self.io.send(from, group, MessageBody::MembershipHint { asker: sender, membership });
             }
-            MessageBody::Hearsay { asker, membership } => {
+            MessageBody::MembershipHint { asker, membership } => {
                 self.learn_membership(group, &membership);
                 if let Some(replica) = self.replicas.get_mut(&group).filter(|_| asker == self.io.incarnation)
                 {
                     replica.note_non_member(&mut self.io, from);
                 }
             }
-            MessageBody::Letter(envelope) if !known || envelope.recipient != self.io.incarnation => {
-                reached("greeting: a letter of another start dropped");
-                self.io.greet(from, group);
+            MessageBody::Envelope(envelope) if !known || envelope.recipient != self.io.incarnation => {
+                reached("incarnations: an envelope of another start dropped");
+                self.io.send_hello(from, group);
             }
-            MessageBody::Letter(envelope) => self.deliver(group, envelope, sent_ms),
+            MessageBody::Envelope(envelope) => self.deliver(group, envelope, sent_ms),
         }
     }
 
-    fn is_stranger(&self, group: GroupId, replica: ReplicaId) -> bool {
+    fn is_unknown_replica(&self, group: GroupId, replica: ReplicaId) -> bool {
         let here =
             self.replicas.get(&group).map(|it| it.id).or_else(|| Some(self.tombstones.get(&group)?.id));
         here.is_none_or(|here| here.serial < replica.serial)
     }
 
     fn deliver(&mut self, group: GroupId, envelope: Envelope, sent_ms: u64) {
-        if self.is_stranger(group, envelope.to) {
+        if self.is_unknown_replica(group, envelope.to) {
             // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
             if self.membership_hints.get(&group).is_some_and(|membership| membership.has_removed(envelope.to))
             {
-                reached("rejoin: a forgotten tombstone made up for");
+                reached("rejoin: a hint stood in for a lost tombstone");
                 return self.answer_for_the_removed(group, &envelope);
             }
             if self.is_pinned(group)
-                || !matches!(envelope.payload, Payload::Raft(_) | Payload::Question { .. })
+                || !matches!(envelope.payload, Payload::Raft(_) | Payload::RecoveryRequest { .. })
             {
                 return;
             }
-            self.create_uninitialized(group, envelope.to, envelope.newborn, Starts::default());
+            self.create_uninitialized(group, envelope.to, envelope.is_new_member, Starts::default());
         }
 
         let io = &mut self.io;
@@ -89,9 +90,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             // Its answers are still worth hearing, since it may be the only one to know of a later term.
             if !matches!(
                 envelope.payload,
-                Payload::Answer { .. } | Payload::Piece { .. } | Payload::Farewell(_)
+                Payload::RecoveryResponse { .. } | Payload::Piece { .. } | Payload::Removed(_)
             ) {
-                return io.reply(group, &envelope, Payload::Farewell(membership.clone()));
+                return io.reply(group, &envelope, Payload::Removed(membership.clone()));
             }
         }
         replica.note_sender(envelope.from);
@@ -107,23 +108,23 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 let may_fetch = |range| has_room.then(|| (self.new_machine)(group, range));
                 replica.step(io, *message, &may_fetch);
             }
-            Payload::Question { round, committed } => {
+            Payload::RecoveryRequest { round, committed } => {
                 replica.learn_commit(committed);
                 replica.send_once_saved(
                     io,
                     envelope.from,
-                    Payload::Answer { round, recovery_state: replica.recovery_state() },
+                    Payload::RecoveryResponse { round, recovery_state: replica.recovery_state() },
                 );
             }
-            Payload::Answer { round, recovery_state } => {
+            Payload::RecoveryResponse { round, recovery_state } => {
                 replica.take_recovery_response(io, envelope.from, round, recovery_state)
             }
-            Payload::Farewell(membership) => replica.learn_membership(io, &membership),
-            Payload::Fetch { index, cursor } if self.lending.len() < MAX_PIECES_BEING_READ => {
-                replica.lend(io);
+            Payload::Removed(membership) => replica.learn_membership(io, &membership),
+            Payload::Fetch { index, cursor } if self.piece_reads.len() < MAX_PIECES_BEING_READ => {
+                replica.retain_checkpoint(io);
                 let token = io.token();
                 io.disk.submit(DiskJob::ReadPiece { group, index, cursor, token });
-                self.lending.insert(token, (envelope, index, cursor));
+                self.piece_reads.insert(token, (envelope, index, cursor));
             }
             Payload::Fetch { .. } => {}
             Payload::Piece { index, cursor, read } => {
@@ -135,7 +136,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Tells a replica that still counts on a removed one what has become of the group.
     fn answer_for_the_removed(&mut self, group: GroupId, envelope: &Envelope) {
         let round = match envelope.payload {
-            Payload::Question { round, .. } => round,
+            Payload::RecoveryRequest { round, .. } => round,
             // No inquiry has this round, but the answer still says what is committed.
             Payload::Raft(_) => 0,
             _ => return,
@@ -143,7 +144,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let recovery_state = self.recovery_state(group);
         if recovery_state.membership.has_removed(envelope.to) {
             reached("rejoin: a removed replica answered");
-            self.io.reply(group, envelope, Payload::Answer { round, recovery_state });
+            self.io.reply(group, envelope, Payload::RecoveryResponse { round, recovery_state });
         }
     }
 
@@ -169,12 +170,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         &mut self,
         group: GroupId,
         id: ReplicaId,
-        newborn: bool,
+        is_new_member: bool,
         mut starts: Starts,
     ) {
         // One that will not rejoin may claim no more than this start has been granted.
         let first = Start { generation: 0, incarnation: self.io.incarnation };
-        if let Some(granted) = newborn.then_some(first).or_else(|| self.io.start_before_split(group)) {
+        if let Some(granted) = is_new_member.then_some(first).or_else(|| self.io.start_before_split(group)) {
             starts.set(id, granted);
         }
         self.delete(group);
@@ -182,12 +183,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let log = RaftLog::new(group, self.io.disk.clone(), Position::default());
         let mut replica =
             Replica::new(&mut self.io, group, &SavedReplica::at(id, Position::default(), starts), log, None);
-        if newborn {
+        if is_new_member {
             replica.skip_rejoin();
         }
         replica.skip_rejoin_if_new(&self.io);
         self.io.writes.push(LogWrite::Clear(group));
         replica.save(&mut self.io);
-        self.take_in(replica);
+        self.insert_replica(replica);
     }
 }

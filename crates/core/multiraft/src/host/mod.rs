@@ -18,7 +18,7 @@ pub use self::recover::FoundingGroup;
 use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
 use crate::io::{HostContext, encode};
 use crate::message::{Envelope, Payload};
-use crate::replica::{Replica, SavedGroup, SplitChild, Tombstone};
+use crate::replica::{NewGroup, Replica, SavedGroup, Tombstone};
 use crate::{ReplicaMessage, ReplicaStatus, StateMachine};
 
 pub struct MultiRaft<M, D: Disk> {
@@ -31,7 +31,7 @@ pub struct MultiRaft<M, D: Disk> {
     membership_hints: BTreeMap<GroupId, Membership>,
     next_tick: Now,
     /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
-    lending: BTreeMap<u64, (Envelope, u64, Cursor)>,
+    piece_reads: BTreeMap<u64, (Envelope, u64, Cursor)>,
     /// Groups whose checkpoint can go once this log job is synced.
     pending_destroys: VecDeque<(u64, GroupId)>,
     /// The ranges of the shards that the cluster was formed with. Every later shard lies in one, and shares its lane.
@@ -69,7 +69,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 }
             }
             DiskDone::PieceRead { group, token, read } => {
-                if let Some((envelope, index, cursor)) = self.lending.remove(&token) {
+                if let Some((envelope, index, cursor)) = self.piece_reads.remove(&token) {
                     io.reply(group, &envelope, Payload::Piece { index, cursor, read });
                 }
             }
@@ -167,12 +167,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             self.destroy_removed();
             self.forget_history();
         }
-        let mut births = Vec::new();
+        let mut new_groups = Vec::new();
         for replica in self.replicas.values_mut() {
             replica.poll(&mut self.io);
-            births.append(&mut replica.births);
+            new_groups.append(&mut replica.new_groups);
         }
-        births.into_iter().for_each(|birth| self.give_birth(birth));
+        new_groups.into_iter().for_each(|new_group| self.initialize_group(new_group));
         self.submit_writes();
         self.io.outbox.drain(..)
     }
@@ -231,7 +231,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
 
     fn logged(&mut self, sequence: u64) {
         self.io.logged = self.io.logged.max(sequence);
-        while let Some((_, group)) = self.pending_destroys.pop_front_if(|burial| burial.0 <= sequence) {
+        while let Some((_, group)) = self.pending_destroys.pop_front_if(|pending| pending.0 <= sequence) {
             self.io.disk.submit(DiskJob::DeleteCheckpoint(group));
             self.sweep_history(group);
         }
@@ -263,38 +263,42 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    fn give_birth(&mut self, birth: SplitChild<M>) {
-        let group = birth.group;
+    fn initialize_group(&mut self, new_group: NewGroup<M>) {
+        let group = new_group.group;
         if !self.replicas.contains_key(&group) && !self.tombstones.contains_key(&group) {
-            let member = birth.state.membership.on(self.io.node).expect("a child has its parent's members");
-            self.create_uninitialized(group, member.id, false, birth.starts.clone());
+            let member = new_group
+                .state
+                .membership
+                .on(self.io.node)
+                .expect("a new shard has its source shard's members");
+            self.create_uninitialized(group, member.id, false, new_group.starts.clone());
         }
         // If the child has already left this node, nothing else would free its share of the parent's history.
-        self.unneeded.extend(birth.parent.map(|_| birth.state.range));
+        self.unneeded.extend(new_group.source.map(|_| new_group.state.range));
         if let Some(replica) = self.replicas.get_mut(&group) {
-            replica.take_birth(&mut self.io, birth);
+            replica.initialize(&mut self.io, new_group);
         }
     }
 
     /// A child has committed an entry if its replica here has applied one, or if it has changed its members.
     fn close_splits(&mut self) {
-        let has_born_child = |parent: &&Replica<M, D>| {
-            let (Some(split), Some(members)) = (parent.open_split(), parent.membership()) else {
+        let new_shard_has_committed = |source: &&Replica<M, D>| {
+            let (Some(split), Some(members)) = (source.open_split(), source.membership()) else {
                 return false;
             };
-            let child = parent.group.child(split.at);
-            let state = self.replicas.get(&child).and_then(|it| it.state.as_ref());
+            let new_shard = source.group.new_shard_at(split.at);
+            let state = self.replicas.get(&new_shard).and_then(|it| it.state.as_ref());
             state.is_some_and(|state| state.applied.index > split.position.index)
-                || self.membership(child).version > members.version
+                || self.membership(new_shard).version > members.version
         };
-        let parents: Vec<GroupId> =
-            self.replicas.values().filter(has_born_child).map(|it| it.group).collect();
-        for group in parents {
+        let sources: Vec<GroupId> =
+            self.replicas.values().filter(new_shard_has_committed).map(|it| it.group).collect();
+        for group in sources {
             self.replicas.get_mut(&group).expect("it was just listed").close_split(&self.io);
         }
     }
 
-    fn take_in(&mut self, mut replica: Replica<M, D>) {
+    fn insert_replica(&mut self, mut replica: Replica<M, D>) {
         if let Some(membership) = self.membership_hints.get(&replica.group) {
             replica.learn_membership(&mut self.io, membership);
         }
@@ -307,7 +311,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let (group, tombstone) =
             (replica.group, Tombstone { id: replica.id, recovery_state: replica.recovery_state() });
         tracing::info!(%group, "deleting a replica that was removed");
-        reached("move: a replica buried");
+        reached("move: a replica destroyed");
         self.delete(group);
         self.io.writes.push(LogWrite::State(group, encode(&SavedGroup::Removed(tombstone.clone()))));
         self.tombstones.insert(group, tombstone);

@@ -13,7 +13,7 @@ use super::MultiRaft;
 use crate::disk::{CheckpointHeader, Corrupt, Disk, DiskJob, LogWrite, Position};
 use crate::io::HostContext;
 use crate::log::RaftLog;
-use crate::replica::{AppliedState, Replica, SavedGroup, SavedReplica, SplitChild};
+use crate::replica::{AppliedState, NewGroup, Replica, SavedGroup, SavedReplica};
 use crate::{ReplicaTuning, StateMachine};
 
 /// Logs start after this position, so that a blank replica, at zero, is always sent a snapshot.
@@ -73,7 +73,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             tombstones: BTreeMap::new(),
             membership_hints: BTreeMap::new(),
             next_tick: now,
-            lending: BTreeMap::new(),
+            piece_reads: BTreeMap::new(),
             pending_destroys: Default::default(),
             founding_ranges: Vec::new(),
             unneeded: Vec::new(),
@@ -83,8 +83,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     fn recover(&mut self, founding: Vec<FoundingGroup<M>>) -> Result<(), Corrupt> {
-        let mut births: Vec<SplitChild<M>> =
-            founding.into_iter().map(|it| it.into_birth(self.io.node)).collect();
+        let mut new_groups: Vec<NewGroup<M>> =
+            founding.into_iter().map(|it| it.into_new_group(self.io.node)).collect();
         let mut stateless = BTreeMap::new();
         let mut groups = Vec::new();
         for stored in self.io.disk.stored()? {
@@ -106,7 +106,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                     let log = StoredLog { saved, last_index: stored.last_index };
                     if let Some(header) = own {
                         let state = self.load(group, &header)?;
-                        births.append(&mut self.revive(group, log, state, Some(header))?.births);
+                        new_groups
+                            .append(&mut self.restore_replica(group, log, state, Some(header))?.new_groups);
                         continue;
                     }
                     stateless.insert(group, log);
@@ -117,20 +118,20 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             }
         }
 
-        let mut for_blanks = Vec::new();
-        while let Some(birth) = births.pop() {
-            let born_before =
-                stateless.get(&birth.group).is_some_and(|it| it.saved.base == birth.state.applied);
-            if born_before {
-                reached("restart: a group born again");
-                let log = stateless.remove(&birth.group).expect("it was just found");
-                let replica = self.revive(birth.group, log, birth.state, None)?;
-                replica.parent = birth.parent;
-                births.append(&mut replica.births);
-            } else if stateless.contains_key(&birth.group) {
-                for_blanks.push(birth);
+        let mut for_uninitialized = Vec::new();
+        while let Some(new_group) = new_groups.pop() {
+            let was_initialized =
+                stateless.get(&new_group.group).is_some_and(|it| it.saved.base == new_group.state.applied);
+            if was_initialized {
+                reached("restart: a group initialized again");
+                let log = stateless.remove(&new_group.group).expect("it was just found");
+                let replica = self.restore_replica(new_group.group, log, new_group.state, None)?;
+                replica.source = new_group.source;
+                new_groups.append(&mut replica.new_groups);
+            } else if stateless.contains_key(&new_group.group) {
+                for_uninitialized.push(new_group);
             } else {
-                self.give_birth(birth);
+                self.initialize_group(new_group);
             }
         }
 
@@ -143,7 +144,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             replica.save(&mut self.io);
             self.replicas.insert(group, replica);
         }
-        for_blanks.into_iter().for_each(|birth| self.give_birth(birth));
+        for_uninitialized.into_iter().for_each(|new_group| self.initialize_group(new_group));
         Ok(())
     }
 
@@ -154,7 +155,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     /// Joins a state to its log, and applies what the log holds beyond it.
-    fn revive(
+    fn restore_replica(
         &mut self,
         group: GroupId,
         StoredLog { mut saved, last_index }: StoredLog,
@@ -188,15 +189,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
 }
 
 impl<M> FoundingGroup<M> {
-    fn into_birth(self, node: NodeId) -> SplitChild<M> {
+    fn into_new_group(self, node: NodeId) -> NewGroup<M> {
         let Route { group, range, membership, leader, .. } = self.route;
         let state = AppliedState::new(self.machine, range, membership, FOUNDED_AT);
-        SplitChild {
-            group,
-            parent: None,
-            state,
-            starts: Default::default(),
-            should_lead: leader == Some(node),
-        }
+        NewGroup { group, source: None, state, starts: Default::default(), should_lead: leader == Some(node) }
     }
 }

@@ -17,7 +17,7 @@ pub(super) enum GroupEntry {
         at: u32,
     },
     /// The child of the open split has committed an entry.
-    Born,
+    CloseSplit,
     AddLearner {
         node: NodeId,
         during: Incarnation,
@@ -61,14 +61,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             if let Some(GroupEntry::Split { .. }) = change {
                 self.note_unsplit_range(io);
             }
-            let state = self.state.as_mut().expect("a blank replica commits nothing");
+            let state = self.state.as_mut().expect("an uninitialized replica commits nothing");
             assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
             state.applied = Position { term: entry.term, index: entry.index };
             state.log_bytes += entry.data.len() as u64;
             io.recent_log_bytes += entry.data.len() as f64;
             match change {
                 Some(GroupEntry::Split { at }) => self.split(io, at),
-                Some(GroupEntry::Born) => state.open_split = None,
+                Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
                 None if entry.data.is_empty() => {}
                 None => state.machine.apply(io.now, &entry.data, self.serving.is_some()),
@@ -137,7 +137,7 @@ pub(super) fn changed(membership: &mut Membership, change: GroupEntry, at: Posit
             membership.leaving = None;
             steps
         }
-        GroupEntry::Split { .. } | GroupEntry::Born => unreachable!("a split keeps the members"),
+        GroupEntry::Split { .. } | GroupEntry::CloseSplit => unreachable!("a split keeps the members"),
     };
     let single = |(change_type, id): (_, ReplicaId)| ConfChangeSingle {
         change_type,

@@ -46,7 +46,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// How badly a checkpoint is needed: 1 or more means that it is due.
     pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
         let idle = self.removed.is_none() && self.fetch.is_none() && self.created <= io.logged;
-        let Some(state) = self.state.as_ref().filter(|_| idle && io.now >= self.lent_until) else {
+        let Some(state) = self.state.as_ref().filter(|_| idle && io.now >= self.retain_checkpoint_until)
+        else {
             return 0.0;
         };
         let log = self.raft.store();
@@ -58,7 +59,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
-        let state = self.state.as_mut().expect("a blank replica needs no checkpoint");
+        let state = self.state.as_mut().expect("an uninitialized replica needs no checkpoint");
         let header = state.header();
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();

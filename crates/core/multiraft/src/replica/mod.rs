@@ -22,7 +22,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
 
 pub(crate) use self::saved::{SavedGroup, SavedReplica, Tombstone};
-pub(crate) use self::split::SplitChild;
+pub(crate) use self::split::NewGroup;
 use self::{checkpoint::Capture, rejoin::Recovery, serve::Serving, snapshot::Fetch};
 use crate::disk::{CheckpointHeader, Disk, LogWrite, OpenSplit, Position};
 use crate::io::{HostContext, decode, encode};
@@ -47,9 +47,9 @@ pub(crate) struct Replica<M, D: Disk> {
     /// Proof that this replica was removed. It does nothing more, and the host will bury it.
     pub removed: Option<Membership>,
     /// The shard here whose log holds this one's birth.
-    pub parent: Option<GroupId>,
+    pub source: Option<GroupId>,
     /// Children that the host has yet to take in.
-    pub births: Vec<SplitChild<M>>,
+    pub new_groups: Vec<NewGroup<M>>,
     /// The log job that first recorded this replica.
     created: u64,
     unsynced: VecDeque<Unsynced>,
@@ -66,7 +66,7 @@ pub(crate) struct Replica<M, D: Disk> {
     pub capture: Option<Capture>,
     pub fetch: Option<Fetch<M>>,
     /// Another replica is fetching the checkpoint, so it must stay.
-    lent_until: Now,
+    retain_checkpoint_until: Now,
 }
 
 /// What the applied entries have made.
@@ -150,8 +150,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             starts: saved.starts.clone(),
             heard: Membership::default(),
             removed: None,
-            parent: None,
-            births: Vec::new(),
+            source: None,
+            new_groups: Vec::new(),
             created: io.sequence,
             unsynced: VecDeque::new(),
             election_ticks: draw_election_ticks(io),
@@ -162,17 +162,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             order: None,
             capture: None,
             fetch: None,
-            lent_until: Now::ZERO,
+            retain_checkpoint_until: Now::ZERO,
         };
         let own = replica.starts.of(replica.id);
         if own.is_none_or(|own| own.incarnation != io.incarnation) {
             replica.claim_start(io, own);
         }
-        replica.hold_letters_until_saved(io);
+        replica.hold_envelopes_until_saved(io);
         replica
     }
 
-    fn stand_eagerly(&mut self, io: &HostContext<D>) {
+    fn campaign_eagerly(&mut self, io: &HostContext<D>) {
         self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
     }
 
@@ -215,7 +215,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 self.raft.raft.leader_id = raft::INVALID_ID;
             }
             MessageType::MsgRequestPreVote if self.raft.raft.state == StateRole::PreCandidate => {
-                self.settle_candidacy(&message)
+                self.break_pre_vote_tie(&message)
             }
             MessageType::MsgSnapshot => {
                 let header = decode(&message.get_snapshot().data);
@@ -232,7 +232,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
     /// second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again at once.
-    fn settle_candidacy(&mut self, rival: &eraftpb::Message) {
+    fn break_pre_vote_tie(&mut self, rival: &eraftpb::Message) {
         let raft = &mut self.raft.raft;
         if rival.term <= raft.term {
             return;
@@ -274,11 +274,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let _ = self.raft.campaign();
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
-        self.stand_if_eager();
+        self.campaign_if_eager();
         self.tick_moves(io);
     }
 
-    fn stand_if_eager(&mut self) {
+    fn campaign_if_eager(&mut self) {
         let raft = &self.raft.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.eager_ticks = 0;
@@ -367,8 +367,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     fn address(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) -> Option<Envelope> {
         let envelope = io.address(self.group, self.id, to, payload)?;
         let member = self.membership().and_then(|membership| membership.on(to.node));
-        let newborn = member.is_some_and(|it| it.id == to && it.added_during == Some(envelope.recipient));
-        Some(Envelope { newborn, starts: self.starts.clone(), ..envelope })
+        let is_new_member =
+            member.is_some_and(|it| it.id == to && it.added_during == Some(envelope.recipient));
+        Some(Envelope { is_new_member, starts: self.starts.clone(), ..envelope })
     }
 
     fn send(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {

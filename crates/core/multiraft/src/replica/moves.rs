@@ -18,7 +18,7 @@ use crate::disk::Disk;
 use crate::io::HostContext;
 
 /// A learner that is silent for this long is removed.
-const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A member this few entries behind the commit index counts as caught up.
 const CAUGHT_UP_ENTRIES: u64 = 64;
 
@@ -43,7 +43,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if io.stopping {
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = self.order.take().filter(|(order, _)| current(order)) {
-            if !self.obey(io, (order.step, since), &membership) && io.now < since + ALIVE_FOR {
+            if !self.carry_out(io, (order.step, since), &membership) && io.now < since + ALIVE_FOR {
                 self.order = Some((order, since));
             }
         } else if let Some(learner) = membership.learner() {
@@ -58,7 +58,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Returns false if the step has to wait to hear from somebody.
-    fn obey(
+    fn carry_out(
         &mut self,
         io: &mut HostContext<D>,
         (step, since): (ChangeKind, Now),
@@ -76,7 +76,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             ChangeKind::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
                 let Some(during) = io.incarnations.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR))
                 else {
-                    io.greet(to, self.group);
+                    io.send_hello(to, self.group);
                     return false;
                 };
                 self.propose_change(GroupEntry::AddLearner {
@@ -104,8 +104,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 }
             }
             ChangeKind::Lead(node) => {
-                if let Some(heir) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
-                    self.raft.transfer_leader(heir.to_raft());
+                if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
+                    self.raft.transfer_leader(successor.to_raft());
                 }
             }
             ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
@@ -122,14 +122,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
         let restarted =
             io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
-        if restarted || !serving.heard_within(learner.id, io.now, LEARNER_PATIENCE) {
+        if restarted || !serving.heard_within(learner.id, io.now, LEARNER_TIMEOUT) {
             reached("move: undone");
             self.propose_change(GroupEntry::Remove(learner.id));
         } else if self.is_caught_up(io, learner.id)
             && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
         {
             // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
-            self.lent_until = io.now;
+            self.retain_checkpoint_until = io.now;
             reached("move: a promotion proposed");
             self.propose_change(GroupEntry::Promote(learner.id));
         }
@@ -156,11 +156,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn hand_over(&mut self, io: &HostContext<D>, membership: &Membership) {
-        let heirs =
+        let successors =
             membership.voters().filter(|&id| self.is_caught_up(io, id) && Some(id) != membership.leaving);
-        if let Some(heir) = heirs.max_by_key(|&id| self.matched(id)) {
+        if let Some(successor) = successors.max_by_key(|&id| self.matched(id)) {
             reached("move: leadership handed over");
-            self.raft.transfer_leader(heir.to_raft());
+            self.raft.transfer_leader(successor.to_raft());
         }
     }
 

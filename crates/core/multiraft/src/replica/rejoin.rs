@@ -10,7 +10,7 @@
 //! The fence may be an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
 //!
 //! The voters that an old disk names may all have left since, and be on old disks too. So once they have answered,
-//! a few *bystanders* are asked whether the group has moved on. Those are not waited for beyond [`PATIENCE`],
+//! a few *bystanders* are asked whether the group has moved on. Those are not waited for beyond [`OPTIONAL_REPLY_TIMEOUT`],
 //! or no group could start without the rest of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,7 @@ use crate::io::HostContext;
 use crate::message::{MessageBody, Payload, RecoveryState};
 
 /// How long a replica listens for those that it can do without: bystanders, and voters if it is vouched for.
-const PATIENCE: Duration = Duration::from_secs(1);
+const OPTIONAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Recovery {
     /// Set on joining: no earlier start of this node saw an entry beyond this index committed.
@@ -62,7 +62,7 @@ impl RecoveryRound {
 
 impl MembershipQuery {
     fn ask<D>(&self, io: &mut HostContext<D>, group: GroupId) {
-        self.silent.iter().for_each(|&node| io.send(node, group, MessageBody::Canvass));
+        self.silent.iter().for_each(|&node| io.send(node, group, MessageBody::MembershipQuery));
     }
 }
 
@@ -95,7 +95,7 @@ impl Recovery {
     }
 
     /// Whether the entry at `index` is one that no earlier start can have applied.
-    pub fn is_news(&self, index: u64) -> bool {
+    pub fn is_beyond_horizon(&self, index: u64) -> bool {
         self.horizon.is_some_and(|horizon| index > horizon)
     }
 
@@ -128,7 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             raft.raft_log.entries(raft.raft_log.applied + 1, None, GetEntriesContext::empty(false));
         for entry in unapplied.expect("unapplied entries are kept") {
             match GroupEntry::of(&entry) {
-                None | Some(GroupEntry::Split { .. } | GroupEntry::Born) => {}
+                None | Some(GroupEntry::Split { .. } | GroupEntry::CloseSplit) => {}
                 Some(change) if entry.index <= committed.index => {
                     changed(&mut membership, change, Position { term: entry.term, index: entry.index });
                 }
@@ -173,7 +173,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// The answers so far were given to a lower claim, and a higher start may have rejoined since.
-    pub(super) fn ask_afresh(&mut self, io: &mut HostContext<D>) {
+    pub(super) fn restart_recovery_round(&mut self, io: &mut HostContext<D>) {
         if let Some(recovery_round) = &mut self.recovery.recovery_round {
             recovery_round.round = io.token();
             recovery_round.answers.values_mut().for_each(|answer| *answer = None);
@@ -200,7 +200,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.recovery.recovery_round.as_mut().filter(|recovery_round| recovery_round.round == round)
         {
             recovery_round.answers.insert(from, Some(recovery_state));
-            self.conclude(io);
+            self.try_finish_recovery(io);
         }
     }
 
@@ -209,7 +209,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn learn_commit(&mut self, committed: Position) {
         let raft = &mut self.raft.raft;
         if raft.leader_id == raft::INVALID_ID && raft.raft_log.maybe_commit(committed.index, committed.term) {
-            reached("rejoin: learned of a commit from a witness");
+            reached("rejoin: learned of a commit without a leader");
             // The votes that a candidate has gathered may not do for the membership that it is about to apply.
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
@@ -218,29 +218,28 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn tick_rejoin(&mut self, io: &mut HostContext<D>) {
         let leaderless = self.raft.raft.election_elapsed > 2 * io.tuning.election_ticks;
         if self.recovery.is_fenced() && leaderless && self.recovery.recovery_round.is_none() {
-            reached("rejoin: asked afresh");
+            reached("rejoin: a fenced replica asked again");
             self.recovery.recovery_round = Some(RecoveryRound::new(io));
         }
-        self.conclude(io);
+        self.try_finish_recovery(io);
         let Some(recovery_round) = &self.recovery.recovery_round else { return };
         recovery_round
             .membership_query
             .iter()
             .for_each(|membership_query| membership_query.ask(io, self.group));
-        let question = Payload::Question { round: recovery_round.round, committed: self.committed() };
+        let request = Payload::RecoveryRequest { round: recovery_round.round, committed: self.committed() };
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
         let voters_to_ask = self.voters_to_ask(recovery_round).into_iter();
         for id in voters_to_ask.chain(recovery_round.answers.keys().copied()).collect::<BTreeSet<_>>() {
-            self.send_once_saved(io, id, question.clone());
+            self.send_once_saved(io, id, request.clone());
         }
     }
 
     /// The other voters, by the newest membership that anyone has shown. If it is joint, those of both configurations.
     fn voters_to_ask(&self, recovery_round: &RecoveryRound) -> Vec<ReplicaId> {
         let own = self.recovery_state();
-        let (newest, testimonies) =
-            (&own.membership, recovery_round.answers.values().flatten().chain([&own]));
-        let promoted = testimonies.flat_map(|recovery_state| recovery_state.promoted.iter().copied());
+        let (newest, states) = (&own.membership, recovery_round.answers.values().flatten().chain([&own]));
+        let promoted = states.flat_map(|recovery_state| recovery_state.promoted.iter().copied());
         let is_asked =
             |id: &ReplicaId| !planted(Bug::SkipNewcomer) || newest.old_voters().any(|old| old == *id);
         let voters = newest.voters().filter(is_asked).chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
@@ -258,37 +257,43 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             &mut self.recovery.recovery_round
         {
             membership_query.silent.retain(|&silent| silent != node);
-            self.conclude(io);
+            self.try_finish_recovery(io);
         }
     }
 
     /// Asks the bystanders, and returns whether they and the `silent` voters have answered or had their time.
-    fn has_listened(&mut self, io: &mut HostContext<D>, members: &Membership, silent: &[NodeId]) -> bool {
+    fn has_waited_enough(
+        &mut self,
+        io: &mut HostContext<D>,
+        members: &Membership,
+        silent: &[NodeId],
+    ) -> bool {
         let is_starting = !self.recovery.has_joined() && !planted(Bug::NoBystanders);
         let recovery_round = self.recovery.recovery_round.as_mut().expect("it is waiting");
         let membership_query = recovery_round.membership_query.get_or_insert_with(|| {
-            let outsiders = io.non_members.iter().filter(|&&node| is_starting && members.on(node).is_none());
-            let membership_query = MembershipQuery { began: io.now, silent: outsiders.copied().collect() };
+            let non_members =
+                io.non_members.iter().filter(|&&node| is_starting && members.on(node).is_none());
+            let membership_query = MembershipQuery { began: io.now, silent: non_members.copied().collect() };
             membership_query.ask(io, self.group);
             membership_query
         });
         let mut awaited = silent.iter().chain(&membership_query.silent);
-        if io.now >= membership_query.began + PATIENCE {
+        if io.now >= membership_query.began + OPTIONAL_REPLY_TIMEOUT {
             // A shard's children may each start only after their parent, and must not each wait anew.
             io.unreachable.extend(awaited.clone());
         }
         awaited.all(|node| io.unreachable.contains(node))
     }
 
-    fn conclude(&mut self, io: &mut HostContext<D>) {
+    fn try_finish_recovery(&mut self, io: &mut HostContext<D>) {
         let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
-        let (own, on_trust) = (self.recovery_state(), !silent.is_empty());
+        let (own, is_vouched) = (self.recovery_state(), !silent.is_empty());
         let newest = &own.membership;
-        let may_join = !newest.members.is_empty() && (!on_trust || io.vouches.covers(self.group, io.now));
-        if !may_join || !self.has_listened(io, newest, &silent) {
+        let may_join = !newest.members.is_empty() && (!is_vouched || io.vouches.covers(self.group, io.now));
+        if !may_join || !self.has_waited_enough(io, newest, &silent) {
             return;
         }
-        if on_trust {
+        if is_vouched {
             reached("rejoin: vouched for");
             tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
         }
@@ -301,7 +306,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
             // removed, or one that waits for the same silent voter as we did. A learner helps to commit only what
             // tells it that it votes, and a disk that is vouched for has forgotten nothing.
-            let tail_counts = !on_trust && newest.voters().any(|voter| voter == *id);
+            let tail_counts = !is_vouched && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { recovery_state.last } else { recovery_state.committed };
             (term, fence, horizon) =
                 (term.max(recovery_state.term), fence.max(position), horizon.max(position.index));
@@ -314,7 +319,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             self.recovery.horizon = Some(horizon);
             if self.state.is_none() {
-                reached("rejoin: a blank replica");
+                reached("rejoin: an uninitialized replica");
             }
         }
         self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);

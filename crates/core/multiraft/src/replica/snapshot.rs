@@ -19,12 +19,12 @@ use crate::message::Payload;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// The receiver gives up, and the lender feels free to replace its checkpoint, after this much silence.
-const PATIENCE: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// It gives up sooner if another replica offers a checkpoint.
-const TURN_AWAY_AFTER: Duration = Duration::from_secs(1);
+const SWITCH_SENDER_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Fetch<M> {
-    lender: ReplicaId,
+    sender: ReplicaId,
     pub header: CheckpointHeader,
     machine: M,
     token: u64,
@@ -77,14 +77,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn begin_fetch(
         &mut self,
         io: &mut HostContext<D>,
-        lender: ReplicaId,
+        sender: ReplicaId,
         header: CheckpointHeader,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
         // The old lender may have died, and the new leader may need this replica for its majority.
-        if self.fetch.as_ref().is_some_and(|it| it.lender != lender && it.is_stalled(io.now, TURN_AWAY_AFTER))
+        if self
+            .fetch
+            .as_ref()
+            .is_some_and(|it| it.sender != sender && it.is_stalled(io.now, SWITCH_SENDER_AFTER))
         {
-            reached("snapshot: turned to another lender");
+            reached("snapshot: turned to another sender");
             self.abandon_fetch(io);
         }
         if self.fetch.is_some() || self.created > io.logged {
@@ -96,11 +99,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.capture.is_some() {
             return;
         }
-        tracing::info!(group = %self.group, from = %lender.node, "fetching a snapshot");
+        tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         let stage = FetchStage::Asking { cursor: Cursor::State(0), due: io.now };
         self.fetch =
-            Some(Fetch { lender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage });
+            Some(Fetch { sender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage });
     }
 
     pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
@@ -109,21 +112,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && *due <= io.now
         {
             *due = io.now + ASK_AGAIN_AFTER;
-            let (lender, ask) =
-                (fetch.lender, Payload::Fetch { index: fetch.header.position.index, cursor: *cursor });
-            self.send(io, lender, ask);
+            let (sender, ask) =
+                (fetch.sender, Payload::Fetch { index: fetch.header.position.index, cursor: *cursor });
+            self.send(io, sender, ask);
         }
     }
 
     pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
-        if self.fetch.as_ref().is_some_and(|it| it.is_stalled(io.now, PATIENCE)) {
+        if self.fetch.as_ref().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT)) {
             self.abandon_fetch(io);
         }
     }
 
     /// Keeps the checkpoint in place while another replica reads it.
-    pub fn lend(&mut self, io: &HostContext<D>) {
-        self.lent_until = io.now + PATIENCE;
+    pub fn retain_checkpoint(&mut self, io: &HostContext<D>) {
+        self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
     }
 
     pub fn take_piece(
@@ -134,7 +137,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) {
         let Some(fetch) = &mut self.fetch else { return };
         let awaited = matches!(fetch.stage, FetchStage::Asking { cursor: awaited, .. } if awaited == cursor);
-        if !awaited || from != fetch.lender || index != fetch.header.position.index {
+        if !awaited || from != fetch.sender || index != fetch.header.position.index {
             return;
         }
         let Some((piece, next)) = read else { return self.abandon_fetch(io) };
@@ -180,13 +183,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(Fetch { header, machine, .. }) = self.fetch.take_if(|fetch| fetch.token == token) else {
             return;
         };
-        reached(if self.state.is_some() { "snapshot: replaced a state" } else { "snapshot: filled a blank" });
+        reached(if self.state.is_some() {
+            "snapshot: replaced a state"
+        } else {
+            "snapshot: initialized a replica"
+        });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
-        self.begin_anew(io, AppliedState::restored(machine, &header), Some(header));
+        self.reset_to(io, AppliedState::restored(machine, &header), Some(header));
     }
 
     /// Starts Raft on committed state, with an empty log. The term and the vote stay.
-    pub(super) fn begin_anew(
+    pub(super) fn reset_to(
         &mut self,
         io: &mut HostContext<D>,
         state: AppliedState<M>,
@@ -206,8 +213,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.
     pub(super) fn abandon_fetch_from(&mut self, io: &HostContext<D>, restarted: NodeId) {
-        if self.fetch.as_ref().is_some_and(|fetch| fetch.lender.node == restarted) && !self.is_installing() {
-            reached("snapshot: the lender restarted");
+        if self.fetch.as_ref().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
+            reached("snapshot: the sender restarted");
             self.abandon_fetch(io);
         }
     }

@@ -25,9 +25,9 @@ use crate::io::HostContext;
 use crate::starts::Starts;
 
 /// A group that comes into being with its state whole: a founding one, or the child of a split.
-pub(crate) struct SplitChild<M> {
+pub(crate) struct NewGroup<M> {
     pub group: GroupId,
-    pub parent: Option<GroupId>,
+    pub source: Option<GroupId>,
     pub state: AppliedState<M>,
     pub starts: Starts,
     pub should_lead: bool,
@@ -45,9 +45,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         // The parent may have heard of later members, whose IDs the child will give to others.
         let mut starts = self.starts.clone();
         starts.retain(|id| state.membership.includes(id));
-        self.births.push(SplitChild {
-            group: self.group.child(at),
-            parent: Some(self.group),
+        self.new_groups.push(NewGroup {
+            group: self.group.new_shard_at(at),
+            source: Some(self.group),
             state: AppliedState::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
             starts,
             should_lead: self.serving.is_some(),
@@ -62,18 +62,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Fills this replica, if it is still blank.
-    pub fn take_birth(&mut self, io: &mut HostContext<D>, birth: SplitChild<M>) {
+    pub fn initialize(&mut self, io: &mut HostContext<D>, new_group: NewGroup<M>) {
         let is_uninitialized = self.state.is_none() && self.removed.is_none() && !self.is_installing();
-        if !is_uninitialized || !birth.state.membership.includes(self.id) {
-            return reached("split: the child was already here");
+        if !is_uninitialized || !new_group.state.membership.includes(self.id) {
+            return reached("split: the new shard was already here");
         }
-        let (leader, index) = (self.raft.raft.leader_id, birth.state.applied.index);
+        let (leader, index) = (self.raft.raft.leader_id, new_group.state.applied.index);
         self.abandon_fetch(io);
-        (self.parent, self.created) = (birth.parent, io.sequence);
-        self.begin_anew(io, birth.state, None);
+        (self.source, self.created) = (new_group.source, io.sequence);
+        self.reset_to(io, new_group.state, None);
         if leader != raft::INVALID_ID {
             // Acknowledged as a snapshot would be, or the leader would go on to prepare one.
-            reached("split: filled a child that had a leader");
+            reached("split: initialized a replica that had a leader");
             let (from, term, msg_type) =
                 (self.id.to_raft(), self.raft.raft.term, MessageType::MsgAppendResponse);
             self.send_raft(
@@ -82,20 +82,20 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 true,
             );
         }
-        if birth.should_lead {
-            self.stand_eagerly(io);
+        if new_group.should_lead {
+            self.campaign_eagerly(io);
         }
         self.skip_rejoin_if_new(io);
         if self.is_active() {
-            self.stand_if_eager();
-        } else if self.parent.is_some() {
-            reached("split: the child must rejoin");
+            self.campaign_if_eager();
+        } else if self.source.is_some() {
+            reached("split: the new shard must rejoin");
         }
     }
 
     /// Whether this replica would come back from `parent`'s log after a restart.
-    pub fn pins(&self, parent: GroupId) -> bool {
-        self.parent == Some(parent) && self.raft.store().checkpoint.is_none()
+    pub fn pins(&self, source: GroupId) -> bool {
+        self.source == Some(source) && self.raft.store().checkpoint.is_none()
     }
 
     pub fn open_split(&self) -> Option<OpenSplit> {
@@ -106,7 +106,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn close_split(&mut self, io: &HostContext<D>) {
         self.stop_serving_if_deposed(io);
         if self.serving.is_some() && !self.raft.raft.has_pending_conf() {
-            self.propose_change(GroupEntry::Born);
+            self.propose_change(GroupEntry::CloseSplit);
         }
     }
 
@@ -130,7 +130,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn note_unsplit_range(&self, io: &mut HostContext<D>) {
         if let Some(state) = &self.state
             && self.group != GroupId::DIRECTORY
-            && self.recovery.is_news(state.applied.index + 1)
+            && self.recovery.is_beyond_horizon(state.applied.index + 1)
         {
             io.unsplit.entry(self.group).or_insert((state.range, self.own_start()));
         }

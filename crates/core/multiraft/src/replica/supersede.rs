@@ -25,13 +25,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         if has_changed {
             self.save(io);
-            self.hold_letters_until_saved(io);
+            self.hold_envelopes_until_saved(io);
         }
         // A letter that names no start is not from a replica that votes.
         let is_outranked =
             envelope.starts.of(envelope.from).is_some_and(|it| Some(it) < self.starts.of(envelope.from));
         if is_outranked && !matches!(envelope.payload, Payload::Outranked) {
-            reached("starts: a letter of a lower start refused");
+            reached("starts: an envelope of a lower start refused");
             self.send(io, envelope.from, Payload::Outranked);
         }
         !is_outranked && io.superseded.is_none()
@@ -44,7 +44,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Questions and answers wait for the log job that holds the table, as votes and acknowledgements do.
-    pub(super) fn hold_letters_until_saved(&mut self, io: &HostContext<D>) {
+    pub(super) fn hold_envelopes_until_saved(&mut self, io: &HostContext<D>) {
         self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }
 
@@ -69,13 +69,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             return false;
         }
-        reached("starts: a claim raised");
+        reached("starts: a generation raised");
         // The disk has missed a start of its node, which whoever vouched for it cannot have known.
         if std::mem::take(&mut io.vouches).covers(self.group, io.now) {
             tracing::warn!(group = %self.group, "the vouch is void: this node has since run on another disk");
         }
         self.claim_start(io, Some(start));
-        self.ask_afresh(io);
+        self.restart_recovery_round(io);
         true
     }
 

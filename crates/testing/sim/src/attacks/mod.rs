@@ -311,7 +311,7 @@ fn stranded_tail(script: &mut AttackScript) {
     script.wait_for("a leader", |script| survivors.iter().any(|&node| script.leads(node)));
     let took = script.world.event_queue.now() - began;
     assert!(took <= Duration::from_millis(3200), "the election took {took:?}");
-    assert!(!script.has_reached("rejoin: asked afresh"), "the tail held up the election");
+    assert!(!script.has_reached("rejoin: a fenced replica asked again"), "the tail held up the election");
 }
 
 /// The parent is silenced, so two nodes are a majority of the child alone.
@@ -395,7 +395,7 @@ fn pinned_fetches(script: &mut AttackScript) {
     for parent in parents {
         let range = script.world.raft_checker.groups[&parent].range;
         let at = range.first + (range.last - range.first) / 2;
-        let (child, from) = (parent.child(at), script.world.nodes());
+        let (child, from) = (parent.new_shard_at(at), script.world.nodes());
         script.world.cuts.push(Cut { from, to: vec![laggard], only: Some(child) });
         script.world.order(parent, ChangeKind::Split(at));
         shards.push(child);

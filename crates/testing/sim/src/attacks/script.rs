@@ -145,7 +145,7 @@ impl<'a> AttackScript<'a> {
     /// Halves the shard, and returns the child once it has a leader.
     pub fn split(&mut self) -> GroupId {
         let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
-        let child = SHARD.child(at);
+        let child = SHARD.new_shard_at(at);
         let is_led = |Self { world }: &Self| {
             world.replicas().any(|(_, it)| it.status.group == child && it.status.phase == Phase::Leading)
         };
@@ -164,7 +164,7 @@ impl<'a> AttackScript<'a> {
         self.link_only(&[]);
         self.deliver(acks);
         self.wait_for("the split", |script| script.has_reached("split: applied"));
-        SHARD.child(at)
+        SHARD.new_shard_at(at)
     }
 
     /// Moves a node's replicas of the shard and of the directory.

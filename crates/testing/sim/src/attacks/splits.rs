@@ -42,7 +42,7 @@ pub fn late_birth(script: &mut AttackScript) {
     script.world.cuts.clear();
     script.wait(3 * MOMENT);
     assert_eq!(applied_on(script, laggard, child), Some(script.applied(child)), "the follower is behind");
-    assert!(!script.has_reached("snapshot: filled a blank"), "the follower fetched a snapshot");
+    assert!(!script.has_reached("snapshot: initialized a replica"), "the follower fetched a snapshot");
 }
 
 fn applied_on(script: &AttackScript, node: NodeId, group: GroupId) -> Option<u64> {

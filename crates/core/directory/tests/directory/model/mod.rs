@@ -292,8 +292,8 @@ impl SimulatedCluster {
             AgentEvent::Order(order) => {
                 let shard =
                     self.groups.get_mut(&order.group).filter(|shard| shard.route.leader == Some(node));
-                let child = shard.and_then(|shard| shard.obey(self.now, order, &mut self.work));
-                self.groups.extend(child.map(|child| (child.route.group, child)));
+                let new_shard = shard.and_then(|shard| shard.obey(self.now, order, &mut self.work));
+                self.groups.extend(new_shard.map(|new_shard| (new_shard.route.group, new_shard)));
             }
             AgentEvent::Outcome(_, outcome) => self.outcome = Some(outcome),
             AgentEvent::Vouch(_) => _ = self.vouched.insert(node),

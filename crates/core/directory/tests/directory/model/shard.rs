@@ -39,7 +39,7 @@ impl SimulatedShard {
         if self.route.group == GroupId::DIRECTORY { 0.0 } else { width / 2f64.powi(32) }
     }
 
-    /// Returns the child of a split.
+    /// Returns the new shard, if the order was a split.
     pub fn obey(&mut self, now: Now, order: GroupChange, work: &mut WorkDone) -> Option<Self> {
         let membership = &mut self.route.membership;
         let learner = membership.learner().map(|learner| learner.id.node);
@@ -77,12 +77,13 @@ impl SimulatedShard {
             ChangeKind::Split(at) => {
                 let (whole, (lower, upper)) =
                     (self.share(), self.route.range.split(at).expect("a cut inside"));
-                let child = Route { group: self.route.group.child(at), range: upper, ..self.route.clone() };
-                let mut child = Self::new(child, 0);
-                child.coins = (self.coins as f64 * child.share() / whole) as u64;
-                (self.route.range, self.coins) = (lower, self.coins - child.coins);
+                let new_shard =
+                    Route { group: self.route.group.new_shard_at(at), range: upper, ..self.route.clone() };
+                let mut new_shard = Self::new(new_shard, 0);
+                new_shard.coins = (self.coins as f64 * new_shard.share() / whole) as u64;
+                (self.route.range, self.coins) = (lower, self.coins - new_shard.coins);
                 work.splits += 1;
-                return Some(child);
+                return Some(new_shard);
             }
         }
         None
