@@ -1,8 +1,9 @@
 //! Faults on real processes, and a checker for what clients saw meanwhile.
 //!
-//! `tollgate-chaos` puts a cluster under load and plays a *scenario* on a *stage*, which can kill, pause
-//! and cut off nodes and tamper with their disks. A *witness* records every question and answer, asks
-//! awkward questions of its own, and at the end tries to spend. Then [`check`] judges the [`record`].
+//! `tollgate-chaos` puts a cluster under load and runs a *scenario* in a *harness*, which can kill, pause and cut off
+//! nodes and tamper with their disks. A *recording client* writes down every request and response, sends probes of its
+//! own, and at the end tries to spend the coins involved. Then [`check`] judges the [`record`]. Lost or reordered
+//! messages and the loss of unsynced writes are left to the simulator.
 
 pub mod check;
 mod command;

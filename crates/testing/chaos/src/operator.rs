@@ -15,7 +15,7 @@ const INSIST_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Operator {
-    /// By the nodes' numbers.
+    /// One client for each node, indexed by the node's number.
     pub nodes: Vec<Admin>,
 }
 

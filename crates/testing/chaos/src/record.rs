@@ -26,7 +26,7 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// Microseconds since the record began.
 pub type Micros = u64;
 
-/// The front of a payment ID: its slot, and 64 bits of its digest.
+/// The start of a payment ID: its slot, and 64 bits of its digest.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ShortId(pub [u8; 10]);
 
@@ -64,9 +64,9 @@ pub enum RecordEntry {
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RecordedExchange {
-    /// No later than the question left.
+    /// A time at or before the moment when the request was sent.
     pub asked: Micros,
-    /// No earlier than the reply came, or the client stopped waiting.
+    /// A time at or after the moment when the response arrived, or the client stopped waiting.
     pub answered: Micros,
     pub endpoint: u16,
     pub question: RecordedRequest,
@@ -136,7 +136,7 @@ impl RecordedRequest {
 }
 
 impl RecordedReply {
-    /// Whether asking again is the only way to learn anything.
+    /// Whether the reply leaves the outcome unknown, so that the client must ask again.
     pub fn is_open(self) -> bool {
         matches!(self, Self::NotNow(_) | Self::Lost)
     }
@@ -203,7 +203,7 @@ impl Recorder {
         self.append(|file| entry.serialize(file));
     }
 
-    /// Takes the lock once.
+    /// Writes several entries while taking the lock only once.
     pub fn write_all(&self, entries: impl Iterator<Item = RecordEntry>) {
         let mut bytes = Vec::new();
         entries.for_each(|entry| entry.serialize(&mut bytes).expect("a vector takes any bytes"));

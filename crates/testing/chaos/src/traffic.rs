@@ -1,4 +1,4 @@
-//! All that clients send during a run: the workload, and the witness's own questions beside it.
+//! Everything that clients send during a run: the workload, and the recording client's own requests.
 
 use std::path::Path;
 use std::sync::Arc;

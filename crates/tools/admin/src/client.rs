@@ -61,12 +61,12 @@ impl Admin {
         fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
     }
 
-    /// One look at the books. Payments that are still settling show as problems.
+    /// Audits the ledger once. Payments that are still settling show as problems.
     pub async fn audit(&self) -> Result<Audit, Error> {
         fetch(self.request(Method::GET, "/v1/admin/audit")).await
     }
 
-    /// Looks again and again, until the books are in order or `patience` runs out.
+    /// Repeats the audit until it finds no problem or `patience` runs out.
     pub async fn audit_when_quiet(&self, patience: Duration) -> Result<Audit, Error> {
         let deadline = Instant::now() + patience;
         loop {
@@ -95,12 +95,13 @@ impl Admin {
         act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
     }
 
-    /// For processes that are running now, and that this node can reach. Returns the names of those that took it.
+    /// Vouches for the processes that are running now and that this node can reach. Returns the names of those that
+    /// accepted.
     pub async fn vouch(&self, vouch: &Vouch) -> Result<Vec<String>, Error> {
         fetch(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
     }
 
-    /// For this node's own disk, until its process ends.
+    /// Vouches for this node's own disk. The vouch ends with the node's process.
     pub async fn vouch_here(&self, seconds: u32) -> Result<(), Error> {
         act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}"))).await
     }

@@ -150,7 +150,7 @@ impl Demo {
     }
 
     async fn audit(&mut self) -> Result<()> {
-        println!("\n5. The books");
+        println!("\n5. The audit");
         self.cluster.start().await.context("node-2 did not come back")?;
         println!("   node-2 starts again, and catches up.");
         let audit = audit_when_quiet(&self.endpoints[1]).await?;

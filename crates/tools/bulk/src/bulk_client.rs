@@ -38,7 +38,7 @@ pub struct Exchange<'a> {
     pub answer: Option<ClientResponse>,
 }
 
-/// Why a question is asked. It comes back with the answer.
+/// The caller's label for a request. It is returned with the response.
 pub trait Purpose {
     fn is_forgery(&self) -> bool {
         false
@@ -55,11 +55,12 @@ pub struct BulkReply<P> {
 pub struct BulkClient<P> {
     links: Vec<BulkLink>,
     last_link: usize,
-    /// Each batch goes to the endpoint that is quickest and owes least, and not to the next in turn.
+    /// If set, each batch goes to the endpoint with the lowest delay and the fewest open requests, instead of
+    /// round-robin.
     pub prefers_idle: bool,
-    /// For each link. An endpoint that turns everything away owes nothing, and must not pass for idle.
+    /// Until when each link is avoided. An endpoint that refuses everything has no open requests, but is not idle.
     shunned_until: Vec<Instant>,
-    /// An errand's key is its tag on the wire.
+    /// The open calls. A call's key is its tag on the wire.
     calls: Slab<BulkCall<P>>,
     due: VecDeque<usize>,
     due_apart: Vec<usize>,
@@ -186,7 +187,8 @@ impl<P: Purpose> BulkClient<P> {
 
     fn next_link(&mut self, now: Instant) -> Option<usize> {
         let in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
-        // The last link comes last even so, since what is asked apart must go elsewhere.
+        // The link that was used last is still tried last, since a request that is sent apart must reach another
+        // endpoint.
         let backlog = |&link: &usize| {
             self.prefers_idle
                 .then(|| (self.shunned_until[link] > now, link == self.last_link, self.links[link].burden()))
@@ -229,7 +231,7 @@ impl<P: Purpose> BulkClient<P> {
         true
     }
 
-    /// Shows the observer how those of these errands end that are out on `link`.
+    /// Tells the observer how each of these calls ended, if it was sent on `link`.
     fn observe(
         &self,
         link: usize,

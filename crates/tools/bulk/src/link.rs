@@ -11,9 +11,9 @@ use tokio::{runtime::Handle, task::JoinHandle, time};
 use tollgate_client::{Connection, Endpoint, Tag};
 use tollgate_payment::{ClientRequest, ClientResponse};
 
-/// An endpoint that owes answers and gives none at all for this long is taken for hung.
+/// An endpoint that has open requests and answers none for this long is treated as hung.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-/// Patience doubles while no answer comes, in case the endpoint is only slow.
+/// The timeout doubles while no response comes, in case the endpoint is only slow.
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
 const OPEN_WITHIN: Duration = Duration::from_secs(3);
@@ -55,8 +55,9 @@ impl BulkLink {
         self.session.is_up.load(Relaxed)
     }
 
-    /// How poor a choice it is for the next batch. By answers owed alone, an endpoint that is half as slow
-    /// again would still get two thirds of a share; this gives it a fifth.
+    /// The cost of sending the next batch here; lower is better. It weighs delay as well as open requests. By open
+    /// requests alone, an endpoint with 1.5 times the delay would still get two thirds of a share; this gives it a
+    /// fifth.
     pub fn burden(&self) -> u64 {
         (self.session.owed as f64 * self.delay_ms.powi(3)) as u64
     }

@@ -17,8 +17,8 @@ use crate::bulk_client::{BulkClient, Purpose};
 
 const MINTS_PER_CHUNK: usize = 256;
 const MINTS_SIGNED_AT_ONCE: usize = 16_384;
-/// Open at once are this many, and as many as were accepted in the last [`WINDOW`]. So the queue suits what
-/// the cluster can do, which the number of its endpoints does not tell.
+/// At most this many mints are in flight, plus as many as were accepted in the last [`WINDOW`]. So the queue grows with
+/// the cluster's throughput, which the number of endpoints does not reveal.
 const FEWEST_OPEN_MINTS: usize = 1024;
 const WINDOW: Duration = Duration::from_millis(150);
 const OPEN_MINTS_PER_ENDPOINT: usize = 4096;

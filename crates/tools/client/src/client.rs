@@ -22,10 +22,10 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timeouts {
-    /// For a whole call, with all its retries.
+    /// The time limit for a whole call, with all its retries.
     pub deadline: Duration,
-    /// For one answer from one endpoint. Keep it above the two seconds that a node parks an early child.
-    /// An endpoint that has died without a word is left sooner, after about a second.
+    /// The time limit for one response from one endpoint. Keep it above the two seconds for which a node parks an early
+    /// child. The client leaves an endpoint that has died silently sooner, after about a second.
     pub patience: Duration,
 }
 
@@ -99,7 +99,7 @@ impl Client {
         Self { shared: self.shared.clone(), timeouts: Timeouts { deadline, ..self.timeouts } }
     }
 
-    /// What one needs to sign. It is asked for once.
+    /// The ledger's identity, which signing needs. It is fetched once and cached.
     pub async fn ledger(&self) -> Result<Ledger, Error> {
         if let Some(ledger) = self.shared.ledger.get() {
             return Ok(*ledger);

@@ -1,4 +1,5 @@
-//! The lowest layer: one gRPC connection to one node. Tags in, answers out, and no retries.
+//! The lowest layer: one gRPC connection to one node. It sends tagged requests, returns their responses, and never
+//! retries.
 
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
 
 use crate::{ConnectionError, Endpoint};
 
-/// One round trip. A machine that has lost power refuses nothing, so only this ends the wait.
+/// Connecting takes one round trip. A machine that has lost power does not refuse connections, so only this timeout
+/// ends the wait.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TLS_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_PERIOD: Duration = Duration::from_secs(10);

@@ -17,12 +17,12 @@ use tollgate_payment::{
 
 use crate::{Client, ConnectionError, Error, Tag, client::TryError, link::open_stream};
 
-/// The most links that are sent and not yet accepted.
+/// The largest window, which is the number of links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
 /// A refusal leaves a gap that holds up every later link. So the window is halved, though not below this.
 const NARROWEST_WINDOW: usize = 2048;
-/// It widens by one for so many accepted links: quickly to half of its widest, since the cause may have been a
-/// mere stall, and slowly from there.
+/// The window grows by one for every so many accepted links. It grows quickly up to half of its largest size so far,
+/// since the cause may have been a brief stall, and slowly from there.
 const LINKS_TO_WIDEN: u64 = 4;
 const LINKS_TO_WIDEN_FURTHER: u64 = 32;
 /// It is also halved when a link takes this much longer than the quickest did. More links would only stand in a
@@ -142,7 +142,7 @@ struct Chain<'a, L, A> {
     /// The links after the accepted prefix, each with when it came in.
     window: VecDeque<(SignedPayment, Instant)>,
     width: usize,
-    /// Where the window ended when it was last halved. Trouble with earlier links is no news.
+    /// Where the window ended when it was last halved. Trouble with earlier links does not halve it again.
     narrowed_at: Tag,
     /// On the present stream.
     quickest: Duration,
@@ -270,7 +270,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
         outcome
     }
 
-    /// Because of what befell the link `tag`.
+    /// Halves the window because the link `tag` was refused or slow.
     fn narrow(&mut self, tag: Tag) {
         if tag >= self.narrowed_at {
             (self.width, self.narrowed_at) = (NARROWEST_WINDOW.max(self.width / 2), self.end());

@@ -196,7 +196,8 @@ impl Drop for LocalNode {
     }
 }
 
-/// Linux takes the *thread* that started a node for its parent, so they all get one that never ends.
+/// Linux sends the parent-death signal when the *thread* that spawned a process ends, so all nodes are spawned from one
+/// thread that never ends.
 fn spawn(command: Command) -> io::Result<Child> {
     type Order = (Command, mpsc::Sender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {

@@ -19,7 +19,7 @@ pub struct Spec {
     pub cores_per_node: Option<usize>,
     /// TLS and credentials on the public API. Links between nodes always have them.
     pub secure: bool,
-    /// Nodes tell each other another address than they listen on, and the caller puts a proxy there.
+    /// If set, nodes advertise a different address from the one they listen on, and the caller puts a proxy there.
     pub proxied: bool,
     pub addresses: Addresses,
     /// Keys of `node.toml` and their values, for every node.

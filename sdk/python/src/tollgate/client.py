@@ -74,7 +74,7 @@ class Client:
 
     @cached_property
     def ledger(self) -> Ledger:
-        """What one needs to sign. It is asked for once."""
+        """The identity of the ledger, which signing needs. It is fetched once and cached."""
 
         def read(reply: Json) -> Ledger:
             match reply:
@@ -152,7 +152,7 @@ class Client:
             try:
                 while len(window) < _BATCH_PAYMENTS and (link := next(links, None)):
                     window.append(link)
-            except Exception as error:  # noqa: BLE001 - It is raised in its turn, after the links before it.
+            except Exception as error:  # noqa: BLE001 - Raised later, after the earlier links are yielded.
                 unbuilt = error
             if not window:
                 break

@@ -2,7 +2,7 @@
 
 
 class TollgateError(Exception):
-    """The base of them all."""
+    """The base class of every error in this package."""
 
 
 class Rejected(TollgateError):

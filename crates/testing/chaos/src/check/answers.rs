@@ -69,8 +69,8 @@ impl ExchangeCheck<'_> {
         }
     }
 
-    /// Clients here send nothing invalid but forgeries and wrong amounts, and record both. The one other good
-    /// reason is another's spend.
+    /// Checks that a rejection has a cause. The only invalid payments that these clients send are forgeries and wrong
+    /// amounts, and both are recorded. Any other rejection needs another payment to have spent the input.
     fn rejection(&self, payment: &ShortId, inputs: &[ShortCoinId], rejection: Rejection) -> Ruling {
         let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
         let is_false = blamed.is_some_and(|coin| self.facts.misstated.get(payment) == Some(coin));
@@ -142,7 +142,7 @@ impl ExchangeCheck<'_> {
         self.facts.earliest(self.part, payment) <= self.exchange.answered
     }
 
-    /// The promise that is broken by denying an ack now.
+    /// The promise that an answer breaks if it denies an earlier ack at this point in the run.
     fn forgetting(&self) -> Promise {
         let closing = self.facts.parts[self.part].closing <= self.exchange.asked;
         if closing { Promise::AckIsSaved } else { Promise::AckIsVisible }

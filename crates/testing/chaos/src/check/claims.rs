@@ -1,10 +1,10 @@
 //! How long claims last.
 //!
-//! A client sees a claim only by being refused for it. The holder is one of the other payments that name
-//! the coin, and the claim has outlived the last time that any of those was in a client's hands.
+//! A client sees a claim only when its payment is refused because of it. The holder must be another payment that names
+//! the coin, so the claim's age is counted from the last time that a client was waiting on such a rival.
 //!
-//! Rivals that stay in their clients' hands excuse the claim, but not the wait: a payment that is sent again and
-//! again must not be refused for 10 s on end, however many holders the coin has had meanwhile.
+//! A rival that is sent again and again may keep its claim, but it may not starve others: a payment that keeps retrying
+//! must not be refused for 10 s on end, however many holders the coin has had meanwhile.
 //!
 //! An outage excuses a claim only if it may have hit the coin's shard or the holder's home.
 

@@ -101,7 +101,7 @@ impl Facts {
         }
     }
 
-    /// Every payment must end up accepted, rejected, or looked for in vain once the faults were over.
+    /// Checks that every payment ends up accepted, rejected, or reported as not found after the faults ended.
     pub fn judge_doubts(&self, judgement: &mut Judgement) {
         for (index, part) in self.parts.iter().enumerate() {
             for (payment, story) in part.payments.iter().filter(|(_, story)| (1..NEVER).contains(&story.sent))
@@ -118,7 +118,7 @@ impl Facts {
         }
     }
 
-    /// Whether any answer ever said so.
+    /// Whether any answer in any record said that the payment was accepted.
     pub fn is_accepted(&self, payment: &ShortId) -> bool {
         (0..self.parts.len()).any(|part| self.acked(part, payment) != NEVER)
     }

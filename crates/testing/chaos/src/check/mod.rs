@@ -1,10 +1,11 @@
 //! Judges records against the promises in `docs/guarantees.md`, knowing nothing of how they are kept.
 //!
-//! Two readings gather [`Facts`]: what was sent, what any answer revealed to be accepted, and its spends. A
-//! third holds every answer against them. "Accepted" and "spent" never change, so no search through
-//! possible orders is needed: an answer is wrong if it denies what was known before its question left, or
-//! affirms what nobody had yet asked for. Those two tests compare times only within one record. All others
-//! use no time at all, and so hold across load machines whose clocks disagree.
+//! The checker reads the records three times. The first two passes gather [`Facts`]: what was sent, which payments some
+//! answer showed to be accepted, and which coins those spent. The third checks every answer against the facts. Unlike a
+//! general linearizability checker it needs no search through possible orders, because "accepted" and "spent" never
+//! change. An answer is wrong if it denies what was known before its request was sent, or affirms a payment that nobody
+//! had sent yet. Those two tests compare times only within one record. All other tests ignore time, so they also hold
+//! across load machines whose clocks disagree.
 
 mod answers;
 mod claims;

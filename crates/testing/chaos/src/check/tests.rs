@@ -1,4 +1,4 @@
-//! Each test tells a short story, and names the promises that it breaks.
+//! Each test builds a short record by hand, and names the promises that the checker must find broken in it.
 
 use tollgate_payment::{RejectReason, Rejection, RetryReason};
 use tollgate_topology::IdRange;
@@ -56,7 +56,7 @@ fn look(at: u64, coin: ShortCoinId, reply: RecordedReply) -> RecordEntry {
     exchange(at, RecordedRequest::Coin(coin), reply)
 }
 
-/// Of the shard that has these payments.
+/// An outage of the shard that owns these payments.
 fn outage(from: u64, until: u64, names: &[u8], is_certain: bool) -> RecordEntry {
     let range = |&name| IdRange { first: tag(name).prefix(), last: tag(name).prefix() };
     let ranges = names.iter().map(range).collect();

@@ -1,4 +1,4 @@
-//! The means of doing harm that a local cluster does not have by itself.
+//! Faults that a local cluster cannot cause by itself: damaged disks and network partitions.
 
 pub mod disk;
 pub mod network;

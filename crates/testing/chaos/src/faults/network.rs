@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-/// From whom, to whom.
+/// One direction of traffic: the sender's address and the receiver's.
 type Direction = (IpAddr, IpAddr);
 type Cuts = watch::Receiver<BTreeSet<Direction>>;
 
@@ -65,7 +65,7 @@ async fn link(caller: TcpStream, from: IpAddr, node: SocketAddr, cuts: Cuts) -> 
     Ok(())
 }
 
-/// Even the end of the stream waits for a cut to heal.
+/// Copies bytes in one direction. While that direction is cut, nothing passes, not even the end of the stream.
 async fn pump(mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, direction: Direction, mut cuts: Cuts) {
     let mut buffer = vec![0; 64 << 10];
     loop {

@@ -1,4 +1,4 @@
-//! Doing harm to nodes, and undoing it.
+//! Injecting faults into nodes, and ending them.
 
 use anyhow::Result;
 use rand::RngExt;

@@ -1,4 +1,4 @@
-//! Where a scenario plays: a local cluster under recorded load.
+//! The harness in which a scenario runs: a local cluster under recorded load.
 //!
 //! Nodes are numbered from zero, in the cluster and among the endpoints alike. Time passes through
 //! [`Harness::wait`], which also notices nodes that stop by themselves.
@@ -31,7 +31,7 @@ use crate::scenarios::{Scenario, measure_rest};
 use crate::traffic::RecordedLoad;
 
 const WARM_UP_S: f64 = 2.0;
-/// So that even a short run holds checkpoints, truncated logs, and replicas that must catch up by snapshot.
+/// Node settings that make even a short run write checkpoints, truncate logs and catch replicas up by snapshot.
 const HURRY: [(&str, &str); 2] = [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB")];
 
 pub struct Harness {
@@ -175,13 +175,13 @@ impl Harness {
         self.recording_client.fail(promise, what.to_string());
     }
 
-    /// Says that since `from` these ranges have certainly had no majority.
+    /// Records that these ranges have certainly had no majority since `from`.
     pub fn outage_since(&self, from: Micros, ranges: &[IdRange]) {
         let outage = Outage { from, until: self.now(), ranges: ranges.to_vec(), is_certain: true };
         self.recording_client.record.write(&RecordEntry::Outage(outage));
     }
 
-    /// Says that for some or all of this time these ranges may have had no majority.
+    /// Records that these ranges may have had no majority for some or all of this time.
     pub fn possible_outage(&self, time: Range<Micros>, ranges: &[IdRange]) {
         let outage = Outage { from: time.start, until: time.end, ranges: ranges.to_vec(), is_certain: false };
         self.recording_client.record.write(&RecordEntry::Outage(outage));

@@ -32,7 +32,7 @@ impl Harness {
         }
     }
 
-    /// Waits until `unmet` names nothing, and says how many seconds that took.
+    /// Waits until `unmet` reports no unmet condition, and returns how many seconds that took.
     pub async fn wait_until(&mut self, unmet: impl AsyncFn(&Self) -> Option<String>) -> Result<f64> {
         let began = self.now();
         while let Some(unmet) = unmet(self).await {
@@ -68,7 +68,7 @@ impl Harness {
         Ok(seconds)
     }
 
-    /// Settles and claims take a moment to drain away, so the books have a while to come right.
+    /// Audits the ledger. The last claims take a moment to settle, so the audit is retried for a while.
     pub(super) async fn audit(&mut self) {
         let began = self.now();
         loop {

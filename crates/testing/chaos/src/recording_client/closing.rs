@@ -1,7 +1,7 @@
 //! The closing questions, asked once the faults are over. The checker judges the answers.
 //!
-//! Replies alone can look right while the ledger is wrong: a loser's release may have freed the winner's
-//! coins. So the witness tries to spend.
+//! Replies can all look right while the ledger is wrong: for example, the release of a losing payment may have freed
+//! the winner's coins. So the recording client also tries to spend the coins.
 
 use std::mem;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::{RecordingClient, memory::SeenPayments, outputs, submit};
 use crate::check::Promise;
 use crate::record::{RecordEntry, RecordedReply};
 
-/// Of a sampled payment's inputs, and of its outputs. A payment in doubt has all of them tried.
+/// How many inputs, and how many outputs, of a sampled payment are tried. A payment in doubt has all of them tried.
 const MOST_SAMPLED_COINS: usize = 4;
 const TASKS: usize = 4;
 
@@ -50,7 +50,7 @@ impl RecordingClient {
         closing.for_each(doubts.clone(), look_for).await;
         closing.for_each(acked.into_iter().flatten().collect(), look_for).await;
         closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
-        // Only now that their inputs are taken is "not found" the last word.
+        // "Not found" is final only now, when their inputs have been spent by other payments.
         closing.for_each(doubts, look_for).await;
     }
 }

@@ -1,4 +1,4 @@
-//! Clients that send a payment once and never come back for it, which the load's clients always do.
+//! Deserters: clients that send a payment once and never retry it, unlike the load's clients.
 //!
 //! They leave claims that only the cluster can end, and payments in doubt for the closing questions.
 
@@ -11,7 +11,7 @@ use super::{RecordingClient, outputs, submit};
 use crate::record::RecordedReply;
 
 impl RecordingClient {
-    /// Enough that some nearly always lie on shards other than the home.
+    /// Enough inputs that some nearly always lie on shards other than the home.
     pub const SCATTERED_INPUTS: usize = 5;
 
     /// Passes coins on to itself with a `pause` between payments, until it is dropped.

@@ -13,7 +13,7 @@ use tollgate_payment::{
     Amount, ClientRequest, ClientResponse, CoinStatus, Output, PaymentStatus, Rejection, Retry, Verdict,
 };
 
-/// Each takes a connection, and the process may have only 1,024 files.
+/// Bounds the requests in flight, since each takes a connection and the process may be limited to 1,024 files.
 const REQUESTS_PER_ENDPOINT: usize = 64;
 /// Longer than a pause, so that what a node says on waking is heard.
 const PATIENCE: Duration = Duration::from_secs(25);

@@ -1,4 +1,4 @@
-//! The payments that the witness will come back to.
+//! The payments that the closing questions will ask about.
 
 use std::collections::VecDeque;
 
@@ -13,15 +13,16 @@ const SAMPLE_SIZE: usize = 20_000;
 
 #[derive(Default)]
 pub struct SeenPayments {
-    /// Every ack, in pages: while one long vector grew, all clients would wait, and count that as latency.
+    /// Every ack. They are kept in pages, because reallocating one long vector would block all clients, and the pause
+    /// would be measured as latency.
     pub acked: Vec<Vec<PaymentId>>,
     /// The latest acks, oldest first.
     pub recent: VecDeque<Payment>,
     /// Every payment whose last reply left the outcome open.
     pub in_doubt: HashMap<PaymentId, Payment>,
-    /// Of the payments that were rejected, or that a fault made try again.
+    /// A sample of the payments that were rejected, or that were retried because of a fault.
     pub troubled: Sample,
-    /// Of the others.
+    /// A sample of all other payments.
     pub calm: Sample,
     /// The truth about the coins that some payment has misstated.
     pub misstated: Vec<Input>,

@@ -1,4 +1,4 @@
-//! A client that writes down all it sees: its own exchanges, and those of the load.
+//! A client that records every request and response: its own, and those of the load.
 
 mod closing;
 mod deserters;
@@ -33,7 +33,7 @@ pub struct RecordingClient {
     pub record: Recorder,
     /// One for each endpoint, so that we choose who answers.
     clients: Vec<Client>,
-    /// Takes their place while it is set.
+    /// While this is set, requests use the HTTP API instead of those gRPC clients.
     http: Mutex<Option<Arc<Http>>>,
     turn: AtomicUsize,
     stock: Arc<Stock>,
@@ -135,7 +135,7 @@ impl RecordingClient {
         open.answer.into()
     }
 
-    /// From now on, asks in this way, or else by gRPC.
+    /// Switches later requests to this HTTP client, or back to gRPC if there is none.
     pub fn use_http(&self, http: Option<Http>) {
         *self.http.lock() = http.map(Arc::new);
     }
@@ -157,12 +157,12 @@ impl RecordingClient {
         self.clients.len()
     }
 
-    /// Each in turn.
+    /// The next endpoint, in round-robin order.
     pub fn next_endpoint(&self) -> usize {
         self.turn.fetch_add(1, Relaxed) % self.clients.len()
     }
 
-    /// Owns the coins that the witness mints, and all that it takes.
+    /// Owns the coins that the recording client mints, and all that it takes.
     pub fn key(&self) -> &SecretKey {
         &self.stock.keys()[0]
     }
@@ -182,7 +182,7 @@ impl RecordingClient {
         self.sign(&Draft { nonce: rand::random(), ..Draft::transfer(inputs, vec![whole]) })
     }
 
-    /// An output that the witness can spend.
+    /// An output that the recording client can spend.
     pub fn output(&self, amount: u64) -> Output {
         Output { owner: self.key().public(), amount: Amount::new(amount).expect("an amount is positive") }
     }

@@ -20,7 +20,8 @@ impl RecordingClient {
     pub async fn probe_acks(self: Arc<Self>, period: Duration) {
         let mut ticks = tokio::time::interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        // Not tasks of their own: those could outlive this one, and leave doubts after the closing has begun.
+        // The probes are not spawned as tasks, which could outlive this one and leave payments in doubt after the
+        // closing questions have begun.
         let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
         let acks = ticks.enumerate().flat_map(|(tick, _)| {
             let recent = &self.memory.lock().recent;

@@ -1,4 +1,5 @@
-//! A node is destroyed, and nobody lifts a finger. Then another is, to show that the new replicas are real.
+//! A node is destroyed, and the cluster must repair itself with no operator. Then a second node is destroyed, to show
+//! that the rebuilt replicas hold the data.
 
 use anyhow::Result;
 
@@ -10,7 +11,7 @@ pub const SCENARIO: Scenario =
         Box::pin(play(harness))
     });
 
-/// In place of a minute, which would only make the run longer.
+/// A short grace period. The default of a minute would only make the run longer.
 const GRACE_S: u32 = 5;
 
 async fn play(harness: &mut Harness) -> Result<()> {

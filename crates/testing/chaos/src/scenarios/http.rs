@@ -1,5 +1,5 @@
-//! The witness asks through the HTTP API, while nodes are killed, paused and cut off. The load stays on gRPC,
-//! so each door must also show what the other has acked.
+//! The recording client uses the HTTP API while nodes are killed, paused and cut off. The load stays on gRPC, so each
+//! API must also show what the other has acked.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -39,7 +39,8 @@ async fn play(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// A payment is acked behind a node's back. It says that it cannot tell, and once it is back it tells all.
+/// A payment is acked while one node is cut off. That node must answer `unavailable`, and show the payment once it is
+/// back.
 async fn cut_off_one(harness: &mut Harness) -> Result<()> {
     let (node, recording_client) = (harness.any_node(), harness.recording_client.clone());
     let coins = recording_client.mint(RecordingClient::SCATTERED_INPUTS, 1).await?;

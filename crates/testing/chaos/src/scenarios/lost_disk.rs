@@ -63,7 +63,7 @@ async fn hard_case(harness: &mut Harness, disk: DiskLoss) -> Result<()> {
     let [holder, forgetful, ignorant] = nodes;
     let backup = back_up(harness, forgetful, disk).await?;
     harness.isolate(&[ignorant]);
-    // What is sent at first waits in the sockets, and would reach the ignorant node when the cut heals.
+    // The first messages wait in socket buffers, and would reach the third node when the cut heals.
     harness.wait(3.0).await;
     let coins = recording_client.mint(200, 1).await?;
     let payments: Vec<_> = coins.iter().map(|coin| recording_client.take([*coin])).collect();

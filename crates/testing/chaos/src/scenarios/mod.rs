@@ -1,8 +1,8 @@
 //! What can be done to a cluster. To add a scenario, write a file like these and list it in [`ALL`].
 //!
-//! When a scenario begins the load is running. When it returns, the stage ends any fault that is left, waits
-//! for the cluster to recover, asks the closing questions and audits. So a scenario only does its harm, and
-//! says when the harm took a majority away: that pauses the time that claims are allowed.
+//! When a scenario begins, the load is already running. When it returns, the harness ends any remaining fault, waits
+//! for the cluster to recover, asks the closing questions and audits. So a scenario only has to inject its faults, and
+//! to record when they took a majority away, since that restarts the 10 s that a claim is allowed.
 
 mod corrupt_disk;
 mod full_disk;
@@ -74,7 +74,7 @@ pub struct Scenario {
     pub name: &'static str,
     pub about: &'static str,
     pub play: Play,
-    /// Those that form the cluster.
+    /// How many nodes form the cluster at the start.
     pub nodes: usize,
     /// Further nodes, which the scenario may start. Clients know their addresses from the first.
     pub spare_nodes: usize,

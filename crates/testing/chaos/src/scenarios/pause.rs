@@ -11,7 +11,8 @@ pub const SCENARIO: Scenario =
 
 /// The longest timeout is the directory's grace period, so it is shortened to this.
 const GRACE_S: u32 = 10;
-/// Just past an election, and past everything: by then its replicas are being rebuilt elsewhere.
+/// Two lengths of pause: just over an election timeout, and so long that the node's replicas are being rebuilt
+/// elsewhere.
 const PAUSES_S: [f64; 2] = [2.0, 16.0];
 
 async fn play(harness: &mut Harness) -> Result<()> {

@@ -21,7 +21,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
             harness.wait(4.0).await;
             harness.recover().await?;
         }
-        // A zone is a whole column of a grid of nine, so some requests lose both of their corners.
+        // With nine nodes a zone is a whole column of the grid, so some requests lose both of their possible relays.
         let node = harness.any_node();
         harness.kill(&harness.zone_of(node));
         harness.wait(4.0).await;

@@ -35,7 +35,7 @@ enum Target {
 
 async fn play(harness: &mut Harness) -> Result<()> {
     let old = old_payments(harness).await?;
-    // Small shards keep splitting, and single moves leave time to aim.
+    // Small shards keep splitting, and one move at a time leaves time to aim a fault at it.
     let split_coins = (harness.report.coins / 32).max(1);
     harness
         .operator

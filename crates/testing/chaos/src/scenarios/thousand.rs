@@ -75,7 +75,7 @@ async fn choose_victims(harness: &mut Harness) -> Result<BTreeSet<usize>> {
     Ok(others.chain([first]).collect())
 }
 
-/// What processes use, by their own account.
+/// The resources that node processes use, as they report them.
 struct ProcessUsage {
     /// The mean of all.
     node: Rates,
@@ -84,7 +84,7 @@ struct ProcessUsage {
 }
 
 struct Rates {
-    /// Of one core.
+    /// As a share of one core.
     cpu_percent: f64,
     memory_mb: f64,
     /// Those received from other nodes.

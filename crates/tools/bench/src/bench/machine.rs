@@ -49,7 +49,7 @@ pub fn own_cpu() -> Duration {
     read(ClockId::ProcessCPUTime)
 }
 
-/// The yardstick: one unbatched `verify_strict` of `ed25519-dalek`, with the decoding of the key.
+/// The reference cost of a signature: one unbatched `verify_strict` of `ed25519-dalek`, including decoding the key.
 ///
 /// It is CPU time, taken while no load runs. A slower yardstick would flatter the servers.
 pub fn reference_verify_us() -> f64 {

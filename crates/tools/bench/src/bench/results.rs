@@ -32,7 +32,7 @@ pub struct Setup {
     pub owners: u32,
     pub seed: u64,
     pub ledger: LedgerId,
-    /// Of the coins. There are several in merged results.
+    /// The parts of the coins that the load spent. Merged results have several.
     pub parts: Vec<String>,
     pub secure: bool,
     pub settings: Vec<String>,
@@ -47,7 +47,7 @@ pub struct Setup {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Measurement {
     pub rate: u64,
-    /// That were up as it began.
+    /// How many endpoints were up when the run began.
     pub nodes: usize,
     pub warm_up_s: u64,
     /// When the window began.

@@ -32,7 +32,7 @@ const FEWEST_COINS_PER_RATE: u64 = 5;
 
 struct BenchSession<'a> {
     options: &'a BenchOptions,
-    /// Unless we were given endpoints.
+    /// The local cluster, or `None` if endpoints were given.
     cluster: Option<LocalCluster>,
     endpoints: Vec<Endpoint>,
     admins: BTreeMap<String, Admin>,
@@ -120,7 +120,7 @@ impl<'a> BenchSession<'a> {
     async fn measure_all(&self, mut load: Load, results: &mut Results) -> Result<()> {
         let notes = self.options.remote.resume.as_deref();
         if let Some(notes) = notes {
-            // Emptied for now, since a run that dies would leave them naming spent coins.
+            // The file is emptied during the run, since a run that dies would leave it naming spent coins.
             File::create(notes).with_context(|| format!("cannot write {}", notes.display()))?;
         }
         while let Some(rate) = self.next_rate(results) {
@@ -133,7 +133,7 @@ impl<'a> BenchSession<'a> {
             (load, run) = self.measure(load, self.plan(rate, results.runs.len() as u64)).await?;
             eprintln!("{}", Figures::of(&run));
             results.runs.push(run);
-            // So that a later run which fails does not take this one with it.
+            // Save now, so that this run's results survive if a later run fails.
             self.options.output.out.iter().try_for_each(|path| results.write(path))?;
         }
         if let Some(notes) = notes {

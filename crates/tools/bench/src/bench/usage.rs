@@ -15,7 +15,7 @@ const MOST_SPANS: u64 = 30;
 /// One node at one moment. The counts run from the start of its process.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Usage {
-    /// Of the window.
+    /// The second of the window at which the sample was taken.
     pub second: u64,
     pub cpu_us: u64,
     pub packets: u64,

@@ -14,7 +14,7 @@ use super::script::{OutOfCoins, PaymentGenerator};
 use super::tally::{Second, Tally};
 use super::traffic::{Decision, LoadTracker};
 
-/// The turns of this long go out as one batch. The wait counts as latency.
+/// The payments that are due within this interval go out as one batch. The wait counts as latency.
 const TICK: Duration = Duration::from_millis(1);
 /// A driver that is behind still looks at its answers after this many turns.
 const MOST_TURNS_AT_ONCE: u64 = 1024;

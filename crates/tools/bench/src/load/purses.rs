@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 use crate::stock::{Owner, StockCoin};
 use crate::{Part, Stock};
 
-/// Draws among all owners, before the search turns to those who have earned the most.
+/// How many owners are drawn at random, before the search turns to those who have earned the most coins.
 const EVEN_DRAWS: u32 = 4;
 const MOST_DRAWS: u32 = 1024;
 
@@ -119,7 +119,7 @@ impl Purses {
         purse.earned += 1;
     }
 
-    /// For when it is not known which of them exist.
+    /// Forgets the earned coins, for when it is not known which of their payments were accepted.
     pub fn forget_earned(&mut self) {
         self.purses.iter_mut().for_each(|purse| purse.earned = 0);
         self.earned.clear();

@@ -1,4 +1,4 @@
-//! When each of one thread's turns is due. The threads take the turns of a run in rotation.
+//! When each of one thread's turns is due. A turn is one planned payment, and the threads take turns in rotation.
 
 use std::time::{Duration, Instant};
 

@@ -95,8 +95,8 @@ impl PaymentGenerator {
         let signers = owners_of(&inputs);
         let submission = self.sign(&payment, &signers);
         let rival = if self.random.random_bool(self.workload.extra.rivals) {
-            // Reversed, the inputs are claimed from another home. Nobody spends the outputs of either
-            // payment, since the script cannot know the winner.
+            // With its inputs reversed, the rival has another home. Nobody spends the outputs of either payment, since
+            // the generator cannot know the winner.
             inputs.reverse();
             let (rival, _) = self.pay(&inputs);
             Some(self.sign(&rival, &owners_of(&inputs)))

@@ -43,7 +43,8 @@ struct Undecided {
     rival: Option<Bytes>,
     /// The answer to whichever of two rivals was answered first.
     first_answer: Option<(ClientResponse, Instant)>,
-    /// A payer spends only what was acked. So it waits for this many parents, while its latency runs.
+    /// A payer spends only coins that were acked, so the payment waits for this many parents. The wait counts as
+    /// latency.
     parents: usize,
     children: Vec<PaymentId>,
 }

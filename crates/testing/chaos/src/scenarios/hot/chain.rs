@@ -1,7 +1,7 @@
 //! A sweep chain, made by the client's own call: once undisturbed, and once with its leader killed midway.
 //!
-//! The client takes one ack to speak for all links before it, and the record is told so. If the accepted
-//! links were ever not a prefix, the probes or the closing questions would miss one of those acks.
+//! The client treats the ack of one link as an ack of all earlier links, and records it so. If the accepted links were
+//! ever not a prefix of the chain, the probes or the closing questions would find an acked link missing.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use tollgate_bench::Exchange;
 use tollgate_client::{Client, Endpoint, Timeouts};
 use tollgate_payment::{ClientResponse, Input, SignedPayment, Verdict};
 
-use super::bystanders::{BackgroundClients, USUAL};
+use super::background::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, scattered};
 use super::crowd::HotClients;
 use super::{HELD, HotPace, Scenario, quantile_ms, scenario, shard_of};
@@ -35,11 +35,11 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let (recording_client, endpoints) = (harness.recording_client.clone(), harness.traffic.endpoints.clone());
     let receipts = scattered(&crowd, pace.total() + pace.briefly().total()).await?;
     let (receipts, later_receipts) = receipts.split_at(pace.total());
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     harness.fault(format_args!("a chain of {} links a second", pace.per_s));
     let links =
-        bystanders.during(USUAL, sweep(&recording_client, &endpoints, heads[0], receipts, pace)).await?;
+        background.during(USUAL, sweep(&recording_client, &endpoints, heads[0], receipts, pace)).await?;
     let per_s = links.len() as f64 / (links[links.len() - 1].1 - links[0].0).as_secs_f64();
     harness.report.at_least("chain_links_per_s", per_s.round(), HELD * pace.per_s as f64);
     harness.report.figure("links_p99_ms", quantile_ms(links.iter().map(|&(due, done)| done - due), 0.99));
@@ -54,7 +54,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         tokio::try_join!(sweep(&recording_client, &endpoints, heads[1], later_receipts, pace), kill)?;
     let pauses = links.windows(2).map(|pair| pair[1].1 - pair[0].1);
     harness.report.figure("pause_after_kill_ms", quantile_ms(pauses, 1.0));
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 async fn sweep(

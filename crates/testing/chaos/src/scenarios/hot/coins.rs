@@ -1,4 +1,4 @@
-//! Coins for a crowd to spend, and where they lie.
+//! Coins for the hot clients to spend, placed in one slot or spread over all shards.
 
 use anyhow::{Result, ensure};
 use tollgate_payment::{Draft, Input, MAX_OUTPUTS, Placement, SignedPayment};
@@ -8,9 +8,9 @@ use crate::recording_client::{RecordingClient, outputs};
 
 /// As many coins as one payment can make.
 pub const WIDE: usize = MAX_OUTPUTS;
-/// So many mints are in flight at once.
+/// How many mints are in flight at once.
 const MINTS_AT_ONCE: usize = 64;
-/// Mints are as narrow as this many of them allows, so that their coins lie on all shards.
+/// The coins are spread over up to this many mints, so that they lie on all shards.
 const FEWEST_MINTS: usize = 256;
 
 /// A slot of the IDs, and so a place on one shard whatever splits there are.
@@ -44,7 +44,7 @@ impl HotSlot {
     }
 }
 
-/// New coins of one unit, each on any shard whatever its neighbours in the list.
+/// New coins of one unit each. Coins that are adjacent in the list lie on unrelated shards.
 pub async fn scattered(crowd: &HotClients, count: usize) -> Result<Vec<Input>> {
     let (recording_client, width) = (&crowd.recording_client, count.div_ceil(FEWEST_MINTS).min(WIDE));
     let mint =

@@ -1,4 +1,4 @@
-//! A client that asks in bulk, on streams of its own, and tells the witness all that it hears.
+//! Hot clients: they send requests in bulk on streams of their own, and pass every response to the recording client.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -21,7 +21,7 @@ use crate::record::RecordedReply;
 use crate::recording_client::{RecordingClient, submit};
 
 const INSIST_FOR: Duration = Duration::from_secs(60);
-/// A tag is the key of a batch, and below that a place in the batch.
+/// A request's tag holds the key of its batch in the high bits, and its position in the batch in the low bits.
 const PLACE_BITS: u32 = 32;
 
 /// Clones share their streams.
@@ -62,7 +62,7 @@ struct OpenBatch {
 
 type Arrivals = Vec<Option<(ClientResponse, Instant)>>;
 
-/// A batch whose answers a line is listening for.
+/// A batch whose responses a stream is waiting for.
 struct Expected {
     endpoint: usize,
     questions: Vec<ClientRequest<Bytes>>,
@@ -157,7 +157,7 @@ impl HotClients {
         self.try_again(payments, first, self.submit(first, payments).await).await
     }
 
-    /// Goes on from what the endpoint `first` said.
+    /// Continues to retry, starting from the responses that the endpoint `first` gave.
     async fn try_again(
         &self,
         payments: &[SignedPayment],
@@ -181,7 +181,7 @@ impl HotClients {
         all
     }
 
-    /// Deals the payments out among all endpoints, in `hands` of equal size, and insists on them all at once.
+    /// Divides the payments among all endpoints in `hands` of equal size, and retries them all until they are decided.
     pub async fn release(&self, payments: &[SignedPayment], hands: usize) -> Vec<TimedResponse> {
         let hands = payments.chunks(payments.len().div_ceil(hands)).map(<[_]>::to_vec).collect::<Vec<_>>();
         let tasks = hands.into_iter().map(|hand| {

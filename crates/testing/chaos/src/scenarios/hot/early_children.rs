@@ -1,6 +1,7 @@
 //! Children that come before their parents, first alone and then amid a flood of orphans.
 //!
-//! Every family starts on the hot shard, and the orphans all wait there. Nobody here tries twice.
+//! A family is a chain of payments, and an orphan is a payment whose parent is never sent. Every family starts on the
+//! hot shard, and the orphans all wait there. No client in this scenario retries.
 
 use std::time::Duration;
 
@@ -8,10 +9,10 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tollgate_payment::{Input, Placement, RetryReason, SignedPayment};
 
-use super::bystanders::{BackgroundClients, FigureNames, USUAL};
+use super::background::{BackgroundClients, FigureNames, USUAL};
 use super::coins::{HotSlot, pay, pay_anywhere, scattered};
 use super::crowd::{HotClients, TimedResponse};
-use super::vitals::StatsSampler;
+use super::sampler::StatsSampler;
 use super::{HotPace, Scenario, scenario};
 use crate::harness::Harness;
 use crate::record::RecordedReply;
@@ -42,10 +43,10 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let dowries = scattered(&crowd, founders.len() * MOST_GENERATIONS).await?;
     let mut estates = founders.into_iter().zip(dowries.chunks(MOST_GENERATIONS).map(<[_]>::to_vec));
     let send = |(founder, dowries)| send_backwards(crowd.clone(), founder, dowries);
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     harness.fault(format_args!("{} families a second, youngest first", pace.per_s));
-    let mut heard = bystanders.during(USUAL, pace.spread(estates.by_ref().take(pace.total()), send)).await;
+    let mut heard = background.during(USUAL, pace.spread(estates.by_ref().take(pace.total()), send)).await;
 
     let (flooder, orphans) = (HotClients::gather(harness).await?, never_born(&crowd, &mut slot).await?);
     let orphan = |&coin| pay(&crowd.recording_client, Placement::Follow, &[coin], [1; ORPHAN_OUTPUTS]);
@@ -57,17 +58,17 @@ async fn play(harness: &mut Harness) -> Result<()> {
         async move { _ = flooder.submit(turn, &batch).await }
     });
     harness.fault(format_args!("the same, and {} orphans a second", flood.per_s));
-    let vitals = StatsSampler::watch(harness).await;
+    let sampler = StatsSampler::watch(harness).await;
     let both = async { tokio::join!(pace.spread(estates, send), orphan_flood).0 };
-    heard.extend(bystanders.during(AMID_ORPHANS, both).await);
-    vitals.report_memory(harness);
+    heard.extend(background.during(AMID_ORPHANS, both).await);
+    sampler.report_memory(harness);
 
     let heard = heard.concat();
     harness.report.figure("early_payments", heard.len() as f64);
     let put_off = heard.iter().filter(|it| !it.is_accepted()).count();
     harness.report.at_most("told_to_retry", put_off as f64, 0.0);
     abandon(harness, &crowd, lone_orphans).await?;
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 /// A chain in which each child also spends a coin from elsewhere. Its links go to different endpoints.

@@ -1,9 +1,9 @@
 //! Hot coins, chains, early children and overload: what clients can do to a cluster in which nothing is broken.
 //!
-//! In each scenario a `crowd` makes trouble, while the workload goes on at half of capacity. Its clients are
-//! the `bystanders`, and should hardly notice. A wrong outcome is a violation, and a slow one a missed aim.
+//! In each scenario the hot clients (`crowd`) attack, while the workload goes on at half of capacity. The background
+//! clients should hardly notice. A wrong outcome is a violation, and a slow one is a missed aim.
 
-mod bystanders;
+mod background;
 pub mod chain;
 mod coins;
 mod crowd;
@@ -11,10 +11,10 @@ pub mod early_children;
 pub mod hostile;
 pub mod overload;
 pub mod rings;
+mod sampler;
 pub mod starvation;
 pub mod storm;
 pub mod sweeps;
-mod vitals;
 
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ const fn scenario(name: &'static str, about: &'static str, play: Play) -> Scenar
     Scenario { seconds: 30, is_timed: true, ..Scenario::new(name, about, play) }
 }
 
-/// How long and how hard a crowd goes at it.
+/// The duration and the rate of an attack.
 #[derive(Clone, Copy)]
 struct HotPace {
     per_s: u64,

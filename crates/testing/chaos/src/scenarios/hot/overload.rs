@@ -11,10 +11,10 @@ use tokio::task::JoinSet;
 use tollgate_bench::{Load, Observer, Plan, Second, Tally};
 use tollgate_payment::{ClientRequest, ClientResponse, Input, PaymentId, Verdict};
 
-use super::bystanders::{BackgroundClients, FigureNames};
+use super::background::{BackgroundClients, FigureNames};
 use super::coins::{HotSlot, scattered};
 use super::crowd::{HotClients, TimedResponse};
-use super::vitals::StatsSampler;
+use super::sampler::StatsSampler;
 use super::{HELD, HotPace, Scenario, scenario, shard_of};
 use crate::check::Promise;
 use crate::harness::Harness;
@@ -35,7 +35,7 @@ const FULL_WINDOW: FigureNames = [Some("full_window_bystanders_p99_ms"), None];
 const SLOW_READER: FigureNames = [Some("slow_reader_bystanders_p99_ms"), None];
 const STATUSES: FigureNames = [Some("status_flood_bystanders_p99_ms"), None];
 const FORGERIES: FigureNames = [Some("forgery_flood_bystanders_p99_ms"), None];
-/// Many of the workload's payments need a slow shard, and so are no bystanders. The neighbours' do not.
+/// Many of the workload's payments need a slow shard, so they are expected to suffer. The neighbours' do not.
 const SLOW_SHARD: FigureNames = [None, Some("slow_shard_bystanders_p99_ms")];
 
 const NORMAL_WITHIN_S: usize = 2;
@@ -48,7 +48,7 @@ const STOPPED: Duration = Duration::from_millis(350);
 const RUNNING: Duration = Duration::from_millis(150);
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    // Otherwise a leader that was moved would pass for one that was lost.
+    // If the planner moved a leader, that would be mistaken for a leader lost to overload.
     harness.operator.configure(|settings| settings.balancing = false).await?;
     harness.traffic.stop().await?;
     let (excess, half) = (harness.traffic.lend()?, harness.report.rate);
@@ -59,46 +59,46 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let mut slot = HotSlot::choose(&harness.recording_client).await?;
     let (_, leader) = shard_of(harness, &slot.purse).await?;
     let slow_node = harness.any_of(&harness.all_but(&[leader]));
-    let mut bystanders =
+    let mut background =
         BackgroundClients::watch_at(harness, &mut slot, &harness.all_but(&[slow_node])).await?;
-    let vitals = StatsSampler::watch(harness).await;
+    let sampler = StatsSampler::watch(harness).await;
 
     harness.fault("three times the capacity");
     let pace = HotPace { per_s: 3 * capacity - half, seconds };
     let (excess, surge) =
-        bystanders.during(SURGE, push(harness, excess, harness.running().len(), pace)).await?;
-    let surge_began = bystanders.second_of(surge.began);
+        background.during(SURGE, push(harness, excess, harness.running().len(), pace)).await?;
+    let surge_began = background.second_of(surge.began);
     harness.wait(NORMAL_WITHIN_S as f64 + 2.0).await;
 
     harness.fault("a greedy client at one endpoint");
-    bystanders.during(GREEDY, push(harness, excess, 1, briefly(capacity))).await?;
+    background.during(GREEDY, push(harness, excess, 1, briefly(capacity))).await?;
 
     let mut crowd = HotClients::gather(harness).await?;
     let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| ClientRequest::Status(PaymentId(rand::random()))));
     harness.fault("a flood of status queries");
-    bystanders.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
+    background.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
 
     let payer = HotClients::gather(harness).await?;
     let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
     harness.fault("a client that keeps its window full, beside one that pays in bursts");
     let both = join(keep_asking(&crowd, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
-    let ((), slowest) = bystanders.during(FULL_WINDOW, both).await;
+    let ((), slowest) = background.during(FULL_WINDOW, both).await;
     harness.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
     harness.fault("a client that does not read");
-    bystanders.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
+    background.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
 
     let forgeries = forge(&crowd, &mut slot).await?;
     crowd.forges = true;
     harness.fault("a flood of forgeries");
-    bystanders.during(FORGERIES, flood(&crowd, &forgeries, briefly(2 * capacity))).await;
-    vitals.report_memory(harness);
-    vitals.report_leaders(harness);
+    background.during(FORGERIES, flood(&crowd, &forgeries, briefly(2 * capacity))).await;
+    sampler.report_memory(harness);
+    sampler.report_leaders(harness);
 
     harness.fault(format_args!("the shards that {} leads are slow", harness.names(&[slow_node])));
-    bystanders.during(SLOW_SHARD, stutter(harness, slow_node, briefly(0).seconds)).await;
+    background.during(SLOW_SHARD, stutter(harness, slow_node, briefly(0).seconds)).await;
 
-    let (tally, normal_ms) = bystanders.report(harness).await?;
+    let (tally, normal_ms) = background.report(harness).await?;
     let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
     let share = |payments: u64| payments as f64 / (capacity * seconds) as f64;
     let (background, report) = (Second::sum(during), &mut harness.report);

@@ -6,7 +6,7 @@
 use anyhow::Result;
 use tollgate_payment::Input;
 
-use super::bystanders::{BackgroundClients, USUAL};
+use super::background::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, pay_anywhere, scattered};
 use super::crowd::{HotClients, TimedResponse};
 use super::{HotPace, Scenario, quantile_ms, scenario};
@@ -28,21 +28,21 @@ async fn play(harness: &mut Harness) -> Result<()> {
     // Every ring passes through the hot shard.
     let clasps = slot.coins(&crowd, pace.total(), 1).await?;
     let others = scattered(&crowd, pace.total() * LARGEST_RING).await?;
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     harness.fault(format_args!("{} rings a second", pace.per_s));
     let rings = pace.spread(clasps.iter().zip(others.chunks(LARGEST_RING)), |(&clasp, others)| {
         contend(crowd.clone(), [&[clasp], &others[..rand::random_range(1..LARGEST_RING)], &[clasp]].concat())
     });
-    let heard = bystanders.during(USUAL, rings).await.concat();
+    let heard = background.during(USUAL, rings).await.concat();
     let latencies = || heard.iter().map(TimedResponse::latency);
     harness.report.figure("ring_payments", heard.len() as f64);
     harness.report.figure("ring_winners", heard.iter().filter(|it| it.is_accepted()).count() as f64);
     harness.report.figure("rings_p50_ms", quantile_ms(latencies(), 0.5));
     harness.report.figure("rings_p99_ms", quantile_ms(latencies(), 0.99));
-    // A wait that ends only because a shard's patience has run out was a deadlock.
+    // If a payment had to wait until a shard resolved its rival's claim by timeout, the ring was deadlocked.
     harness.report.at_most("rings_slowest_ms", quantile_ms(latencies(), 1.0), 2000.0);
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 async fn contend(crowd: HotClients, coins: Vec<Input>) -> Vec<TimedResponse> {

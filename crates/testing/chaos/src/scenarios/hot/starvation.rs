@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 use tollgate_payment::{Amount, Draft, Input, RetryReason, SignedPayment};
 
-use super::bystanders::{BackgroundClients, USUAL};
+use super::background::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, pay_anywhere, scattered};
 use super::crowd::{HotClients, TimedResponse};
 use super::{HotPace, Scenario, quantile_ms, scenario};
@@ -64,7 +64,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     for _ in 0..pace.seconds.div_ceil(HEAD_START.as_secs()) {
         rounds.push(prepare_round(&owner, &mut slot).await?);
     }
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     let per_s = pace.per_s / ONE_RIVAL_IN;
     harness.fault(format_args!("{per_s} doomed rivals a second"));
@@ -78,7 +78,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         }
         outcomes
     };
-    let (waits, heard): (Vec<_>, Vec<_>) = bystanders.during(USUAL, trouble).await.into_iter().unzip();
+    let (waits, heard): (Vec<_>, Vec<_>) = background.during(USUAL, trouble).await.into_iter().unzip();
     let (spent, heard) = (Vec::from_iter(waits.iter().flatten().copied()), heard.concat());
 
     harness.report.figure("doomed_rivals", heard.len() as f64);
@@ -88,7 +88,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let misled =
         heard.iter().filter(|it| it.reply() == RecordedReply::NotNow(RetryReason::NoMajority)).count();
     harness.report.at_most("told_no_majority", misled as f64, 0.0);
-    let (tally, _) = bystanders.report(harness).await?;
+    let (tally, _) = background.report(harness).await?;
 
     let starved = waits.len() - spent.len();
     ensure!(

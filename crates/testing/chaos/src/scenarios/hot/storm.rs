@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use tollgate_payment::{Input, SignedPayment};
 use tollgate_topology::IdRange;
 
-use super::bystanders::{BackgroundClients, FigureNames, USUAL};
+use super::background::{BackgroundClients, FigureNames, USUAL};
 use super::coins::{HotSlot, scattered};
 use super::crowd::{HotClients, TimedResponse};
 use super::{Scenario, quantile_ms, scenario, shard_of};
@@ -43,17 +43,17 @@ struct Timings {
 async fn play(harness: &mut Harness) -> Result<()> {
     let (crowd, mut slot) =
         (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     loop {
         let storm = Storm::brew(harness, &crowd, &mut slot, 0).await?;
         harness.fault(format_args!("{} rivals", storm.rivals.len()));
-        let timings = bystanders.during(USUAL, storm.break_out(&crowd)).await?;
+        let timings = background.during(USUAL, storm.break_out(&crowd)).await?;
         harness.report.at_most("release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
 
         let storm = Storm::brew(harness, &crowd, &mut slot, OWN_INPUTS).await?;
         harness.fault(format_args!("{} rivals with coins of their own", storm.rivals.len()));
-        let timings = bystanders.during(WITH_CLAIMS, storm.break_out(&crowd)).await?;
+        let timings = background.during(WITH_CLAIMS, storm.break_out(&crowd)).await?;
         harness.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);
         harness.report.at_most("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
@@ -61,7 +61,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
             break;
         }
     }
-    bystanders.report(harness).await?;
+    background.report(harness).await?;
 
     // Only with the load stopped can the rivals' requests be told from all the others in the log.
     for (figure, own_inputs) in [("log_requests", 0), ("claims_log_requests", OWN_INPUTS)] {
@@ -121,7 +121,8 @@ impl Storm {
     }
 }
 
-/// The prize is any of its inputs. So some rivals commit at the hot shard, and the others claim there.
+/// The contested coin may be any of a rival's inputs, so some rivals commit at the hot shard and the others claim
+/// there.
 fn rival(recording_client: &RecordingClient, prize: Input, own: &[Input]) -> SignedPayment {
     let mut inputs = own.to_vec();
     inputs.insert(rand::random_range(0..=own.len()), prize);

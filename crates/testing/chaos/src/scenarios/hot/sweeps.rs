@@ -1,5 +1,4 @@
-//! "A merchant's output is spent 50,000 times a second." A coin is spent once, so here are three things
-//! that this may mean. The fourth is a `chain`.
+//! Three ways in which one merchant can be paid or spend very often. The scenario `chain` covers a fourth.
 
 use std::time::Instant;
 
@@ -8,7 +7,7 @@ use futures::{StreamExt, channel::mpsc, stream};
 use tokio::task::JoinSet;
 use tollgate_payment::{Input, MAX_INPUTS, Placement, SignedPayment};
 
-use super::bystanders::{BackgroundClients, USUAL};
+use super::background::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, WIDE, pay, scattered};
 use super::crowd::{HotClients, TimedResponse};
 use super::{HELD, HotPace, Scenario, quantile_ms, scenario};
@@ -31,17 +30,17 @@ async fn rivals(harness: &mut Harness) -> Result<()> {
     let (crowd, mut slot) =
         (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let (pace, prize) = (HotPace::of(harness), slot.coins(&crowd, 1, 1).await?[0]);
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     harness.fault(format_args!("{} rivals a second", pace.per_s));
     let attempts = pace.spread(pace.batches(), |_| {
         let crowd = crowd.clone();
         async move { crowd.insist(&take_each(&crowd, vec![prize; pace.batch_size()])).await }
     });
-    let heard = bystanders.during(USUAL, attempts).await.concat();
+    let heard = background.during(USUAL, attempts).await.concat();
     let winners = heard.iter().filter(|it| it.is_accepted()).count();
     ensure!(winners == 1, "{winners} rivals won");
     report(harness, ["rivals_per_s", "rivals_p99_ms"], &heard);
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 async fn fan_in(harness: &mut Harness) -> Result<()> {
@@ -49,7 +48,7 @@ async fn fan_in(harness: &mut Harness) -> Result<()> {
         (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let (merchant, pace) = (HotClients::gather(harness).await?, HotPace::of(harness));
     let (coins, head) = (scattered(&crowd, pace.total()).await?, slot.coins(&crowd, 1, 1).await?[0]);
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     harness.fault(format_args!("{} payments a second to one merchant", pace.per_s));
 
     let (till, receipts) = mpsc::unbounded();
@@ -64,14 +63,14 @@ async fn fan_in(harness: &mut Harness) -> Result<()> {
     });
     let receipts = receipts.flat_map(stream::iter).map(|payment| payment.payment().spend(0));
     let both = async { tokio::join!(customers, sweep_up(merchant, head, receipts)) };
-    let (paid, swept) = bystanders.during(USUAL, both).await;
+    let (paid, swept) = background.during(USUAL, both).await;
     let paid = paid.concat();
     ensure!(paid.iter().chain(&swept).all(TimedResponse::is_accepted), "an honest payment was refused");
     report(harness, ["receipts_per_s", "receipts_p99_ms"], &paid);
     let gathered_per_s = paid.len() as f64 / seconds_for(&[&paid[..], &swept].concat());
     harness.report.at_least("gathered_per_s", gathered_per_s.round(), HELD * pace.per_s as f64);
     harness.report.figure("sweeps_p99_ms", quantile_ms(swept.iter().map(TimedResponse::latency), 0.99));
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 /// Each sweep also spends the one before it, without waiting for its answer.
@@ -90,13 +89,13 @@ async fn sweep_up(
     sweeps.join_all().await
 }
 
-/// The wide payments follow, against custom, so that they and all their children meet on one shard.
+/// Wide payments normally scatter. Here they follow, so that they and all their children meet on one shard.
 async fn siblings(harness: &mut Harness) -> Result<()> {
     let (crowd, mut slot) =
         (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let pace = HotPace::of(harness);
     let coins = slot.coins(&crowd, pace.total().div_ceil(WIDE), WIDE as u64).await?;
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     harness.fault(format_args!("{} siblings a second", pace.per_s));
     let families = pace.spread(coins.into_iter(), |coin| {
         let crowd = crowd.clone();
@@ -107,10 +106,10 @@ async fn siblings(harness: &mut Harness) -> Result<()> {
             crowd.release(&children, crowd.endpoints()).await
         }
     });
-    let heard = bystanders.during(USUAL, families).await.concat();
+    let heard = background.during(USUAL, families).await.concat();
     ensure!(heard.iter().all(TimedResponse::is_accepted), "an honest payment was refused");
     report(harness, ["siblings_per_s", "siblings_p99_ms"], &heard);
-    bystanders.report(harness).await.map(drop)
+    background.report(harness).await.map(drop)
 }
 
 fn take_each(crowd: &HotClients, coins: impl IntoIterator<Item = Input>) -> Vec<SignedPayment> {

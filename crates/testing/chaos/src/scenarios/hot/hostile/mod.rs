@@ -12,10 +12,10 @@ use anyhow::{Context, Result, ensure};
 use tollgate_client::{Client, Endpoint};
 
 use self::strangers::{Attack, Strangers};
-use super::bystanders::{BackgroundClients, FigureNames};
+use super::background::{BackgroundClients, FigureNames};
 use super::coins::HotSlot;
 use super::crowd::HotClients;
-use super::vitals::StatsSampler;
+use super::sampler::StatsSampler;
 use super::{HotPace, Scenario, scenario};
 use crate::check::Promise;
 use crate::harness::Harness;
@@ -45,30 +45,30 @@ async fn play(harness: &mut Harness) -> Result<()> {
         (payer(harness, "limited", &[]).await?, payer(harness, "unlimited", &NO_LIMIT).await?);
     let time = Duration::from_secs(HotPace::of(harness).briefly().seconds);
     let (strangers, nodes) = (Strangers::new(harness)?, harness.running());
-    let mut bystanders = BackgroundClients::watch(harness, &mut slot).await?;
+    let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     let floods = Attack::floods(&metrics_token);
     let per_node = floods.len().max(harness.hot_rate as usize / 400);
     harness.fault(format_args!("floods on {per_node} connections to each node"));
-    bystanders.during(FLOOD, strangers.attack(&nodes, &floods, per_node, time)).await?;
+    background.during(FLOOD, strangers.attack(&nodes, &floods, per_node, time)).await?;
 
-    let (connections, vitals) = (harness.hot_rate as usize / 50, StatsSampler::watch(harness).await);
+    let (connections, sampler) = (harness.hot_rate as usize / 50, StatsSampler::watch(harness).await);
     harness.fault(format_args!("{connections} connections to one node that read no responses"));
-    bystanders.during(UNREAD, strangers.attack(&nodes[..1], &unread, connections, time)).await?;
-    if !vitals.report_memory(harness) {
+    background.during(UNREAD, strangers.attack(&nodes[..1], &unread, connections, time)).await?;
+    if !sampler.report_memory(harness) {
         harness.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
     }
-    drop(vitals);
+    drop(sampler);
 
     let family = payer::Family::prepare(harness, &crowd, &mut slot).await?;
     harness.fault("children that each wait for 2,048 parents");
-    bystanders.during(CHILDREN, family.send(&unlimited)).await?;
+    background.during(CHILDREN, family.send(&unlimited)).await?;
 
     let purses = slot.coins(&crowd, 2, 1 << 40).await?;
-    bystanders.during(DUST, payer::outrun_rate_limit(harness, &limited, purses[0], time)).await;
-    bystanders.during(DUST, payer::crowd_one_slot(harness, &unlimited, purses[1])).await?;
+    background.during(DUST, payer::outrun_rate_limit(harness, &limited, purses[0], time)).await;
+    background.during(DUST, payer::crowd_one_slot(harness, &unlimited, purses[1])).await?;
 
-    let (tally, _) = bystanders.report(harness).await?;
+    let (tally, _) = background.report(harness).await?;
     harness.demand_no_failed_payments(&tally);
     // A full node rightly refuses other clients too, so this comes after the load.
     payer::overfill_a_node(harness, &crowd).await

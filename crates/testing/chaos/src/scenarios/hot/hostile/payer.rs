@@ -22,11 +22,11 @@ const DUST_PER_PAYMENT: usize = WIDE - 1;
 const MOST_LIMITED_DUST_PER_NODE_PER_S: f64 = 2_300.0;
 const DUST_PER_BATCH: usize = 10;
 const DUST_BATCH_EVERY: Duration = Duration::from_millis(100);
-/// Less than any format could take.
+/// A lower bound on the bytes that any checkpoint format needs for a coin.
 const CHECKPOINT_BYTES_PER_COIN: u64 = 16;
-/// What docs/architecture.md allows, so that sweeps can still make room.
+/// How many coins a full shard may still gain (see docs/overload.md), so that sweeps can make room.
 const MOST_GROWTH_OF_FULL_SHARD: usize = 4096;
-/// Four times as many as that leaves room for.
+/// Four times as many coins as that allowance has room for.
 const IMPORTS: usize = 8;
 const MOST_TRIES: usize = 600;
 const TRY_EVERY: Duration = Duration::from_millis(100);

@@ -1,7 +1,7 @@
-//! What the trouble costs those who have no part in it.
+//! Background clients, which measure how much an attack slows clients that have no part in it.
 //!
-//! They are the workload's clients, whose payments lie anywhere, and *neighbours*, whose payments all lie in
-//! one slot. Only the seconds in which there was trouble count against them.
+//! They are the workload's clients, whose payments lie on any shard, and *neighbours*, whose payments all lie in one
+//! slot. Only their latency during the seconds of an attack is compared with their quiet latency.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use super::{coins::HotSlot, crowd::HotClients, quantile_ms};
 use crate::harness::Harness;
 
 const QUIET_S: u64 = 3;
-/// Each pays once a second.
+/// The number of neighbours. Each pays once a second.
 const NEIGHBOURS: u32 = 200;
 /// A p99 is as good as quiet if it is within this, or within twice the quiet one.
 const ALWAYS_FINE_MS: f64 = 100.0;
@@ -39,7 +39,7 @@ pub struct BackgroundClients {
 }
 
 impl BackgroundClients {
-    /// Settles neighbours in the slot, and watches everybody for a few quiet seconds.
+    /// Starts the neighbours in the slot, and measures all background clients for a few quiet seconds.
     pub async fn watch(harness: &Harness, slot: &mut HotSlot) -> Result<Self> {
         Self::watch_at(harness, slot, &harness.running()).await
     }
@@ -52,15 +52,15 @@ impl BackgroundClients {
         let settle = |(coin, n)| {
             neighbour(crowd.clone(), coin, now + Duration::from_secs(1) * n / NEIGHBOURS, is_over.clone())
         };
-        let mut bystanders = Self {
+        let mut background = Self {
             began: harness.traffic.run().context("the load is not running")?.window_starts(),
             seconds: BTreeMap::new(),
             neighbours: coins.into_iter().zip(0..).map(settle).collect(),
             is_over,
         };
         let quiet = Duration::from_secs(QUIET_S.min(harness.seconds + 1)) - Duration::from_millis(100);
-        bystanders.during(QUIET, async { tokio::time::sleep(quiet).await }).await;
-        Ok(bystanders)
+        background.during(QUIET, async { tokio::time::sleep(quiet).await }).await;
+        Ok(background)
     }
 
     /// Begins the trouble with the next whole second, and counts every second that it reaches into.
