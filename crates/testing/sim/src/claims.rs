@@ -1,7 +1,7 @@
-//! Promise 3: once the storm is over, claims have 10 s to end.
+//! Checks the promise that claims end within 10 s once the faults are over.
 //!
-//! A claim needs two shards, its coin's and its payment's home. Its time starts again while either has no
-//! majority, and no other shard can excuse it. Nor can the directory.
+//! Resolving a claim needs two shards: the one that holds its coin, and its payment's home. Its 10 s start again
+//! whenever either has no majority. An outage of any other shard, or of the directory, does not extend them.
 
 use std::time::Duration;
 
@@ -11,16 +11,17 @@ use tollgate_topology::{GroupId, IdRange, NodeId};
 
 use crate::event_queue::Time;
 use crate::raft_checker::GroupRecord;
-use crate::script::{LOOK_EVERY, Unmet};
+use crate::script::{CHECK_INTERVAL, Condition};
 use crate::server::Server;
 use crate::world::World;
 
 const CLAIMS_END_WITHIN: Duration = Duration::from_secs(10);
-/// No promise names a time for this. It only tells slow from stuck.
+/// No promise sets this limit. It only distinguishes a slow run from a stuck one.
 const MAJORITIES_RETURN_WITHIN: Duration = Duration::from_secs(30);
 
 impl World {
-    /// Besides, every shard must have a leader and every call an answer, 10 s after the last majority is back.
+    /// Waits for all claims to end. Also, within 10 s of the last majority's return, every shard must have a leader and
+    /// every call a response. Returns `None` if a group has lost its majority for good.
     pub fn wait_for_claims_to_end(&mut self) -> Option<()> {
         let calm = self.event_queue.now();
         // Each time that a range was seen without a majority, in order. The storm counts as one.
@@ -37,7 +38,7 @@ impl World {
             } else if now >= since + CLAIMS_END_WITHIN {
                 return self.give_up(&format!("after {CLAIMS_END_WITHIN:?} with every majority, {unmet}"));
             }
-            self.run_until(now + LOOK_EVERY);
+            self.run_until(now + CHECK_INTERVAL);
         }
         if outages.iter().any(|&(_, seen)| seen > calm) {
             self.note("script: a shard had no majority after the storm");
@@ -54,8 +55,10 @@ impl World {
             let overdue =
                 shard_state.iter().flat_map(|shard_state| shard_state.claims()).filter(|(coin, holder)| {
                     let is_needed = |range: &IdRange| range.contains(&coin.payment) || range.contains(holder);
-                    let (_, since) =
-                        outages.iter().rfind(|(range, _)| is_needed(range)).expect("the storm is one");
+                    let (_, since) = outages
+                        .iter()
+                        .rfind(|(range, _)| is_needed(range))
+                        .expect("the storm counts as an outage of every range");
                     self.event_queue.now() >= *since + CLAIMS_END_WITHIN
                         && !self
                             .shards()
@@ -77,8 +80,8 @@ impl World {
             .filter(|(id, _)| *id != GroupId::DIRECTORY)
     }
 
-    /// A voter is away if it is gone, or waits for one that is and cannot be vouched for yet. Any other wait,
-    /// for an election or for a vouch to take effect, is the system's own and comes out of its time.
+    /// A voter counts as away if its node is gone, or if its rejoin waits for such a node and its disk cannot be
+    /// vouched for yet. Any other wait, such as for an election or for a vouch to take effect, counts towards the 10 s.
     fn has_a_majority(&self, id: GroupId, group: &GroupRecord) -> bool {
         let is_gone = |node| self.server_of(node).is_none();
         let waits_for_the_dead = |node| {
@@ -91,7 +94,8 @@ impl World {
             || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
     }
 
-    /// Of the node's replica of the shard, or else of the one there that has yet to split it off.
+    /// Returns the phase of the node's replica of the shard, or else of the source shard that has yet to split it off
+    /// there.
     fn phase_on(&self, node: NodeId, id: GroupId) -> Option<Phase> {
         let here = || self.replicas().filter(|(on, _)| *on == node).map(|(_, it)| it.status);
         let is_ancestor = |status: &ReplicaStatus| {
@@ -104,7 +108,7 @@ impl World {
             .map(|status| status.phase)
     }
 
-    pub fn no_claims(&self) -> Unmet {
+    pub fn no_claims(&self) -> Condition {
         let leaders: Vec<_> = self.replicas().filter(|(_, it)| it.status.phase == Phase::Leading).collect();
         for (id, group) in self.shards() {
             let is_current = |it: &&ReplicaStats| it.status.group == id && it.status.applied == group.applied;

@@ -1,4 +1,4 @@
-//! Clients: each asks one question at any node, and unless it quits, again until the answer is final.
+//! Simulated clients. Each sends one request to a random node, and retries until the response is final or it quits.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,14 +15,14 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Clients {
-    /// Clients that are neither done nor dormant.
+    /// The number of clients that are neither done nor dormant.
     pub busy: usize,
-    /// While it is set, nobody asks anything: clients become dormant instead.
-    pub hushed: bool,
-    /// Also those who were told to retry a payment whose parent has not come, and may never.
+    /// While this is set, clients send no requests, and become dormant instead.
+    pub paused: bool,
+    /// The requests of paused clients, and of clients told to retry a payment whose parent has not been accepted.
     pub dormant: Vec<ClientRequest<Payment>>,
     pub calls: BTreeMap<u64, OpenCall>,
-    /// How many answers have blamed a missing majority.
+    /// How many responses have said `no_majority`.
     pub told_no_majority: u64,
     last_tag: u64,
 }
@@ -35,27 +35,27 @@ pub struct OpenCall {
 }
 
 impl World {
-    pub fn engage(&mut self, plan: Vec<Planned>) {
+    pub fn schedule_requests(&mut self, plan: Vec<Planned>) {
         for (delay, client_request) in plan {
             self.clients.busy += 1;
             self.event_queue.plan(delay, Event::Ask(client_request));
         }
     }
 
-    /// Has the dormant clients ask again, but for those whose parents have not come.
+    /// Makes the dormant clients retry, except those whose payment still has a parent that is not accepted.
     pub fn wake_clients(&mut self) {
-        self.clients.hushed = false;
+        self.clients.paused = false;
         let is_orphan = |client_request: &ClientRequest<_>| matches!(client_request, ClientRequest::Submit(it) if self.ledger_checker.is_orphan(it));
         let woken = self.clients.dormant.extract_if(.., |client_request| !is_orphan(client_request));
         let plan = woken
             .map(|client_request| (self.rng.up_to(Duration::from_millis(100)), client_request))
             .collect();
-        self.engage(plan);
+        self.schedule_requests(plan);
     }
 
     pub fn ask(&mut self, client_request: ClientRequest<Payment>) {
         self.clients.busy -= 1;
-        if self.clients.hushed {
+        if self.clients.paused {
             return self.clients.dormant.push(client_request);
         }
         match self.any_running() {
@@ -64,7 +64,7 @@ impl World {
         }
     }
 
-    /// Returns the key of the call.
+    /// Sends a request to a server, and returns its key in [`Clients::calls`].
     pub fn call(&mut self, server: usize, client_request: ClientRequest<Payment>) -> u64 {
         if let ClientRequest::Submit(payment) = &client_request {
             self.ledger_checker.note_submission(payment);
@@ -77,13 +77,13 @@ impl World {
             tag,
             OpenCall { client_request: client_request.clone(), server, asked: self.ledger_checker.moment() },
         );
-        self.feed(server, lane_key, SimInput::Question(tag, client_request));
+        self.feed(server, lane_key, SimInput::ClientRequest(tag, client_request));
         tag
     }
 
     pub fn answered(&mut self, tag: u64, answer: ClientResponse) {
         let OpenCall { client_request, asked, .. } =
-            self.clients.calls.remove(&tag).expect("a question gets one answer");
+            self.clients.calls.remove(&tag).expect("a request gets one response");
         self.clients.busy -= 1;
         tracing::debug!(tag, ?client_request, ?answer, "answered");
         assert!(
@@ -95,11 +95,14 @@ impl World {
             u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
 
         match (answer, &client_request) {
-            (ClientResponse::Submit(Verdict::Accepted), ClientRequest::Submit(payment)) if self.is_stormy => {
+            (ClientResponse::Submit(Verdict::Accepted), ClientRequest::Submit(payment))
+                if self.is_in_storm =>
+            {
                 let plan = self.workload.acknowledged(payment);
-                self.engage(plan);
+                self.schedule_requests(plan);
             }
-            // An orphan must be told why it waits, unless a full parking turns it away.
+            // A payment with a missing parent must be told `parent_unseen`, or `overloaded` if there is no room to park
+            // it.
             (ClientResponse::Submit(Verdict::Retry(retry)), ClientRequest::Submit(payment))
                 if matches!(retry.reason, RetryReason::ParentUnseen | RetryReason::Overloaded)
                     && self.ledger_checker.is_orphan(payment) =>
@@ -117,19 +120,19 @@ impl World {
     }
 
     /// Fails the calls to a node that has crashed.
-    pub fn hang_up(&mut self, server: usize) {
+    pub fn fail_calls_to(&mut self, server: usize) {
         let failed: Vec<_> = self.clients.calls.extract_if(.., |_, call| call.server == server).collect();
         self.clients.busy -= failed.len();
         failed.into_iter().for_each(|(_, call)| self.ask_again(call.client_request, Duration::ZERO));
     }
 
     fn ask_again(&mut self, client_request: ClientRequest<Payment>, after: Duration) {
-        if !self.is_stormy {
+        if !self.is_in_storm {
             let backoff = self.rng.up_to(after);
-            self.engage(vec![(after + backoff, client_request)]);
+            self.schedule_requests(vec![(after + backoff, client_request)]);
         } else if !self.rng.chance(self.mix.quitter_share) {
             let backoff = self.rng.up_to(LONGEST_BACKOFF);
-            self.engage(vec![(after + backoff, client_request)]);
+            self.schedule_requests(vec![(after + backoff, client_request)]);
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::event_queue::Time;
 pub struct Clock {
     set_at: Time,
     reading_then: Now,
-    /// How far it moves while true time moves by a hundred.
+    /// The clock's speed, as a percentage of true time.
     pace: u32,
 }
 
@@ -24,7 +24,7 @@ impl Clock {
         self.reading_then + (time - self.set_at) * self.pace / Self::TRUE_PACE
     }
 
-    /// The true time that must pass before it reads `deadline` or more.
+    /// Returns how much true time must pass before the clock reads `deadline` or later.
     pub fn until(&self, time: Time, deadline: Now) -> Duration {
         let left = deadline.saturating_sub(self.read(time)).min(Duration::from_secs(3600));
         left * Self::TRUE_PACE / self.pace + Duration::from_micros(1)

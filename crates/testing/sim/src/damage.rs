@@ -5,11 +5,12 @@ use tollgate_probe::reached;
 use crate::world::World;
 
 impl World {
-    /// The server must have just crashed.
+    /// Makes the end of a server's log unreadable. The server must have just crashed.
     pub fn damage_log(&mut self, server: usize) {
-        let (node, drive) = (self.servers[server].node.expect("it ran"), self.servers[server].drive.clone());
+        let (node, drive) =
+            (self.servers[server].node.expect("the server has joined"), self.servers[server].drive.clone());
         let was_current = self.raft_checker.is_current(node);
-        if self.rng.chance(0.25) || !self.raft_checker.try_to_forget(node) {
+        if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
             reached("fault: an unsynced write torn");
             drive.borrow_mut().set_torn_write(true);
         } else if self.rng.chance(0.2) {
@@ -20,7 +21,7 @@ impl World {
         }
     }
 
-    /// Damage that cannot be told from a torn write.
+    /// Loses the last synced write, in a way that the node cannot tell from a torn, unsynced write.
     pub fn lose_synced_write(&mut self, server: usize, was_current: bool) {
         reached("fault: a synced write taken for torn");
         let drive = &mut *self.servers[server].drive.borrow_mut();
@@ -29,7 +30,7 @@ impl World {
         drive.seems_current |= was_current;
     }
 
-    /// As a node does once its replicas have caught up.
+    /// Clears the mark of a torn write once all the server's replicas have caught up, as a real node does.
     pub fn dismiss_torn_write(&mut self, server: usize) {
         let machine = &self.servers[server];
         let is_in_doubt = machine.drive.borrow().has_torn_write();

@@ -1,7 +1,7 @@
-//! A disk that keeps the contract in `tollgate_multiraft::disk`, and not a bit more.
+//! A simulated disk that guarantees only what the contract in `tollgate_multiraft::disk` requires.
 //!
-//! Jobs wait in their queues until the simulator works them. A crash works some of those that wait and
-//! loses the rest, and keeps a random part of the history that no checkpoint has synced.
+//! Jobs wait in their queues until the simulator performs them. A crash performs some of the waiting jobs and loses the
+//! rest. It also keeps only a random part of the history that no checkpoint has synced.
 
 use std::{
     cell::RefCell,
@@ -21,7 +21,7 @@ use crate::rng::SimRng;
 
 const ROWS_PER_PIECE: usize = 24;
 
-/// What a power cut leaves. A copy is a backup, to roll the disk back to.
+/// The durable contents of a disk, which survive a power cut. A clone serves as a backup to roll back to.
 #[derive(Clone, Default)]
 pub struct DiskImage {
     logs: BTreeMap<GroupId, SimLog>,
@@ -55,7 +55,7 @@ struct Undo {
     old: SimLog,
 }
 
-/// Each lane has one queue of either kind.
+/// The kind of a disk queue. Each lane has one queue of each kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskQueue {
     Log,
@@ -64,7 +64,7 @@ pub enum DiskQueue {
 
 /// What the simulator and its checks learn by watching a disk.
 pub enum DiskObservation {
-    /// A job of this name was submitted, and waits to be worked.
+    /// A job with this name was submitted, and waits to be performed.
     Submitted {
         lane: usize,
         queue: DiskQueue,
@@ -81,11 +81,11 @@ pub struct Drive {
     unsynced_history: BTreeMap<PaymentId, HistoryRecord>,
     unfinished: BTreeMap<GroupId, (SimCheckpoint, Option<PaymentId>)>,
     queues: BTreeMap<(usize, DiskQueue), VecDeque<DiskJob>>,
-    /// For the last log job that wrote anything.
+    /// How to undo the last log job that wrote anything.
     undo: Vec<Undo>,
-    /// It has lost a write to damage, and the operator has no reason to think it old.
+    /// True if damage has cost this disk a synced write, but the operator has no reason to think that it is stale.
     pub seems_current: bool,
-    pub sightings: Vec<DiskObservation>,
+    pub observations: Vec<DiskObservation>,
 }
 
 impl Drive {
@@ -97,7 +97,7 @@ impl Drive {
         self.unfinished.contains_key(&group)
     }
 
-    /// The payments of which it holds a row of history, synced or not.
+    /// Returns the payments for which this disk holds a row of history, synced or not.
     pub fn recorded(&self) -> impl Iterator<Item = &PaymentId> {
         self.image.history.keys().chain(self.unsynced_history.keys())
     }
@@ -119,7 +119,7 @@ impl Drive {
         self.unfinished.clear();
     }
 
-    /// The next start finds an unreadable write at the end of the log.
+    /// Sets whether the next start finds an unreadable write at the end of the log.
     pub fn set_torn_write(&mut self, is_torn: bool) {
         self.image.has_torn_write = is_torn;
     }
@@ -132,7 +132,7 @@ impl Drive {
         self.queues.iter().all(|((_, queue), jobs)| *queue != DiskQueue::Log || jobs.is_empty())
     }
 
-    /// Takes back the last log job, though it was synced.
+    /// Undoes the last log job, although it was synced.
     pub fn lose_last_write(&mut self) {
         for Undo { group, first, old } in self.undo.drain(..).rev() {
             let log = self.image.logs.entry(group).or_default();
@@ -207,7 +207,7 @@ impl Drive {
                 assert!(last.is_none_or(|last| first <= last + 1), "{group}: a gap after {last:?}");
                 log.split_off(&first);
                 for entry in entries {
-                    self.sightings.push(DiskObservation::Synced(
+                    self.observations.push(DiskObservation::Synced(
                         group,
                         Position { term: entry.term, index: entry.index },
                     ));
@@ -310,7 +310,7 @@ impl Disk for SimDisk {
     fn submit(&self, job: DiskJob) {
         let queue = if matches!(job, DiskJob::Log { .. }) { DiskQueue::Log } else { DiskQueue::Bulk };
         let drive = &mut *self.drive.borrow_mut();
-        drive.sightings.push(DiskObservation::Submitted { lane: self.lane, queue, job: name(&job) });
+        drive.observations.push(DiskObservation::Submitted { lane: self.lane, queue, job: name(&job) });
         drive.queues.entry((self.lane, queue)).or_default().push_back(job);
     }
 
@@ -327,7 +327,7 @@ impl History for SimDisk {
 
     fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         let drive = &mut *self.drive.borrow_mut();
-        drive.sightings.push(DiskObservation::Recorded(payment, record));
+        drive.observations.push(DiskObservation::Recorded(payment, record));
         drive.unsynced_history.insert(payment, record);
     }
 }

@@ -1,4 +1,4 @@
-//! Simulated time: a list of what will happen, and when.
+//! Simulated time: a queue of future events, ordered by when they happen.
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
@@ -10,7 +10,7 @@ pub type Time = Duration;
 pub struct EventQueue<E> {
     now: Time,
     planned: u64,
-    /// By time, and then in the order of planning.
+    /// Events are ordered by time, and those at the same time by when they were scheduled.
     order: BinaryHeap<Reverse<(Time, u64, usize)>>,
     events: Slab<E>,
 }

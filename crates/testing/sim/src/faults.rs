@@ -1,4 +1,4 @@
-//! What goes wrong, to whom, and for how long.
+//! The faults that are injected during the storm: their kinds, their victims and their durations.
 
 use std::time::Duration;
 
@@ -13,34 +13,35 @@ use crate::rollback_fault::RollbackFault;
 use crate::server::SimInput;
 use crate::world::{Event, World};
 
-/// While this many faults lie in wait, further ones strike at once.
-const MOST_AIMED: usize = 2;
+/// While this many targeted faults are waiting for a protocol step, further faults are injected at once.
+const MAX_TARGETED_FAULTS: usize = 2;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Fault {
     Crash,
-    /// Several nodes, or all, at the same instant.
+    /// A crash of several nodes, or of all, at the same instant.
     Blackout,
-    /// A crash, and a return on a copy of the disk from earlier.
+    /// A crash, and a restart on an earlier copy of the disk.
     Rollback,
-    Ambush,
+    /// A rollback with partitions around it. See `rollback_fault`.
+    WorstRollback,
     /// A power cut, after which the end of the log is unreadable.
     DamagedLog,
-    /// The node hangs, a stand-in starts from a backup, and later the first one wakes.
+    /// The node hangs, a replacement starts from a backup, and later the first process wakes.
     Twin,
-    /// A crash, and a return with an empty disk, as a new node.
+    /// A crash, and a restart with an empty disk, as a new node.
     Wipe,
-    /// A crash for good. Another machine is bought.
+    /// A permanent crash. A new machine is added in its place.
     Death,
-    /// Every machine of a zone, in the middle of a move.
+    /// A crash of every machine in a zone, in the middle of a move.
     ZoneLoss,
     /// A graceful stop.
     Restart,
     Pause,
-    /// The victim cannot hear, or cannot be heard, or both.
+    /// The victim cannot receive, or cannot send, or both.
     Isolation,
     Partition,
-    /// One link, one way.
+    /// One link drops all messages in one direction.
     BrokenLink,
     /// One group's replicas cannot talk to each other. As often as not, it is the directory.
     SilencedGroup,
@@ -57,8 +58,8 @@ impl Fault {
         Self::Blackout,
         Self::Rollback,
         Self::Rollback,
-        Self::Ambush,
-        Self::Ambush,
+        Self::WorstRollback,
+        Self::WorstRollback,
         Self::DamagedLog,
         Self::Twin,
         Self::Wipe,
@@ -83,39 +84,39 @@ pub enum FaultStep {
     Start(usize),
     /// The end of a graceful stop.
     Restart(usize),
-    Spring(RollbackFault),
+    FinishRollback(RollbackFault),
     WakeTwin(usize),
     Cut(Cut, Duration),
     Resume(usize),
     FreeMemory(usize),
-    Mend(Cut),
+    Heal(Cut),
 }
 
 impl World {
-    /// Strikes now, or lies in wait for a step of the protocol.
+    /// Injects a random fault now, or leaves it waiting for a step of the protocol.
     pub fn next_fault(&mut self) {
         let fault = self.rng.pick(&self.mix.faults);
-        if self.aimed.len() < MOST_AIMED && self.rng.chance(self.mix.aimed_share) {
-            self.aimed.push(fault);
+        if self.targeted_faults.len() < MAX_TARGETED_FAULTS && self.rng.chance(self.mix.targeted_share) {
+            self.targeted_faults.push(fault);
         } else if let Some(victim) = self.any_running() {
             self.strike(fault, victim);
         }
     }
 
-    /// Lets a waiting fault strike at what the server has just done. The rarer the step, the likelier.
-    pub fn take_aim(&mut self, server: usize) {
+    /// May inject a waiting fault into a server that has just taken a step. The rarer the step, the likelier that is.
+    pub fn inject_targeted_fault(&mut self, server: usize) {
         let marks = tollgate_probe::take_reached();
         let mut hit = None;
         for step in self.steps.drain(..).chain(marks.keys().copied()) {
             let taken = self.steps_taken.entry(step).or_default();
             *taken += marks.get(step).unwrap_or(&1);
-            if !self.aimed.is_empty() && self.rng.chance(0.25 / *taken as f64) {
+            if !self.targeted_faults.is_empty() && self.rng.chance(0.25 / *taken as f64) {
                 hit = Some(step);
             }
         }
         if let Some(step) = hit {
-            tracing::info!(step, "aiming");
-            let fault = self.aimed.remove(0);
+            tracing::info!(step, "targeting a step");
+            let fault = self.targeted_faults.remove(0);
             self.strike(fault, server);
         } else if marks.keys().any(|mark| mark.starts_with("move: a ")) {
             self.consider_zone_loss();
@@ -123,12 +124,12 @@ impl World {
     }
 
     fn strike(&mut self, fault: Fault, victim: usize) {
-        let node = self.servers[victim].node.expect("it runs");
-        tracing::info!(?fault, %node, "striking");
+        let node = self.servers[victim].node.expect("the server is running");
+        tracing::info!(?fault, %node, "injecting a fault");
         self.faults += 1;
         let time = self.event_queue.now();
         let outage = self.outage();
-        let process = self.servers[victim].process.as_mut().expect("it runs");
+        let process = self.servers[victim].process.as_mut().expect("the server is running");
         match fault {
             Fault::Crash => self.crash_for(victim, outage),
             Fault::Blackout => {
@@ -146,15 +147,15 @@ impl World {
                 let backup = self.rng.number(backups.saturating_sub(reach)..=backups - 1);
                 self.roll_back(victim, backup, outage);
             }
-            Fault::Ambush => _ = self.plan_rollback_fault(victim),
+            Fault::WorstRollback => _ = self.plan_rollback_fault(victim),
             Fault::DamagedLog => {
                 self.crash_for(victim, outage);
                 self.damage_log(victim);
             }
-            Fault::Twin => self.replace_by_stand_in(victim, outage),
+            Fault::Twin => self.replace_hung_process(victim, outage),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
-                if self.raft_checker.try_to_forget(node) {
+                if self.raft_checker.try_to_lose_data(node) {
                     self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
@@ -197,7 +198,7 @@ impl World {
             }
             Fault::ClockLeap => {
                 process.clock.leap(self.rng.millis(100.0..=100_000.0));
-                self.feed_all(victim, || SimInput::Nudge);
+                self.feed_all(victim, || SimInput::Wake);
             }
             Fault::ClockPace => process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, 500])),
         }
@@ -212,11 +213,12 @@ impl World {
         self.later(outage, FaultStep::Start(server));
     }
 
-    /// Returns false if it was only a crash, because the victim's groups could not bear more.
+    /// Crashes a server and restores a backup. Returns false if it only crashed, because its groups could not tolerate
+    /// the loss.
     pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) -> bool {
         self.crash_for(victim, outage);
         let server = &mut self.servers[victim];
-        if !server.node.is_some_and(|node| self.raft_checker.try_to_forget(node)) {
+        if !server.node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
             return false;
         }
         reached("fault: a disk rolled back");
@@ -246,7 +248,7 @@ impl World {
         server.destroyed = server.node.take().filter(|_| for_good);
         if for_good {
             let zone = server.profile.zone.clone();
-            self.buy_server(zone);
+            self.add_server(zone);
         }
     }
 
@@ -258,7 +260,7 @@ impl World {
         server.backups.push((server.drive.borrow().backup(), view));
     }
 
-    /// The cuts that keep some nodes from being heard, and from hearing.
+    /// Returns the two cuts that separate the nodes `inside` from all others, one for each direction.
     pub fn around(&self, inside: Vec<NodeId>, only: Option<GroupId>) -> [Cut; 2] {
         let outside: Vec<NodeId> = self.nodes().into_iter().filter(|node| !inside.contains(node)).collect();
         [Cut { from: inside.clone(), to: outside.clone(), only }, Cut { from: outside, to: inside, only }]
@@ -274,39 +276,39 @@ impl World {
     pub fn cut(&mut self, cut: Cut, outage: Duration) {
         tracing::info!(?cut, ?outage);
         self.cuts.push(cut.clone());
-        self.later(outage, FaultStep::Mend(cut));
+        self.later(outage, FaultStep::Heal(cut));
     }
 
-    /// No fault outlasts it.
+    /// Returns the time left in the storm. No fault lasts longer.
     pub fn rest_of_storm(&self) -> Duration {
         self.mix.storm.saturating_sub(self.event_queue.now())
     }
 
     pub fn later(&mut self, after: Duration, fault_step: FaultStep) {
-        self.event_queue.plan(after.min(self.rest_of_storm()), Event::Sequel(fault_step));
+        self.event_queue.plan(after.min(self.rest_of_storm()), Event::FaultStep(fault_step));
     }
 
     pub fn follow_up(&mut self, fault_step: FaultStep) {
         match fault_step {
             FaultStep::Start(server) => self.start(server),
             FaultStep::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
-            FaultStep::Spring(rollback_fault) => _ = self.spring(rollback_fault),
+            FaultStep::FinishRollback(rollback_fault) => _ = self.finish_rollback_fault(rollback_fault),
             FaultStep::WakeTwin(server) => _ = self.wake_twin(server),
             FaultStep::Cut(cut, outage) => self.cut(cut, outage),
             FaultStep::Resume(server) => self.resume(server),
             FaultStep::FreeMemory(server) => {
                 self.feed_all(server, || SimInput::Memory(MemoryUsage::default()))
             }
-            FaultStep::Mend(mended) => _ = self.cuts.extract_if(.., |cut| *cut == mended).next(),
+            FaultStep::Heal(healed) => _ = self.cuts.extract_if(.., |cut| *cut == healed).next(),
         }
     }
 
-    /// Ends the faults that have no end of their own.
-    pub fn calm_down(&mut self) {
+    /// Ends the storm, and with it the faults that have no scheduled end.
+    pub fn end_storm(&mut self) {
         tracing::info!("the storm is over");
-        self.is_stormy = false;
-        self.aimed.clear();
-        self.mix.conditions.clear_up();
+        self.is_in_storm = false;
+        self.targeted_faults.clear();
+        self.mix.conditions.make_reliable();
         for server in 0..self.servers.len() {
             self.end_twin(server);
             if let Some(process) = &mut self.servers[server].process {

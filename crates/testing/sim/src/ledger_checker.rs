@@ -1,7 +1,7 @@
-//! The true ledger, kept outside the cluster by rules of its own, and the judge of every answer.
+//! A reference ledger, kept outside the cluster by independent code, against which every response is checked.
 //!
-//! A payment enters the books at the instant when any replica first applies it. That is earlier than any
-//! client can hear of it, so judging answers by the books is stricter than linearizability.
+//! A payment enters the reference ledger at the instant when any replica first applies it. That is before any client
+//! can hear of it, so this check is stricter than linearizability.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use tollgate_payment::{
     RejectReason, Rejection, RetryReason, Verdict,
 };
 
-/// How many payments had been accepted at some instant.
+/// An instant in the reference ledger's history, given as the number of payments accepted until then.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AcceptedCount(usize);
 
@@ -31,7 +31,7 @@ impl LedgerChecker {
         self.submitted.entry(payment.id()).or_insert_with(|| payment.clone());
     }
 
-    /// A replica has applied the payment. The first to do so must have been right, and the others agree.
+    /// Records that a replica has applied the payment. The first time it must be valid, and later records must match.
     pub fn record(&mut self, id: PaymentId, record: HistoryRecord) {
         if let Some((_, first)) = self.accepted.get(&id) {
             return assert_eq!(*first, record, "{id} was accepted twice");
@@ -48,10 +48,10 @@ impl LedgerChecker {
         self.accepted.insert(id, (AcceptedCount(self.accepted.len() + 1), record));
     }
 
-    /// Whether `answer` was true at some instant since the question was `asked`.
+    /// Whether `answer` was true at some instant since the request was sent, which was at `asked`.
     ///
-    /// Each cause for a rejection lasts for good and bars the payment from the books, so final answers
-    /// that pass here cannot contradict each other.
+    /// Every reason for a rejection is permanent and prevents the payment from being accepted, so final responses that
+    /// pass this check cannot contradict each other.
     pub fn allow(
         &self,
         client_request: &ClientRequest<Payment>,

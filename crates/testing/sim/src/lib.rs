@@ -1,13 +1,18 @@
-//! A whole cluster in one thread, on simulated time, networks and disks.
+//! A deterministic simulator: a whole cluster in one thread, on simulated time, networks and disks.
 //!
-//! It runs the lanes that ship: validator, ledger, replicas, directory and Raft. Everything else follows
-//! from a seed, so whatever goes wrong goes wrong again, the same way, with a trace.
+//! It runs the production code of a lane: validator, ledger, replicas, directory and Raft. Every random choice follows
+//! from one seed, so a failure can be replayed exactly, with tracing turned on.
 //!
-//! - `mix` draws the kind of run, and `script` plays it; `attacks` are scripts for what chance does not find;
-//! - `server`, `network`, `disk` and `clock` stand in for the machines;
-//! - `workload` and `clients` ask, `faults` and `ambush` break things, and `operator` reshapes the cluster;
-//! - `books` judges every answer, `chronicle` every replica, `claims` how long claims last, and `starvation`
-//!   how long rivals can keep a coin from its owner.
+//! A run has two phases. During the *storm*, clients submit payments while faults are injected. Then the faults end,
+//! and the cluster must recover: claims end, every client gets an answer, and every group is repaired. Safety is
+//! checked throughout both phases.
+//!
+//! - `mix` draws the parameters of a run, and `script` runs its two phases;
+//! - `attacks` are scripted scenarios, for bugs that random faults are unlikely to find;
+//! - `server`, `network`, `disk` and `clock` simulate the machines;
+//! - `workload` and `clients` send requests, `faults` injects faults, and `operator` reshapes the cluster;
+//! - `ledger_checker` checks every response, `raft_checker` every replica, `claims` how long claims last, and
+//!   `starvation` how long rivals can keep a coin from its owner.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 

@@ -14,13 +14,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 struct Args {
-    /// One seed, or FROM..TO, which leaves out TO.
+    /// One seed, or the range FROM..TO, which excludes TO.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
-    /// Play this script instead of random faults.
+    /// Run this scripted scenario instead of random faults.
     #[arg(long)]
     attack: Option<Attack>,
-    /// Tell what happens in one seed: faults and leaders (info), questions too (debug), or all (trace).
+    /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
     /// Start no more seeds once this many have failed.
@@ -42,7 +42,7 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
         Some((from, to)) => from.parse()?..to.parse()?,
         None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("too large")?,
     };
-    ensure!(!seeds.is_empty(), "that is no seed at all");
+    ensure!(!seeds.is_empty(), "the range of seeds is empty");
     Ok(seeds)
 }
 
@@ -58,7 +58,7 @@ fn main() -> anyhow::Result<ExitCode> {
             .with_ansi(false)
             .init();
     } else {
-        // A panic is reported as its seed's violation. A trace also shows where it was.
+        // A panic is reported as a violation of its seed, so it need not be printed too. With --trace it is.
         std::panic::set_hook(Box::new(|_| {}));
     }
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;

@@ -1,4 +1,4 @@
-//! What kind of run a seed makes: the cluster, its tuning, the weather and the faults.
+//! The parameters of a run, drawn from its seed: the cluster, its tuning, the network conditions and the faults.
 //!
 //! Sizes are tiny, so that a few hundred payments are enough to cause checkpoints, snapshots, splits and
 //! full queues. Timeouts are those that ship, since the 10 s promise rests on them.
@@ -16,7 +16,7 @@ pub struct Mix {
     pub founders: usize,
     pub zones: usize,
     /// Each start of a node draws its number of lanes, up to this.
-    pub most_lanes: usize,
+    pub max_lanes: usize,
     pub settings: Settings,
     pub tuning: LaneTuning,
     pub conditions: NetworkConditions,
@@ -36,10 +36,10 @@ pub struct Mix {
     pub outage: Duration,
     pub faults: Vec<Fault>,
     pub changes: Vec<OperatorAction>,
-    /// The share of faults that wait for some step of the protocol, and strike whoever takes it.
-    pub aimed_share: f64,
+    /// The share of faults that wait for a step of the protocol, and then hit the server that takes it.
+    pub targeted_share: f64,
     /// The directory has no majority from the end of the storm until every payment is decided.
-    pub headless: bool,
+    pub directory_down: bool,
     /// The share of clients that never ask again.
     pub quitter_share: f64,
 }
@@ -51,7 +51,7 @@ impl Mix {
             replication,
             founders: usize::from(replication) + rng.number(0..=3),
             zones: rng.pick(&[1, replication.into()]),
-            most_lanes: rng.pick(&[1, 1, 2, 3]),
+            max_lanes: rng.pick(&[1, 1, 2, 3]),
             settings: Settings {
                 balancing: rng.chance(0.7),
                 split_coins: rng.pick(&[150, 400, 100_000]),
@@ -72,8 +72,8 @@ impl Mix {
             outage: rng.millis(500.0..=8_000.0),
             faults: rng.menu(Fault::ALL),
             changes: rng.menu(OperatorAction::ALL),
-            aimed_share: rng.pick(&[0.1, 0.5, 0.9]),
-            headless: rng.chance(0.25),
+            targeted_share: rng.pick(&[0.1, 0.5, 0.9]),
+            directory_down: rng.chance(0.25),
             quitter_share: rng.pick(&[0.0, 0.1, 0.5]),
         }
     }
@@ -93,7 +93,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
     };
     let shipped = LedgerTuning::default();
     let ledger = LedgerTuning {
-        // An impatient resolver races live validators, which a patient one seldom gets to do.
+        // With a short timeout the resolver races live validators, which seldom happens with the default.
         resolve_after: rng.pick(&[shipped.resolve_after, shipped.resolve_after, Duration::from_millis(250)]),
         floor_interval: rng.millis(50.0..=10_000.0),
         max_entry_bytes: rng.pick(&[300, 1 << 20, 1 << 20]),

@@ -11,7 +11,7 @@ use crate::rng::SimRng;
 use crate::server::SimInput;
 use crate::world::{Event, World};
 
-/// The share of messages that go through their encoding. The rest are spared it for speed.
+/// The share of messages that are encoded and decoded, to test the wire format. The rest skip that for speed.
 const ENCODED_SHARE: f64 = 0.03;
 
 /// What happens to messages while no fault is aimed at them.
@@ -22,7 +22,7 @@ pub struct NetworkConditions {
     jitter: Duration,
     lost_share: f64,
     copied_share: f64,
-    /// Of messages and copies that take seconds: long enough to outlive their sender.
+    /// The share of messages that are delayed by seconds, which is long enough for their sender to restart.
     late_share: f64,
     relayed: bool,
 }
@@ -41,26 +41,26 @@ impl NetworkConditions {
 
     pub fn fair(rng: &mut SimRng) -> Self {
         let mut conditions = Self { jitter: rng.millis(0.01..=1.0), relayed: false, ..Self::draw(rng) };
-        conditions.clear_up();
+        conditions.make_reliable();
         conditions
     }
 
-    pub fn clear_up(&mut self) {
+    pub fn make_reliable(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }
 }
 
-/// Messages that do not get through.
+/// A one-way partition: messages from any node in `from` to any node in `to` are dropped.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Cut {
     pub from: Vec<NodeId>,
     pub to: Vec<NodeId>,
-    /// Only those among the replicas of this group.
+    /// If set, only messages between the replicas of this group are dropped.
     pub only: Option<GroupId>,
 }
 
 impl Cut {
-    fn lies_in_the_way(&self, sender: NodeId, receiver: NodeId, message: &LaneMessage) -> bool {
+    fn blocks(&self, sender: NodeId, receiver: NodeId, message: &LaneMessage) -> bool {
         let group = if let LaneMessage::Replica(message) = message { Some(message.group()) } else { None };
         self.from.contains(&sender)
             && self.to.contains(&receiver)
@@ -68,7 +68,7 @@ impl Cut {
     }
 }
 
-/// Keeps a copy of all that is sent one way, whether or not it gets through.
+/// Records a copy of every message that matches `way`, whether or not it is delivered.
 pub struct Tap {
     pub way: Cut,
     pub copies: Vec<Packet>,
@@ -78,7 +78,7 @@ pub struct Tap {
 pub struct Packet {
     pub from: NodeId,
     to: NodeId,
-    /// A relay that it has yet to pass.
+    /// The relay that the packet must still pass through, if any.
     via: Option<NodeId>,
     pub message: LaneMessage,
 }
@@ -96,7 +96,7 @@ impl World {
         self.transmit(from, Packet { from, to, via, message });
     }
 
-    /// The mesh takes a while to notice that a relay is dead, and so loses messages to it.
+    /// Picks a relay. The real mesh takes a while to notice that a relay is dead, so this may pick a dead one.
     fn relay(&self, from: NodeId, to: NodeId) -> Option<NodeId> {
         let grid = Grid::new(self.servers.iter().filter_map(|server| server.node));
         grid.corners(from, to).find(|&corner| self.seems_alive(corner))
@@ -104,15 +104,15 @@ impl World {
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {
         let (conditions, receiver) = (self.mix.conditions, packet.via.unwrap_or(packet.to));
-        let is_in_the_way = |cut: &Cut| cut.lies_in_the_way(sender, receiver, &packet.message);
-        if let Some(tap) = self.tap.as_mut().filter(|tap| is_in_the_way(&tap.way)) {
+        let blocks_packet = |cut: &Cut| cut.blocks(sender, receiver, &packet.message);
+        if let Some(tap) = self.tap.as_mut().filter(|tap| blocks_packet(&tap.way)) {
             tap.copies.push(packet.clone());
         }
-        let is_cut = self.cuts.iter().any(is_in_the_way);
+        let is_cut = self.cuts.iter().any(blocks_packet);
         if sender != receiver && (is_cut || self.rng.chance(conditions.lost_share)) {
             return;
         }
-        // A claim has ten seconds from the end of the storm, so it must have come by then. The rest may come later.
+        // Claims must end within 10 s of the storm, so a claim is never delayed past the storm. Other messages may be.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
         let copy = self.rng.chance(conditions.copied_share).then(|| (packet.clone(), 5.0));
         for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
@@ -124,7 +124,7 @@ impl World {
         }
     }
 
-    /// What leaves one group without a majority, and all else as it is.
+    /// Returns a cut that isolates all replicas of one group from each other, and affects no other traffic.
     pub fn silence(&self, group: GroupId) -> Cut {
         Cut { from: self.nodes(), to: self.nodes(), only: Some(group) }
     }

@@ -1,5 +1,5 @@
-//! The operator, who adds and drains machines, and vouches for disks. Unlike a real one, this one also gives
-//! random orders to groups, to cause the splits and moves that no planner would choose.
+//! The simulated operator, who adds and drains machines and vouches for disks. Unlike a real one, it also gives random
+//! orders to groups, to cause splits and moves that the planner would never choose.
 
 use std::time::Duration;
 
@@ -11,25 +11,26 @@ use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 use crate::server::{Server, SimInput};
 use crate::world::World;
 
-const MOST_SERVERS: usize = 9;
-const MOST_GROUPS: usize = 10;
-/// This long after the storm, the operator ends all drains, and removes the dead if there are several. By design,
-/// the directory takes those for an outage, and puts nothing on a draining node even if a group is short of members.
+const MAX_SERVERS: usize = 9;
+const MAX_GROUPS: usize = 10;
+/// This long after the storm, the operator ends all drains, and removes the dead nodes if there are several. The
+/// directory needs that help by design: it treats several dead nodes as an outage and does not repair them, and it
+/// places nothing on a draining node even if a group is short of members.
 const INTERVENE_AFTER: Duration = Duration::from_secs(30);
-/// The tag of a command whose outcome does not matter. That of a join is its token.
-const UNHEEDED: u64 = 0;
+/// The tag of a command whose outcome is ignored. A join command is tagged with its token instead.
+const IGNORED_TAG: u64 = 0;
 
 #[derive(Debug, Clone, Copy)]
 pub enum OperatorAction {
     Move,
     Split,
     Lead,
-    /// Gives a replica up for dead, though it may not be.
+    /// Orders a replica dropped as dead, although it may be alive.
     Drop,
     Grow,
     Drain,
     Undrain,
-    /// For any disk that is current, whether or not that is needed.
+    /// Vouches for a disk that is current, whether or not that is needed.
     Vouch,
 }
 
@@ -70,12 +71,12 @@ impl World {
             OperatorAction::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
                 self.order(id, ChangeKind::Drop(member));
             }
-            OperatorAction::Grow if self.servers.len() < MOST_SERVERS => {
+            OperatorAction::Grow if self.servers.len() < MAX_SERVERS => {
                 let zone = self.rng.number(0..=self.mix.zones - 1);
-                self.buy_server(zone.to_string());
+                self.add_server(zone.to_string());
             }
-            OperatorAction::Drain => self.command(UNHEEDED, DirectoryCommand::Drain(node)),
-            OperatorAction::Undrain => self.command(UNHEEDED, DirectoryCommand::Undrain(node)),
+            OperatorAction::Drain => self.command(IGNORED_TAG, DirectoryCommand::Drain(node)),
+            OperatorAction::Undrain => self.command(IGNORED_TAG, DirectoryCommand::Undrain(node)),
             OperatorAction::Vouch => self.vouch_if_current(node),
             OperatorAction::Drop | OperatorAction::Grow => {}
         }
@@ -90,9 +91,9 @@ impl World {
         Some(())
     }
 
-    /// Returns the child that it would make.
+    /// Orders a split at a random point, and returns the ID that the new shard would have.
     pub fn order_split(&mut self, group: GroupId) -> Option<GroupId> {
-        if group == GroupId::DIRECTORY || self.raft_checker.groups.len() >= MOST_GROUPS {
+        if group == GroupId::DIRECTORY || self.raft_checker.groups.len() >= MAX_GROUPS {
             return None;
         }
         let range = self.raft_checker.groups[&group].range;
@@ -102,21 +103,21 @@ impl World {
         Some(group.new_shard_at(at))
     }
 
-    pub fn buy_server(&mut self, zone: String) {
+    pub fn add_server(&mut self, zone: String) {
         self.servers.push(Server::new(profile(self.servers.len(), zone), None, self.genesis.view()));
     }
 
-    /// What needs doing every so often, in a storm or not.
-    pub fn do_chores(&mut self) {
+    /// Does the operator's periodic work, both during the storm and after it.
+    pub fn do_maintenance(&mut self) {
         let intervenes = self.event_queue.now() > self.mix.storm + INTERVENE_AFTER;
         let deaths = self.servers.iter().filter(|server| server.destroyed.is_some()).count();
         for server in 0..self.servers.len() {
             match &self.servers[server] {
                 &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => {
-                    self.command(UNHEEDED, DirectoryCommand::Remove(node))
+                    self.command(IGNORED_TAG, DirectoryCommand::Remove(node))
                 }
                 &Server { node: Some(node), .. } if intervenes && self.rng.chance(0.1) => {
-                    self.command(UNHEEDED, DirectoryCommand::Undrain(node))
+                    self.command(IGNORED_TAG, DirectoryCommand::Undrain(node))
                 }
                 Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
@@ -126,7 +127,7 @@ impl World {
                 _ => {}
             }
         }
-        if let Some(server) = self.any_running().filter(|_| self.is_stormy) {
+        if let Some(server) = self.any_running().filter(|_| self.is_in_storm) {
             self.back_up(server);
         }
         if let Some(change) = self.missing_change().filter(|_| self.rng.chance(0.5)) {
@@ -134,7 +135,7 @@ impl World {
         }
     }
 
-    /// Every run is to have a split and a move.
+    /// Every run must include a split and a move. Returns an action that leads to one that is still missing.
     pub fn missing_change(&self) -> Option<OperatorAction> {
         let is_cramped =
             self.servers.iter().filter(|it| it.destroyed.is_none()).count() == self.mix.replication.into();
@@ -160,7 +161,7 @@ impl World {
         self.start(server);
     }
 
-    /// The one stall that is by design.
+    /// Whether a rejoin on this server waits for a node that is gone. By design, only a vouch ends that wait.
     fn waits_for_the_dead(&self, server: usize) -> bool {
         self.servers[server].lanes().flat_map(|lane| lane.statuses()).any(|status| {
             matches!(status.phase, Phase::Rejoining { waiting_for }
@@ -168,13 +169,15 @@ impl World {
         })
     }
 
-    /// For the whole disk, or else for those of its groups that have caught up since it was rolled back.
+    /// Vouches for the whole disk if it is current, or else for those of its groups that have caught up since its
+    /// rollback.
     fn vouch_if_current(&mut self, node: NodeId) {
         const FOR: Duration = Duration::from_secs(3);
         let Some(server) = self.server_of(node) else { return };
         let (drive, is_current) = (self.servers[server].drive.clone(), self.raft_checker.is_current(node));
         if is_current {
-            // The runbook's last resort, taken only when it happens to be harmless.
+            // Clearing the mark of a torn write is the runbook's last resort. It is harmless here, since nothing was
+            // lost.
             drive.borrow_mut().set_torn_write(false);
         }
         // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
@@ -188,7 +191,7 @@ impl World {
         // The same last resort, but the mark is put back, since other groups on the disk are still behind.
         let is_torn = drive.borrow().has_torn_write();
         drive.borrow_mut().set_torn_write(false);
-        for group in self.raft_checker.groups_remembered_by(node) {
+        for group in self.raft_checker.current_groups_of(node) {
             tracing::info!(%node, %group, "vouching");
             self.feed(server, group.lane_key(), SimInput::VouchForGroup(group, FOR));
         }

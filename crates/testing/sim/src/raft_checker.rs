@@ -1,4 +1,4 @@
-//! What has truly become of each Raft group, pieced together by watching every disk and every replica.
+//! Tracks the true state of each Raft group, by observing every disk and every replica.
 //!
 //! It checks that nothing is applied before a majority has synced it, that a term has one leader, and that
 //! replicas agree. It also knows which disks have forgotten something, so that the faults can stay within
@@ -18,9 +18,9 @@ const AUDIT_EVERY: u64 = 16;
 #[derive(Default)]
 pub struct RaftChecker {
     pub groups: BTreeMap<GroupId, GroupRecord>,
-    /// Nodes with two processes awake, neither of which holds all that the node has promised.
+    /// Nodes with two running processes, neither of which holds everything that the node has acknowledged.
     pub twinned: BTreeSet<NodeId>,
-    /// Who has ever synced each entry, by its group, index and term.
+    /// The nodes that have ever synced each entry, keyed by its group, index and term.
     synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
 }
 
@@ -31,9 +31,10 @@ pub struct GroupRecord {
     pub membership: Membership,
     /// The entry after a change may have been committed by the members from before it.
     pub earlier_membership: Membership,
-    /// Members whose disks are old or gone. Once one has rejoined, this holds the index that it must reach.
-    pub forgetful: BTreeMap<ReplicaId, Option<u64>>,
-    /// Of each term.
+    /// Members whose disks were rolled back or lost. Once one has rejoined, the value is the index that it must apply
+    /// to count as current again.
+    pub stale: BTreeMap<ReplicaId, Option<u64>>,
+    /// The leader of each term.
     leaders: BTreeMap<u64, NodeId>,
     audits: BTreeMap<u64, (ShardAudit, BTreeSet<NodeId>)>,
 }
@@ -66,7 +67,7 @@ impl RaftChecker {
                 group.compare(node, applied, || lane.inspection(id).expect("it has a state").audit);
             }
             let takes_part = matches!(phase, Phase::Following | Phase::Leading);
-            if !group.forgetful.is_empty() && takes_part && !self.twinned.contains(&node) {
+            if !group.stale.is_empty() && takes_part && !self.twinned.contains(&node) {
                 group.note_progress(route.membership.on(node).expect("it is a member").id, applied);
             }
         }
@@ -75,14 +76,14 @@ impl RaftChecker {
     fn advance(&mut self, route: &Route, applied: u64) {
         let Route { group: id, range, membership, .. } = route.clone();
         let Some(group) = self.groups.get_mut(&id) else {
-            // Whoever has forgotten the parent may have forgotten the child.
-            let parent =
-                self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, parent)| parent);
-            let forgetful = parent.map(|parent| parent.forgetful.clone()).unwrap_or_default();
+            // A member that lost data of the source shard may have lost data of the new shard too.
+            let source =
+                self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, source)| source);
+            let stale = source.map(|source| source.stale.clone()).unwrap_or_default();
             let (earlier_membership, (leaders, audits)) = (membership.clone(), Default::default());
             self.groups.insert(
                 id,
-                GroupRecord { applied, range, membership, earlier_membership, forgetful, leaders, audits },
+                GroupRecord { applied, range, membership, earlier_membership, stale, leaders, audits },
             );
             return;
         };
@@ -95,47 +96,48 @@ impl RaftChecker {
         }
         (group.applied, group.range) = (applied, range);
         if membership != group.membership {
-            group.forgetful.retain(|&replica, _| !membership.has_removed(replica));
+            group.stale.retain(|&replica, _| !membership.has_removed(replica));
             group.earlier_membership = std::mem::replace(&mut group.membership, membership);
         }
     }
 
-    /// Notes that the node's disk is about to be rolled back or lost, unless some group would then be left
-    /// without a majority that remembers.
-    pub fn try_to_forget(&mut self, node: NodeId) -> bool {
-        let bears_it = |group: &GroupRecord| {
+    /// Records that the node's disk is about to be rolled back or lost, and returns true. Returns false instead if that
+    /// would leave some group without a majority of current disks.
+    pub fn try_to_lose_data(&mut self, node: NodeId) -> bool {
+        let tolerates_it = |group: &GroupRecord| {
             let members = &group.membership;
             let margin =
-                |id: ReplicaId| if id.node == node || group.forgetful.contains_key(&id) { -1 } else { 1 };
-            // The learner's promotion may be on its way already, so the voters after the move must bear it too.
+                |id: ReplicaId| if id.node == node || group.stale.contains_key(&id) { -1 } else { 1 };
+            // The learner's promotion may be in flight already, so the voters after the move must tolerate the loss
+            // too.
             members.on(node).is_none()
                 || members.old_voters().map(margin).sum::<i32>() > 0
                     && members.new_voters().map(margin).sum::<i32>() > 0
         };
-        let bearable = self.groups.values().all(bears_it);
-        for group in self.groups.values_mut().filter(|_| bearable) {
-            group.forgetful.extend(group.membership.on(node).map(|member| (member.id, None)));
+        let is_tolerated = self.groups.values().all(tolerates_it);
+        for group in self.groups.values_mut().filter(|_| is_tolerated) {
+            group.stale.extend(group.membership.on(node).map(|member| (member.id, None)));
         }
-        bearable
+        is_tolerated
     }
 
-    /// The groups that the node is in, and to which its disk still holds all that it promised.
-    pub fn groups_remembered_by(&self, node: NodeId) -> Vec<GroupId> {
+    /// Returns the node's groups for which its disk still holds everything that it acknowledged.
+    pub fn current_groups_of(&self, node: NodeId) -> Vec<GroupId> {
         let remembers =
-            |it: &GroupRecord| it.membership.on(node).is_some_and(|me| !it.forgetful.contains_key(&me.id));
+            |it: &GroupRecord| it.membership.on(node).is_some_and(|me| !it.stale.contains_key(&me.id));
         self.groups.iter().filter(|(_, group)| remembers(group)).map(|(&id, _)| id).collect()
     }
 
-    /// Whether every group that the node is in counts it as forgetful.
-    pub fn may_have_forgotten_all(&self, node: NodeId) -> bool {
+    /// Whether every group that the node is in already counts its disk as stale.
+    pub fn is_stale_in_all_groups(&self, node: NodeId) -> bool {
         self.groups
             .values()
-            .all(|group| group.membership.on(node).is_none_or(|it| group.forgetful.contains_key(&it.id)))
+            .all(|group| group.membership.on(node).is_none_or(|it| group.stale.contains_key(&it.id)))
     }
 
-    /// Whether the node's disk holds all that it ever promised to the groups that it is in.
+    /// Whether the node's disk holds everything that it ever acknowledged to the groups that it is in.
     pub fn is_current(&self, node: NodeId) -> bool {
-        self.groups.values().flat_map(|group| group.forgetful.keys()).all(|replica| replica.node != node)
+        self.groups.values().flat_map(|group| group.stale.keys()).all(|replica| replica.node != node)
     }
 }
 
@@ -151,8 +153,8 @@ impl GroupRecord {
     }
 
     fn note_progress(&mut self, replica: ReplicaId, applied: u64) {
-        if self.forgetful.get_mut(&replica).is_some_and(|goal| applied >= *goal.get_or_insert(self.applied)) {
-            self.forgetful.remove(&replica);
+        if self.stale.get_mut(&replica).is_some_and(|goal| applied >= *goal.get_or_insert(self.applied)) {
+            self.stale.remove(&replica);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Running seeds, and adding up what came of them.
+//! Runs seeds, and sums up their results.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -21,7 +21,7 @@ pub struct SimReport {
     pub lost_majority_seeds: BTreeSet<u64>,
     pub events: u64,
     pub simulated_s: u64,
-    /// The same whenever the same code runs the same seeds.
+    /// A hash that is the same whenever the same code runs the same seeds.
     pub fingerprint: u32,
     /// How often each step of the protocol and each rare branch was taken.
     pub reached: BTreeMap<&'static str, u64>,
@@ -46,7 +46,7 @@ pub fn run(seed: u64) -> SimReport {
     judge(seed, World::new(seed, Mix::draw), World::play)
 }
 
-/// The seed draws only timings and sizes.
+/// Runs a scripted attack. The seed chooses only its timings and sizes.
 pub fn run_attack(attack: Attack, seed: u64) -> SimReport {
     judge(seed, World::new(seed, |rng| attack.mix(rng)), |world| attack.play(world))
 }

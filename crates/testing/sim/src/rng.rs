@@ -1,4 +1,4 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -28,7 +28,7 @@ impl SimRng {
         self.0.random_range(range)
     }
 
-    /// Each order of magnitude is as likely as any other.
+    /// Draws a roughly log-uniform number: each order of magnitude is as likely as any other.
     pub fn magnitude(&mut self, range: RangeInclusive<f64>) -> f64 {
         // Built from exact operations, since `powf` may round differently on another platform.
         let (low, high) = range.into_inner();
@@ -37,7 +37,7 @@ impl SimRng {
         self.0.random_range(floor..=high.min(2.0 * floor))
     }
 
-    /// A span of time, by [`SimRng::magnitude`].
+    /// Draws a duration from a range of milliseconds, distributed as by [`SimRng::magnitude`].
     pub fn millis(&mut self, range: RangeInclusive<f64>) -> Duration {
         Duration::from_nanos((self.magnitude(range) * 1e6) as u64)
     }
@@ -61,8 +61,8 @@ impl SimRng {
         items.shuffle(&mut self.0);
     }
 
-    /// Leaves out about a third of the choices, but never the first, and repeats others. Runs that lack
-    /// some ingredients go deeper with the rest than runs that all have everything.
+    /// Draws a weighted subset to pick from (swarm testing). About a third of the choices are left out, though never
+    /// the first, and others are repeated. A run that lacks some features explores the rest more deeply.
     pub fn menu<T: Clone>(&mut self, choices: &[T]) -> Vec<T> {
         let mut menu = vec![choices[0].clone()];
         for choice in choices {

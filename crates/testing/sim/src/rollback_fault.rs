@@ -1,8 +1,8 @@
-//! The worst rollback, which chance alone seldom arranges.
+//! The most dangerous disk rollback, which independent random faults seldom produce.
 //!
-//! Some of the victim's partners are cut off, and miss what the rest commit: payments, and perhaps a split or
-//! a move. Then the victim forgets it too, and instead the only ones who remember are cut off. Those who are
-//! left are a majority, and must not act as one.
+//! Some of the victim's peers are cut off, and miss what the rest commit: payments, and perhaps a split or a move. Then
+//! the victim's disk is rolled back, the lagging peers are reconnected, and the peers that hold the entries are cut
+//! off. The victim and the lagging peers are now a majority, and must not act as one.
 
 use std::time::Duration;
 
@@ -48,23 +48,23 @@ impl World {
         }
         self.later(
             lead_in + wait,
-            FaultStep::Spring(RollbackFault { victim, backup, group, laggards, only }),
+            FaultStep::FinishRollback(RollbackFault { victim, backup, group, laggards, only }),
         );
         Some(())
     }
 
-    pub fn spring(
+    pub fn finish_rollback_fault(
         &mut self,
         RollbackFault { victim, backup, group, laggards, only }: RollbackFault,
     ) -> Option<()> {
         let members = self.raft_checker.groups.get(&group)?.membership.nodes();
-        let witnesses = members.filter(|node| *node != victim && !laggards.contains(node)).collect();
+        let up_to_date = members.filter(|node| *node != victim && !laggards.contains(node)).collect();
         let (moment, outage) = (self.rng.millis(1.0..=200.0), self.rng.millis(1_000.0..=6_000.0));
         self.roll_back(self.server_of(victim)?, backup, moment);
-        // Sometimes they stay for just long enough to answer the victim's questions.
-        let reprieve = moment + self.rng.millis(10.0..=300.0);
-        let delay = self.rng.pick(&[Duration::ZERO, reprieve]);
-        for cut in self.around(witnesses, only) {
+        // Sometimes the up-to-date peers stay reachable for just long enough to answer the victim's recovery requests.
+        let grace = moment + self.rng.millis(10.0..=300.0);
+        let delay = self.rng.pick(&[Duration::ZERO, grace]);
+        for cut in self.around(up_to_date, only) {
             self.later(delay, FaultStep::Cut(cut, outage));
         }
         Some(())

@@ -1,4 +1,4 @@
-//! The course of a run: a storm, and then what must come right once it is over.
+//! The course of a run: the storm of faults, and then the checks that the cluster recovers.
 
 use std::time::Duration;
 
@@ -10,13 +10,13 @@ use tollgate_topology::{GroupId, Membership, NodeId};
 use crate::server::Server;
 use crate::world::World;
 
-/// No promise names a time for these. They only tell slow from stuck.
+/// No promise sets these limits. They only distinguish a slow run from a stuck one.
 const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
-pub const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What has not come right yet.
-pub type Unmet = Result<(), String>;
+/// The result of checking a condition. The error describes what does not hold yet.
+pub type Condition = Result<(), String>;
 
 impl World {
     /// # Panics
@@ -29,28 +29,28 @@ impl World {
         self.finish();
     }
 
-    /// Ends the storm, and demands that all comes right.
+    /// Ends the storm, and checks that the cluster recovers fully.
     pub fn finish(&mut self) {
-        self.calm_down();
+        self.end_storm();
         if self.missing_change().is_some() {
             self.note("script: the first split or move came after the storm");
         }
-        self.cuts.extend(self.mix.headless.then_some(self.silence(GroupId::DIRECTORY)));
-        self.clients.hushed = true;
+        self.cuts.extend(self.mix.directory_down.then_some(self.silence(GroupId::DIRECTORY)));
+        self.clients.paused = true;
         self.was_excused = self.expect_progress().is_none();
     }
 
-    /// `None` if it cannot be expected.
+    /// Returns `None` if a group has lost its majority for good, since no progress is promised then.
     fn expect_progress(&mut self) -> Option<()> {
         self.wait_for_claims_to_end()?;
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         let plan = self.workload.spend_everything(&self.ledger_checker);
-        self.engage(plan);
+        self.schedule_requests(plan);
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         self.cuts.clear();
-        let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_whole());
+        let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_repaired());
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.contest_coins();
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
@@ -62,8 +62,8 @@ impl World {
         *self.steps_taken.entry(what).or_default() += 1;
     }
 
-    /// No fault chooses this. But a voter may be given up for dead just as another loses its disk, and then
-    /// nothing promises progress. A new member helps only once some survivor knows of it.
+    /// Whether a group has lost its majority for good. No fault does that on purpose, but a voter may be dropped as
+    /// dead just as another loses its disk. A new member counts only once some surviving replica knows of it.
     pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
         let is_lost = |members: &Membership| {
@@ -76,19 +76,21 @@ impl World {
         is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
     }
 
-    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Unmet) -> Option<()> {
+    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Condition) -> Option<()> {
         let deadline = self.event_queue.now() + limit;
         while let Err(unmet) = condition(self) {
             if self.event_queue.now() >= deadline {
                 return self.give_up(&format!("after {limit:?} without faults, {unmet}"));
             }
-            self.run_until(self.event_queue.now() + LOOK_EVERY);
+            self.run_until(self.event_queue.now() + CHECK_INTERVAL);
         }
         Some(())
     }
 
+    /// Returns `None` if some group has lost its majority for good, which excuses the lack of progress.
+    ///
     /// # Panics
-    /// Unless no progress is promised.
+    /// With `violation` otherwise.
     pub fn give_up(&self, violation: &str) -> Option<()> {
         let mut groups = self.raft_checker.groups.iter();
         let Some((id, group)) = groups.find(|(id, _)| self.has_lost_its_majority(**id)) else {
@@ -118,7 +120,7 @@ impl World {
             tracing::info!(node = %node.id, zone = node.profile.zone, lifecycle = ?node.lifecycle, exists);
         }
         for (id, group) in &self.raft_checker.groups {
-            tracing::info!(group = %id, members = ?group.membership, forgetful = ?group.forgetful);
+            tracing::info!(group = %id, members = ?group.membership, stale = ?group.stale);
         }
         for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
             let ReplicaStatus { group, route, phase, applied, .. } = status;
@@ -127,7 +129,7 @@ impl World {
         }
     }
 
-    fn every_client_answered(&mut self) -> Unmet {
+    fn every_client_answered(&mut self) -> Condition {
         self.wake_clients();
         match self.clients.busy {
             0 => Ok(()),
@@ -135,8 +137,8 @@ impl World {
         }
     }
 
-    /// No move is under way, no member is dead or behind, and no removed replica is left.
-    fn every_group_whole(&mut self) -> Unmet {
+    /// Checks that no move is under way, no member is dead or behind, and no removed replica is left.
+    fn every_group_repaired(&mut self) -> Condition {
         if let Some(change) = self.missing_change() {
             return Err(format!("there has been no {change:?}"));
         }
@@ -161,8 +163,8 @@ impl World {
         self.no_stray_history()
     }
 
-    /// No disk holds history of a shard that its node is not a member of.
-    pub fn no_stray_history(&self) -> Unmet {
+    /// Checks that no disk holds history of a shard that its node is not a member of.
+    pub fn no_stray_history(&self) -> Condition {
         for server in &self.servers {
             let Some(node) = server.node else { continue };
             let is_held = |payment: &PaymentId| {
@@ -175,7 +177,7 @@ impl World {
         Ok(())
     }
 
-    /// Replicas agree, and between them the shards hold just what the books say.
+    /// Checks that replicas agree, and that the shards together hold exactly what the reference ledger does.
     fn audit(&self) {
         let mut shards: Vec<ShardAudit> = Vec::new();
         for &id in self.raft_checker.groups.keys() {
@@ -185,7 +187,11 @@ impl World {
             shards.extend(audits.first());
         }
         let total = |figure: fn(&ShardAudit) -> u128| shards.iter().map(figure).sum::<u128>();
-        assert_eq!(total(|it| u128::from(it.range.last - it.range.first) + 1), 1 << 32, "ranges do not meet");
+        assert_eq!(
+            total(|it| u128::from(it.range.last - it.range.first) + 1),
+            1 << 32,
+            "the shards do not cover all IDs exactly"
+        );
 
         let unspent = self
             .ledger_checker
@@ -194,7 +200,11 @@ impl World {
             .map(|(coin, _)| u128::from(coin.amount.get()));
         let mints = self.ledger_checker.accepted().filter(|payment| payment.kind() == PaymentKind::Mint);
         assert_eq!(total(|it| it.minted), mints.map(|mint| u128::from(mint.output_sum())).sum(), "minted");
-        assert_eq!(total(|it| it.unspent), unspent.sum(), "unspent, by the shards and by the books");
+        assert_eq!(
+            total(|it| it.unspent),
+            unspent.sum(),
+            "unspent, by the shards and by the reference ledger"
+        );
         assert_eq!(total(|it| it.unspent), total(|it| it.minted) - total(|it| it.redeemed), "the sums");
     }
 }

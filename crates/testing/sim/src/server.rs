@@ -17,13 +17,13 @@ use crate::world::{Event, World};
 
 const EPOCH_TO_START: Duration = Duration::from_secs(1_800_000_000);
 /// How long the mesh goes on trusting a relay that has died.
-const RELAY_PATIENCE: Duration = Duration::from_millis(500);
+const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Server {
     pub profile: NodeProfile,
     /// `None` while its disk is empty and it has yet to join.
     pub node: Option<NodeId>,
-    /// The node that it was, if it is gone for good.
+    /// The node ID that this machine had, if the machine is gone for good.
     pub destroyed: Option<NodeId>,
     pub drive: Rc<RefCell<Drive>>,
     /// The view that it last saved.
@@ -40,13 +40,13 @@ pub struct Process {
     pub incarnation: Incarnation,
     pub clock: Clock,
     pub threads: Vec<SimLane>,
-    /// While it is paused, what has arrived for each lane.
+    /// Set while the process is paused. It holds the inputs that have arrived meanwhile, with their lane keys.
     pub backlog: Option<Vec<(u8, SimInput)>>,
 }
 
 pub struct SimLane {
     pub lane: Lane<SimDisk>,
-    /// The polls on the agenda, latest first.
+    /// The times of this lane's scheduled polls, latest first.
     polls: Vec<Time>,
     /// When each of its disk queues will have finished what it holds.
     pub disk_busy_until: [Time; 2],
@@ -64,15 +64,15 @@ pub struct LaneAddress {
 pub enum SimInput {
     Message(NodeId, LaneMessage),
     Disk(DiskDone),
-    Question(u64, ClientRequest<Payment>),
+    ClientRequest(u64, ClientRequest<Payment>),
     Command(u64, DirectoryCommand),
     Order(GroupChange),
     Vouch(Duration),
     VouchForGroup(GroupId, Duration),
     Memory(MemoryUsage),
     HandOver,
-    /// It is time to look at the clock.
-    Nudge,
+    /// No input: this only causes a poll, so that the lane notices the time.
+    Wake,
 }
 
 impl Server {
@@ -107,16 +107,16 @@ impl World {
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
         self.server_of(node).map(|server| &self.servers[server]).is_some_and(|server| {
-            server.process.is_some() || self.event_queue.now() < server.stopped_at + RELAY_PATIENCE
+            server.process.is_some() || self.event_queue.now() < server.stopped_at + RELAY_TIMEOUT
         })
     }
 
-    /// Does nothing if it runs already, or has yet to join.
+    /// Starts a server's process. Does nothing if it is running already, or has yet to join the cluster.
     pub fn start(&mut self, server: usize) {
         let Server { node: Some(node), process: None, drive, view, .. } = &self.servers[server] else {
             return;
         };
-        let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.most_lanes));
+        let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.max_lanes));
         tracing::info!(%node, lanes, "starting");
         let clock = Clock::start(self.event_queue.now());
         let wall_clock = EPOCH_TO_START + self.event_queue.now() + self.rng.up_to(2 * self.mix.skew);
@@ -135,10 +135,10 @@ impl World {
         let threads = (0..lanes).map(thread).collect();
         self.servers[server].process = Some(Process { incarnation, clock, threads, backlog: None });
         self.watch_disk(server);
-        self.feed_all(server, || SimInput::Nudge);
+        self.feed_all(server, || SimInput::Wake);
     }
 
-    /// Cuts the power.
+    /// Crashes a server as a power cut would, so unsynced writes may be lost.
     pub fn crash(&mut self, server: usize) {
         let machine = &mut self.servers[server];
         let Some(process) = machine.process.take() else { return };
@@ -149,13 +149,13 @@ impl World {
         machine.stopped_at = self.event_queue.now();
         machine.drive.borrow_mut().crash(&mut self.rng);
         self.watch_disk(server);
-        self.hang_up(server);
+        self.fail_calls_to(server);
     }
 
     pub fn resume(&mut self, server: usize) {
         let backlog = self.servers[server].process.as_mut().and_then(|process| process.backlog.take());
         backlog.into_iter().flatten().for_each(|(lane_key, input)| self.feed(server, lane_key, input));
-        self.feed_all(server, || SimInput::Nudge);
+        self.feed_all(server, || SimInput::Wake);
     }
 
     pub fn feed_all(&mut self, server: usize, input: impl Fn() -> SimInput) {
@@ -178,7 +178,7 @@ impl World {
         match input {
             SimInput::Message(from, message) => lane.receive(now, from, message),
             SimInput::Disk(done) => lane.disk_done(now, done),
-            SimInput::Question(tag, client_request) => {
+            SimInput::ClientRequest(tag, client_request) => {
                 lane.ask(now, tag, ClientId(tag as u32 % 3), client_request)
             }
             SimInput::Command(tag, command) => lane.command(now, tag, command),
@@ -187,7 +187,7 @@ impl World {
             SimInput::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
             SimInput::Memory(memory) => lane.set_memory(memory),
             SimInput::HandOver => lane.hand_over(),
-            SimInput::Nudge => {}
+            SimInput::Wake => {}
         }
         let (place, lag) =
             (LaneAddress { server, incarnation: process.incarnation, lane: number }, self.mix.poll_lag);
@@ -223,7 +223,7 @@ impl World {
         lane.poll(process.clock.read(time), &mut output);
         let rest = process.clock.until(time, lane.deadline()).max(self.mix.poll_lag);
         if output.superseded.is_some() {
-            return self.step_aside(place.server);
+            return self.exit_superseded(place.server);
         }
         self.raft_checker.watch(node, lane);
         self.poll_within(place, rest);
@@ -233,7 +233,7 @@ impl World {
             self.steps.extend(step_of(&message));
             self.send(node, to, message);
         }
-        // A twin's clients gave up when it hung.
+        // A twin's responses are dropped, since its clients disconnected when it hung.
         for (tag, answer) in output.responses.extract_if(.., |_| !is_twins_turn) {
             self.steps.push("answer a client");
             self.answered(tag, answer);
@@ -241,7 +241,7 @@ impl World {
         output.outcomes.into_iter().for_each(|(tag, outcome)| self.commanded(tag, outcome));
         self.dismiss_torn_write(place.server);
         if !is_twins_turn {
-            self.take_aim(place.server);
+            self.inject_targeted_fault(place.server);
         }
     }
 
@@ -256,8 +256,8 @@ impl World {
 
     fn watch_disk(&mut self, server: usize) {
         let Server { drive, process, node, .. } = &mut self.servers[server];
-        for sighting in drive.borrow_mut().sightings.drain(..) {
-            match (sighting, &mut *process) {
+        for observation in drive.borrow_mut().observations.drain(..) {
+            match (observation, &mut *process) {
                 (DiskObservation::Submitted { lane, queue, job }, Some(process)) => {
                     let longest =
                         if queue == DiskQueue::Log { self.mix.log_delay } else { self.mix.bulk_delay };
@@ -280,7 +280,7 @@ impl World {
     }
 }
 
-/// The step of a payment that sending this message is.
+/// Names the step of the payment protocol that this message belongs to, so that faults can target it.
 fn step_of(message: &LaneMessage) -> Option<&'static str> {
     match message {
         LaneMessage::Requests { requests, .. } => Some(match requests.first()?.op {

@@ -1,7 +1,7 @@
-//! On a healthy cluster, a valid spend of a coin is decided within 10 s, whatever rivals are sent meanwhile.
+//! Checks that on a healthy cluster a valid spend of a coin is decided within 10 s, whatever rivals are sent meanwhile.
 //!
-//! `claims` asks how long a claim lasts once its clients have gone. Here they stay, and the time that counts is how
-//! long the owner cannot use the coin.
+//! The module `claims` checks how long a claim lasts once its clients have gone. Here the rivals keep retrying, and
+//! what is measured is how long the owner cannot use the coin.
 
 use std::time::Duration;
 
@@ -18,8 +18,8 @@ impl World {
     /// # Panics
     /// If the owner waits for too long, or anybody is told that a shard has no majority.
     pub fn contest_coins(&mut self) {
-        // Nobody asks again unless this script does.
-        self.clients.hushed = true;
+        // Clients retry only when this function makes them.
+        self.clients.paused = true;
         let (spent, unspent): (Vec<_>, Vec<_>) =
             self.ledger_checker.coins().partition(|(_, is_spent)| *is_spent);
         let [spent, unspent]: [Vec<Input>; 2] =

@@ -1,7 +1,7 @@
-//! Two processes with one identity: a node hangs, a stand-in starts from a backup, and the first one wakes.
+//! Two processes with one identity: a node hangs, a replacement starts from a backup, and the first process wakes.
 //!
-//! The stand-in takes the server's place, so clients, faults and checks go on as before. The first process and its
-//! disk wait beside it as its *twin*, and change places with it for each event that is theirs.
+//! The replacement takes over the server, so clients, faults and checks treat it as they would any process. The first
+//! process and its disk are kept beside it as its *twin*, and are swapped in for each event that concerns them.
 
 use std::{cell::RefCell, mem, rc::Rc, time::Duration};
 
@@ -16,32 +16,34 @@ use crate::world::World;
 pub struct Twin {
     process: Option<Process>,
     drive: Rc<RefCell<Drive>>,
-    /// The nodes whose messages come to it and not to the stand-in. Both can send to anybody.
+    /// The nodes whose messages reach the twin instead of the replacement. Both processes can send to every node.
     hears: Vec<NodeId>,
 }
 
 impl World {
-    pub fn replace_by_stand_in(&mut self, server: usize, outage: Duration) {
-        let node = self.servers[server].node.expect("it runs");
-        if self.servers[server].twin.is_some() || !self.raft_checker.try_to_forget(node) {
+    pub fn replace_hung_process(&mut self, server: usize, outage: Duration) {
+        let node = self.servers[server].node.expect("the server is running");
+        if self.servers[server].twin.is_some() || !self.raft_checker.try_to_lose_data(node) {
             return;
         }
         let backup = self.rng.number(0..=self.servers[server].backups.len() - 1);
         let delay = self.rng.millis(1.0..=500.0);
         let machine = &mut self.servers[server];
-        let (mut process, drive) = (machine.process.take().expect("it runs"), mem::take(&mut machine.drive));
+        let (mut process, drive) =
+            (machine.process.take().expect("the server is running"), mem::take(&mut machine.drive));
         process.backlog.get_or_insert_default();
         machine.twin = Some(Twin { process: Some(process), drive, hears: Vec::new() });
-        self.hang_up(server);
+        self.fail_calls_to(server);
         self.roll_back(server, backup, delay);
         self.later(delay + outage, FaultStep::WakeTwin(server));
     }
 
-    /// Whichever of the two goes on will lack what the other promised, so the groups must be able to bear that.
+    /// Wakes the twin. Whichever process survives will lack what the other acknowledged, so the twin is ended instead
+    /// if some group could not tolerate that loss.
     pub fn wake_twin(&mut self, server: usize) -> Option<()> {
         let node = self.servers[server].node?;
         self.servers[server].twin.as_ref()?;
-        if !self.raft_checker.try_to_forget(node) {
+        if !self.raft_checker.try_to_lose_data(node) {
             self.end_twin(server);
             return None;
         }
@@ -65,11 +67,12 @@ impl World {
         }
     }
 
-    /// A group that has just added the node has not agreed to bear its forgetting.
+    /// Ends the twin of any node that a group has just added, since that group was not checked to tolerate its data
+    /// loss.
     pub fn end_twins_of_new_members(&mut self) {
         for node in self.raft_checker.twinned.clone() {
             if let Some(server) =
-                self.server_of(node).filter(|_| !self.raft_checker.may_have_forgotten_all(node))
+                self.server_of(node).filter(|_| !self.raft_checker.is_stale_in_all_groups(node))
             {
                 self.end_twin(server);
             }
@@ -77,7 +80,7 @@ impl World {
     }
 
     /// A process that is superseded exits. The operator starts it again, unless it is the twin.
-    pub fn step_aside(&mut self, server: usize) {
+    pub fn exit_superseded(&mut self, server: usize) {
         assert!(self.copied.contains(&server), "a node whose disk was never copied was superseded");
         if self.is_twins_turn {
             self.note("twin: superseded");
@@ -94,7 +97,7 @@ impl World {
         }
     }
 
-    /// Lets something happen to the process that `place` is part of.
+    /// Runs `event` on the process that `place` belongs to, which may be a twin.
     pub fn at(&mut self, place: LaneAddress, event: impl FnOnce(&mut Self)) {
         let twin = self.servers[place.server].twin.as_ref().and_then(|twin| twin.process.as_ref());
         match twin.is_some_and(|process| process.incarnation == place.incarnation) {
@@ -103,7 +106,7 @@ impl World {
         }
     }
 
-    /// Lets something happen to the process that messages from `sender` reach.
+    /// Runs `event` on the process that receives messages from `sender`, which may be a twin.
     pub fn reach(&mut self, server: usize, sender: NodeId, event: impl FnOnce(&mut Self)) {
         match self.servers[server].twin.as_ref().is_some_and(|twin| twin.hears.contains(&sender)) {
             true => self.as_twin(server, event),
@@ -112,16 +115,16 @@ impl World {
     }
 
     fn as_twin(&mut self, server: usize, event: impl FnOnce(&mut Self)) {
-        self.change_places(server);
+        self.swap_with_twin(server);
         event(self);
         let has_ended = self.servers[server].process.is_none();
-        self.change_places(server);
+        self.swap_with_twin(server);
         if has_ended {
             self.end_twin(server);
         }
     }
 
-    fn change_places(&mut self, server: usize) {
+    fn swap_with_twin(&mut self, server: usize) {
         let machine = &mut self.servers[server];
         let twin = machine.twin.as_mut().expect("it has a twin");
         mem::swap(&mut machine.process, &mut twin.process);

@@ -1,4 +1,6 @@
-//! What clients ask: honest payments, and every kind of conflict and mistake.
+//! The requests that clients send: honest payments, and every kind of conflict and mistake.
+//!
+//! The workload is a series of *episodes*. Each is a few related requests, such as several rivals for one coin.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -8,10 +10,10 @@ use tollgate_payment::{
 
 use crate::{ledger_checker::LedgerChecker, rng::SimRng};
 
-/// A question, and how long from now a client will ask it.
+/// A request, and the delay after which a client will send it.
 pub type Planned = (Duration, ClientRequest<Payment>);
 
-/// Each makes the questions of one episode, unless the purse is too empty for it.
+/// Generates the requests of one episode, or `None` if the wallet has too few coins for it.
 type Episode = fn(&mut SimWorkload) -> Option<Vec<Planned>>;
 
 const EPISODES: &[Episode] = &[
@@ -46,7 +48,7 @@ pub struct SimWorkload {
     menu: Vec<Episode>,
     scatter_share: f64,
     /// Outputs of acknowledged payments, which no episode has used yet.
-    purse: Vec<Input>,
+    wallet: Vec<Input>,
     made: Vec<Payment>,
     acknowledged: BTreeSet<PaymentId>,
 }
@@ -54,25 +56,26 @@ pub struct SimWorkload {
 impl SimWorkload {
     pub fn new(mut rng: SimRng) -> Self {
         let (menu, scatter_share) = (rng.menu(EPISODES), rng.pick(&[0.1, 0.5, 0.9]));
-        Self { rng, menu, scatter_share, purse: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
+        Self { rng, menu, scatter_share, wallet: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
     }
 
     pub fn episode(&mut self) -> Vec<Planned> {
-        let episode = if self.purse.len() < 8 { Self::mint } else { self.rng.pick(&self.menu) };
+        let episode = if self.wallet.len() < 8 { Self::mint } else { self.rng.pick(&self.menu) };
         episode(self).unwrap_or_default()
     }
 
-    /// Puts the outputs in the purse, and checks at once that the payment is visible.
+    /// Adds an accepted payment's outputs to the wallet. Sometimes it returns reads that check that the payment is
+    /// visible.
     pub fn acknowledged(&mut self, payment: &Payment) -> Vec<Planned> {
         if !self.acknowledged.insert(payment.id()) {
             return Vec::new();
         }
-        self.purse.extend((0..payment.output_count()).map(|index| payment.spend(index)));
-        if self.rng.chance(0.3) { self.questions_about(payment) } else { Vec::new() }
+        self.wallet.extend((0..payment.output_count()).map(|index| payment.spend(index)));
+        if self.rng.chance(0.3) { self.reads_about(payment) } else { Vec::new() }
     }
 
-    /// Tries to spend every coin there ever was, and asks after every payment. Answers alone would miss a
-    /// spent coin that came back to life, or an unspent one that was lost.
+    /// Tries to spend every coin that ever existed, and asks for the status of every payment. Without this, no response
+    /// might reveal a spent coin that became spendable again, or an unspent one that was lost.
     pub fn spend_everything(&mut self, ledger_checker: &LedgerChecker) -> Vec<Planned> {
         let (spent, unspent): (Vec<_>, Vec<_>) = ledger_checker.coins().partition(|(_, spent)| *spent);
         let mut plan: Vec<_> =
@@ -116,12 +119,12 @@ impl SimWorkload {
 
     /// Payments for one coin, some with coins of their own, and some sent twice.
     fn rivals(&mut self) -> Option<Vec<Planned>> {
-        let prize = self.take(1)?;
+        let contested_coin = self.take(1)?;
         let spread = self.rng.millis(0.1..=4000.0);
         let mut plan = Vec::new();
         for _ in 0..self.rng.pick(&[2, 2, 2, 3, 3, 5, 16]) {
             let own = self.rng.number(0..=2);
-            let mut inputs = [prize.clone(), self.take(own).unwrap_or_default()].concat();
+            let mut inputs = [contested_coin.clone(), self.take(own).unwrap_or_default()].concat();
             self.rng.shuffle(&mut inputs);
             let rival = ClientRequest::Submit(self.transfer(inputs));
             plan.extend((0..self.rng.number(1..=2)).map(|_| (self.rng.up_to(spread), rival.clone())));
@@ -129,14 +132,15 @@ impl SimWorkload {
         Some(plan)
     }
 
-    /// Each payment wants a coin of the next one's.
+    /// A cycle of payments, each of which shares an input with the next. This invites a deadlock.
     fn ring(&mut self) -> Option<Vec<Planned>> {
         let size = self.rng.number(2..=6);
         let coins = self.take(size)?;
         Some((0..size).map(|n| submit(self.transfer(vec![coins[n], coins[(n + 1) % size]]))).collect())
     }
 
-    /// Each link spends the last one's output without waiting for it: in order, backwards or anyhow.
+    /// A chain of payments, each spending an output of the one before without waiting for it to be accepted. They are
+    /// sent in order, reversed or shuffled.
     fn chain(&mut self) -> Option<Vec<Planned>> {
         let mut tip = self.take(1)?;
         let mut links = Vec::new();
@@ -159,22 +163,22 @@ impl SimWorkload {
     /// A child whose parent is never sent. It must not keep its other input from a later payment.
     fn orphan(&mut self) -> Option<Vec<Planned>> {
         let own = self.take(1)?[0];
-        let mut inputs = vec![self.unborn_coin(), own];
+        let mut inputs = vec![self.coin_without_parent(), own];
         self.rng.shuffle(&mut inputs);
-        self.purse.push(own);
+        self.wallet.push(own);
         Some(vec![submit(self.transfer(inputs))])
     }
 
     fn misstate(&mut self) -> Option<Vec<Planned>> {
         let count = self.rng.number(1..=3);
         let mut inputs = self.take(count)?;
-        self.purse.extend(&inputs);
+        self.wallet.extend(&inputs);
         let lie = self.rng.number(0..=count - 1);
         inputs[lie] = self.misstated(inputs[lie]);
         Some(vec![submit(self.transfer(inputs))])
     }
 
-    /// The clients of some other episode send their copies without waiting for answers.
+    /// Runs another episode, whose clients resend their requests without waiting for responses.
     fn resend_eagerly(&mut self) -> Option<Vec<Planned>> {
         let episode = self.rng.pick(&[Self::pay as Episode, Self::orphan, Self::ring]);
         let (plan, gap, copies) = (episode(self)?, self.rng.millis(2.0..=500.0), self.rng.pick(&[3, 6, 12]));
@@ -188,21 +192,21 @@ impl SimWorkload {
         // Most of these are spent. A rival that wins with one that is not does no harm.
         let used: Vec<Input> = self.earlier_payment()?.inputs().collect();
         let coins = self.take(3)?;
-        self.purse.push(coins[2]);
+        self.wallet.push(coins[2]);
         let Contest { doomed, valid, .. } = self.contest(coins, &used, 8);
         let spread = self.rng.millis(1.0..=3000.0);
         let payments = doomed.into_iter().chain(valid);
         Some(payments.map(|payment| (self.rng.up_to(spread), ClientRequest::Submit(payment))).collect())
     }
 
-    /// For one to three of the unspent coins, if there are enough.
+    /// Builds a contest for one to three of the unspent coins, or `None` if there are too few.
     pub fn contest_for(&mut self, mut unspent: Vec<Input>, spent: &[Input]) -> Option<Contest> {
         self.rng.shuffle(&mut unspent);
         unspent.truncate(self.rng.number(2..=4));
         (unspent.len() >= 2).then(|| self.contest(unspent, spent, 100))
     }
 
-    /// The last of the coins is not contested, but is there to be misstated.
+    /// The last of the coins is not contested. Doomed payments misstate its owner, amount or index.
     fn contest(&mut self, mut coins: Vec<Input>, spent: &[Input], most_doomed: usize) -> Contest {
         let (other, kinds) = (coins.pop().expect("there are two or more"), self.rng.menu(&[0, 1, 2]));
         let mut doomed = Vec::new();
@@ -210,11 +214,11 @@ impl SimWorkload {
             let flaw = match (self.rng.pick(&kinds), self.rng.try_pick(spent)) {
                 (0, Some(spent)) => spent,
                 (1, _) => self.misstated(other),
-                _ => self.unborn_coin(),
+                _ => self.coin_without_parent(),
             };
             let mut inputs = vec![self.rng.pick(&coins), flaw];
             self.rng.shuffle(&mut inputs);
-            // The lowest ID of several, in case that buys priority.
+            // Take the lowest ID of several, in case a low ID gives a payment priority.
             doomed.extend((0..4).map(|_| self.transfer(inputs.clone())).min_by_key(Payment::id));
         }
         let spend = |_| {
@@ -226,8 +230,8 @@ impl SimWorkload {
         Contest { coins, doomed, valid }
     }
 
-    /// Its parent is never sent.
-    fn unborn_coin(&mut self) -> Input {
+    /// Returns an output of a payment that is never submitted.
+    fn coin_without_parent(&mut self) -> Input {
         let (nonce, outputs) = (self.rng.bits(), self.share_out(100, 1));
         Draft::mint(nonce, outputs).seal().expect("a mint is valid").spend(0)
     }
@@ -253,29 +257,29 @@ impl SimWorkload {
 
     fn look_up(&mut self) -> Option<Vec<Planned>> {
         let payment = self.earlier_payment()?;
-        Some(self.questions_about(&payment))
+        Some(self.reads_about(&payment))
     }
 
-    fn questions_about(&mut self, payment: &Payment) -> Vec<Planned> {
+    fn reads_about(&mut self, payment: &Payment) -> Vec<Planned> {
         let output = payment.id().coin(self.rng.number(0..=2) as u16);
         let coins = payment.inputs().map(|input| input.coin).take(2).chain([output]);
         coins.map(ClientRequest::Coin).chain([ClientRequest::Status(payment.id())]).map(now).collect()
     }
 
-    /// Mostly a recent one, which may still be in flight.
+    /// Picks an earlier payment. It is usually a recent one, which may still be in flight.
     fn earlier_payment(&mut self) -> Option<Payment> {
         let reach = self.rng.pick(&[3, 20, usize::MAX]);
         self.rng.try_pick(&self.made[self.made.len().saturating_sub(reach)..])
     }
 
     fn take(&mut self, count: usize) -> Option<Vec<Input>> {
-        (self.purse.len() >= count).then(|| (0..count).map(|_| self.take_one()).collect())
+        (self.wallet.len() >= count).then(|| (0..count).map(|_| self.take_one()).collect())
     }
 
     fn take_one(&mut self) -> Input {
-        let newest = self.purse.len() - 1;
+        let newest = self.wallet.len() - 1;
         let place = if self.rng.chance(0.2) { newest } else { self.rng.number(0..=newest) };
-        self.purse.swap_remove(place)
+        self.wallet.swap_remove(place)
     }
 
     fn transfer(&mut self, mut inputs: Vec<Input>) -> Payment {

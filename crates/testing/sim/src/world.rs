@@ -1,4 +1,4 @@
-//! Everything in one run, and the loop that takes it from event to event.
+//! The state of one run, and the loop that processes its events.
 //!
 //! The other files each add one part of the world's behaviour to the same struct.
 
@@ -24,20 +24,20 @@ use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::workload::SimWorkload;
 
-const CHORE_GAP: Duration = Duration::from_millis(250);
-/// Some ten times what a long run needs.
-const MOST_EVENTS: u64 = 10_000_000;
+const MAINTENANCE_GAP: Duration = Duration::from_millis(250);
+/// A run that processes this many events is taken to be in a livelock. A long run needs about a tenth of it.
+const MAX_EVENTS: u64 = 10_000_000;
 
 pub enum Event {
     Arrive(Packet),
     Poll(LaneAddress),
     WorkDisk(LaneAddress, DiskQueue),
     Ask(ClientRequest<Payment>),
-    Sequel(FaultStep),
+    FaultStep(FaultStep),
     Episode,
     Fault,
     Change,
-    Chores,
+    Maintenance,
 }
 
 pub struct World {
@@ -46,7 +46,7 @@ pub struct World {
     pub event_queue: EventQueue<Event>,
     pub genesis: Genesis,
     pub servers: Vec<Server>,
-    /// The token of each server that has asked to join.
+    /// The join token of each server that has asked to join the cluster.
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
     pub tap: Option<Tap>,
@@ -54,23 +54,24 @@ pub struct World {
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
     pub raft_checker: RaftChecker,
-    pub is_stormy: bool,
+    pub is_in_storm: bool,
     /// The run ended without progress, because some group had lost its majority for good.
     pub was_excused: bool,
-    /// Some server's twin is in the place of its process, for the length of one event.
+    /// True while a server's twin is swapped in for its process, which lasts for one event. See `twins`.
     pub is_twins_turn: bool,
-    /// Servers that have had a twin, or an old disk. No other may find itself superseded.
+    /// The servers that have had a twin or a rolled-back disk. Only these may ever be superseded.
     pub copied: BTreeSet<usize>,
-    /// Faults that wait for a step to strike at.
-    pub aimed: Vec<Fault>,
-    /// A zone is to be lost during the next moves.
+    /// Targeted faults, which wait to be injected into a server just after it takes some step of the protocol.
+    pub targeted_faults: Vec<Fault>,
+    /// True if a zone is to be lost during one of the next moves.
     pub is_zone_loss_due: bool,
-    /// The steps that were taken just now, and how often each step and rare branch has been in all.
+    /// The protocol steps that were taken during the current event.
     pub steps: Vec<&'static str>,
+    /// How often each step and each rare branch has been taken in this run.
     pub steps_taken: BTreeMap<&'static str, u64>,
     pub faults: u64,
     pub events: u64,
-    /// Of every answer, and the time of every event.
+    /// A hash of every response and of the time of every event, which shows whether two runs were identical.
     pub fingerprint: crc32fast::Hasher,
 }
 
@@ -97,11 +98,11 @@ impl World {
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
             raft_checker: RaftChecker::default(),
-            is_stormy: true,
+            is_in_storm: true,
             was_excused: false,
             is_twins_turn: false,
             copied: BTreeSet::new(),
-            aimed: Vec::new(),
+            targeted_faults: Vec::new(),
             is_zone_loss_due: false,
             steps: Vec::new(),
             steps_taken: BTreeMap::new(),
@@ -118,24 +119,24 @@ impl World {
         }
     }
 
-    /// Sets going all that recurs.
+    /// Schedules the recurring events: workload, faults, operator actions and maintenance.
     pub fn begin(&mut self) {
         self.recur(self.mix.episode_gap, Event::Episode);
         self.recur(self.mix.fault_gap, Event::Fault);
         self.recur(self.mix.change_gap, Event::Change);
-        self.event_queue.plan(CHORE_GAP, Event::Chores);
+        self.event_queue.plan(MAINTENANCE_GAP, Event::Maintenance);
     }
 
     pub fn run_until(&mut self, end: Time) {
         while self.step(end) {}
     }
 
-    /// Lets the next event happen, and returns whether there was one before `end`.
+    /// Processes the next event, and returns whether there was one before `end`.
     pub fn step(&mut self, end: Time) -> bool {
         let Some(event) = self.event_queue.next_before(end) else { return false };
         let _span = tracing::info_span!("", ms = self.event_queue.now().as_micros() as f64 / 1e3).entered();
         self.events += 1;
-        assert!(self.events < MOST_EVENTS, "something spins");
+        assert!(self.events < MAX_EVENTS, "the run has too many events, so something is in a livelock");
         self.fingerprint.update(&self.event_queue.now().subsec_nanos().to_le_bytes());
         self.happen(event);
         self.end_twins_of_new_members();
@@ -148,11 +149,11 @@ impl World {
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
             Event::Ask(client_request) => self.ask(client_request),
-            Event::Sequel(fault_step) => self.follow_up(fault_step),
-            Event::Episode | Event::Fault | Event::Change if !self.is_stormy => {}
+            Event::FaultStep(fault_step) => self.follow_up(fault_step),
+            Event::Episode | Event::Fault | Event::Change if !self.is_in_storm => {}
             Event::Episode => {
                 let plan = self.workload.episode();
-                self.engage(plan);
+                self.schedule_requests(plan);
                 self.recur(self.mix.episode_gap, event);
             }
             Event::Fault => {
@@ -164,9 +165,9 @@ impl World {
                 self.change(change);
                 self.recur(self.mix.change_gap, event);
             }
-            Event::Chores => {
-                self.do_chores();
-                self.event_queue.plan(CHORE_GAP, event);
+            Event::Maintenance => {
+                self.do_maintenance();
+                self.event_queue.plan(MAINTENANCE_GAP, event);
             }
         }
     }

@@ -19,9 +19,10 @@ impl World {
         Some(())
     }
 
-    /// Called when some replica has taken a step of a move. The zone is that of any member of a moving group.
+    /// Called when a replica has taken a step of a move. If a zone loss is due, it may hit the zone of any member of a
+    /// moving group.
     pub fn consider_zone_loss(&mut self) -> Option<()> {
-        if !self.is_zone_loss_due || !self.is_stormy || !self.rng.chance(0.2) {
+        if !self.is_zone_loss_due || !self.is_in_storm || !self.rng.chance(0.2) {
             return None;
         }
         let moving = self.raft_checker.groups.iter().filter(|(_, group)| group.membership.is_moving());
@@ -39,7 +40,8 @@ impl World {
         Some(())
     }
 
-    /// Every machine stops. Half the time the disks are lost too, but for any that the groups could not bear to lose.
+    /// Crashes every machine in the member's zone. Half the time the disks are lost too, as far as the groups can
+    /// tolerate that.
     fn lose_zone(&mut self, member: NodeId) {
         let (loses_disks, for_good) = (self.rng.chance(0.5), self.rng.chance(0.5));
         tracing::info!(%member, loses_disks, for_good, "losing a zone");
@@ -47,13 +49,13 @@ impl World {
         for server in self.servers_in_zone_of(member) {
             let node = self.servers[server].node.expect("it has joined");
             self.crash_for(server, outage);
-            if loses_disks && self.raft_checker.try_to_forget(node) {
+            if loses_disks && self.raft_checker.try_to_lose_data(node) {
                 self.lose_disk(server, for_good);
             }
         }
     }
 
-    /// Of those that have joined.
+    /// Returns the servers in the node's zone that have joined the cluster.
     pub fn servers_in_zone_of(&self, node: NodeId) -> Vec<usize> {
         let zone = self.server_of(node).map(|server| &self.servers[server].profile.zone);
         let is_there = |&server: &usize| {

@@ -1,11 +1,11 @@
-//! The checks can fail. Run this through `plant-bugs.sh`.
+//! Shows that the simulator's checks can fail, by planting bugs for them to catch. Run this through `plant-bugs.sh`.
 
 use std::process::Command;
 
 use serde_json::Value;
 use tollgate_probe::Bug;
 
-/// Chance does not find these in any time that we would wait.
+/// Names the attack for each bug that random faults would take too long to find.
 fn attack_for(bug: Bug) -> Option<&'static str> {
     match bug {
         Bug::VoteTwice => Some("second-vote"),

@@ -1,9 +1,9 @@
-//! A few hundred seeds. `tollgate-sim` runs more.
+//! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
 use clap::ValueEnum;
 use tollgate_sim::{Attack, run, run_all, run_attack};
 
-/// A run that never gets to these says nothing about them.
+/// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
     "attempt: aborted",
     "attempt: an input had left home",

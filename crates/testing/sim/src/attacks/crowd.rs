@@ -1,8 +1,8 @@
 //! Rivals, early children and a chain, all waiting on one slot as its shard loses its leader or splits.
 //!
-//! The script holds up the shard's log, sends the crowd, and reads from the wire that each part waits where it
-//! should. Only then does it strike. The books see to it that accepted links form a prefix, since they refuse a
-//! payment whose parent they lack, and that no two rivals win.
+//! The script stalls the shard's log, submits the payments, and checks on the wire that each waits where it should.
+//! Only then does it inject the fault. The ledger checker ensures that no two rivals win, and that the accepted links
+//! of the chain form a prefix, since it refuses a payment whose parent it lacks.
 
 use std::{iter::repeat_with, ops::RangeInclusive, time::Duration};
 
@@ -17,7 +17,7 @@ use crate::network::{Cut, Tap};
 
 const RIVALS: usize = 8;
 const CHILDREN: usize = 4;
-/// The chain is sent in three stretches of this many links: before the log is held up, meanwhile, and at the blow.
+/// The chain is sent in three parts of this many links: before the log stalls, while it is stalled, and at the fault.
 const STRETCH: usize = 6;
 const SLOT_WIDTH: u32 = 1 << 16;
 
@@ -28,16 +28,16 @@ pub enum LeaderEvent {
     Split,
 }
 
-/// Nobody in the crowd is to be turned away, and a chain is to meet one validator at its node.
+/// Tunes the run so that no payment is refused for lack of room, and each node has only one validator.
 pub fn make_room(mix: &mut Mix) {
     mix.tuning.ledger = LedgerTuning::default();
-    mix.most_lanes = 1;
+    mix.max_lanes = 1;
 }
 
-pub fn play(script: &mut AttackScript, blow: LeaderEvent) {
+pub fn play(script: &mut AttackScript, event: LeaderEvent) {
     let ([leader, followers @ ..], validators) = (script.members::<3>(), script.outsiders::<3>());
     // Clients ask again only when the script does, or once it is over.
-    script.world.clients.hushed = true;
+    script.world.clients.paused = true;
     let WaitingPayments { rivals, family, chain } = WaitingPayments::gather(script);
     let (parent, children) = family.split_at(1);
     let [before, meanwhile, after] = [0, 1, 2].map(|n| &chain[n * STRETCH..][..STRETCH]);
@@ -48,8 +48,8 @@ pub fn play(script: &mut AttackScript, blow: LeaderEvent) {
     let ways = [(vec![leader], followers.to_vec()), (followers.to_vec(), vec![leader])];
     let (from, to) = script.world.rng.pick(&ways);
     script.world.cuts.push(Cut { from, to, only: Some(SHARD) });
-    if blow == LeaderEvent::Split {
-        // The slot goes with the child, is torn in two, or stays.
+    if event == LeaderEvent::Split {
+        // The slot moves to the new shard, is divided between the two, or stays in the source shard.
         let offset = script.world.rng.pick(&[0, SLOT_WIDTH / 2, SLOT_WIDTH]);
         script.world.order(SHARD, ChangeKind::Split(u32::from(chain[0].id().slot()) * SLOT_WIDTH + offset));
     }
@@ -73,12 +73,12 @@ pub fn play(script: &mut AttackScript, blow: LeaderEvent) {
     assert!(sent.eq(meanwhile.iter().map(Payment::id)), "the links must have gone in order");
     assert_eq!(unaccepted(script, meanwhile), meanwhile, "the log must be held up");
 
-    strike(script, blow, leader);
+    strike(script, event, leader);
     submit(script, &validators[..1], after);
     submit(script, &followers, parent);
     wait_for_answers(script);
     // A leader that still sends heartbeats is replaced only after two timeouts, which is close to a call's deadline.
-    if blow != LeaderEvent::StepDown {
+    if event != LeaderEvent::StepDown {
         let left = [&rivals, &family, meanwhile].map(|payments| unaccepted(script, payments).len());
         assert_eq!(left, [RIVALS - 1, 0, 0], "those who waited must not have to ask again");
     }
@@ -92,14 +92,14 @@ pub fn play(script: &mut AttackScript, blow: LeaderEvent) {
     script.wait(script.world.mix.tuning.ledger.patience + Duration::from_secs(1));
     let is_forgotten = |request: &TappedRequest| matches!(request.reply, Some(ShardReply::Parked { .. }));
     let forgotten = requests(script, &everyone).into_iter().filter(is_forgotten).count();
-    assert!(forgotten == 0 || blow == LeaderEvent::Crash, "{forgotten} parked requests were never answered");
+    assert!(forgotten == 0 || event == LeaderEvent::Crash, "{forgotten} parked requests were never answered");
     script.untap();
 }
 
-/// Returns at the very event.
-fn strike(script: &mut AttackScript, blow: LeaderEvent, leader: NodeId) {
-    match blow {
-        LeaderEvent::Crash => script.world.crash(script.world.server_of(leader).expect("it exists")),
+/// Causes the event, and returns as soon as it has happened.
+fn strike(script: &mut AttackScript, event: LeaderEvent, leader: NodeId) {
+    match event {
+        LeaderEvent::Crash => script.world.crash(script.world.server_of(leader).expect("the node exists")),
         LeaderEvent::StepDown => script.wait_for("the leader to step down", |script| {
             script.has_reached("desk: parked requests sent on to the next leader")
         }),
@@ -111,7 +111,8 @@ fn strike(script: &mut AttackScript, blow: LeaderEvent, leader: NodeId) {
 }
 
 struct WaitingPayments {
-    /// Each has a coin of its own on the other shard. Half have their home there, and so must claim the prize.
+    /// All spend one contested coin, and each a coin of its own on the other shard. Half have their home there, and so
+    /// must claim the contested coin.
     rivals: Vec<Payment>,
     /// A parent that comes late, and its line of children.
     family: Vec<Payment>,
@@ -140,13 +141,14 @@ impl WaitingPayments {
 fn mint(script: &mut AttackScript, prefixes: RangeInclusive<u32>, coins: usize) -> Payment {
     let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); coins]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
-    let mint = mints.find(|mint| prefixes.contains(&mint.id().prefix())).expect("there is no end to them");
+    let mint = mints.find(|mint| prefixes.contains(&mint.id().prefix())).expect("the iterator is endless");
     script.ask(script.members::<3>()[0], ClientRequest::Submit(mint.clone()));
     wait_for_answers(script);
     mint
 }
 
-/// Every other link must claim a receipt. Only the validator's lineup keeps the next from overtaking it.
+/// Builds a chain in which every other link must claim a coin on another shard. Only the validator's commit order keeps
+/// the next link from overtaking it.
 fn chain(mut tip: Input, links: usize, receipts: &mut impl Iterator<Item = Input>) -> Vec<Payment> {
     let link = |number: usize| {
         let link = merge([tip].into_iter().chain(receipts.take(number % 2)).collect());
@@ -156,7 +158,7 @@ fn chain(mut tip: Input, links: usize, receipts: &mut impl Iterator<Item = Input
     (0..links).map(link).collect()
 }
 
-/// It follows its first input.
+/// Returns a payment with one output, whose home is that of its first input.
 fn merge(inputs: Vec<Input>) -> Payment {
     let sum = output(inputs.iter().map(|input| input.amount.get()).sum());
     Draft::transfer(inputs, vec![sum]).seal().expect("the sums agree")
@@ -166,7 +168,7 @@ fn output(amount: u64) -> Output {
     Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).expect("it is positive") }
 }
 
-/// All at once, dealt out among the nodes.
+/// Submits all the payments at once, to the nodes in turn.
 fn submit(script: &mut AttackScript, nodes: &[NodeId], payments: &[Payment]) {
     for (payment, &node) in payments.iter().zip(nodes.iter().cycle()) {
         script.ask(node, ClientRequest::Submit(payment.clone()));
@@ -193,7 +195,7 @@ struct TappedRequest {
     reply: Option<ShardReply>,
 }
 
-/// Those for these payments, in the order in which they were first sent.
+/// Returns the recorded requests for these payments, in the order in which they were first sent.
 fn requests(script: &AttackScript, payments: &[Payment]) -> Vec<TappedRequest> {
     let mut seen: Vec<TappedRequest> = Vec::new();
     for packet in &script.world.tap.as_ref().expect("a tap was set").copies {

@@ -1,7 +1,7 @@
-//! Scripts that each aim at one rule, where chance would need too many coincidences.
+//! Attacks: scripted fault scenarios. Each tests one rule that random faults would need too many coincidences to reach.
 //!
-//! Every attack stays within what is assumed, and the usual judges watch it. It ends as any run does, so all must
-//! come right afterwards. Planted bugs show that the attacks can succeed.
+//! Every attack stays within the system's fault assumptions, and the usual checkers watch it. It ends as a random run
+//! does, so the cluster must recover afterwards. Planted bugs show that the attacks can fail.
 
 mod crowd;
 mod moves;
@@ -46,45 +46,45 @@ pub enum Attack {
     UndoneMove,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
-    /// A leader's node greets itself, while the leader needs its own log for a majority
+    /// A leader's node sends a Hello to itself, while the leader needs its own log for a majority
     SelfGreeting,
     /// A leader crashes while rivals, early children and a chain wait on it
     CrowdedCrash,
-    /// It is cut off from its followers instead, and steps down
+    /// Like crowded-crash, but the leader is cut off from its followers and steps down
     CrowdedStepDown,
-    /// Its shard splits instead
+    /// Like crowded-crash, but the leader's shard splits
     CrowdedSplit,
     /// A shard and the directory move away, and all their former members come back on old disks
     Revival,
-    /// Much the same, but they are cut off, and only the saved view of one tells of the move
+    /// Like revival, but the former members are cut off, and only one's saved view records the move
     RevivalInTheDark,
     /// The longest log is on a disk that cannot be vouched for, and a voter is dead
     StrandedTail,
     /// Nobody restarts: a follower is cut off over a split, and then one disk is lost
     LeaptChild,
-    /// A follower hears from a split's child before it hears of the split
+    /// A follower hears from the new shard before it has applied the split
     LateBirth,
     /// A follower that is needed for a majority needs a snapshot, while it slowly writes a checkpoint
     SlowCheckpoint,
     /// The Commit of a payment with many claims waits in a slow log, until the resolver asks about it
     SlowLog,
-    /// A child needs the vote of one that missed the split, and the parent has no majority to tell it
+    /// A new shard needs the vote of a follower that missed the split, and the source shard has no majority
     MissedSplit,
-    /// A voter that stored the split starts the child blank, and then the leader's disk is lost
+    /// A voter that stored the split starts the new shard uninitialized, and then the leader's disk is lost
     DiscardedBirth,
-    /// The parent goes on after a split, but the child reaches nobody, and then its one disk is lost
+    /// The source shard goes on after a split, but the new shard reaches no follower, and then its only disk is lost
     OnlyChild,
-    /// A node is cut off just after two splits, and then needs snapshots of both parents and both children
+    /// A node is cut off just after two splits, and then needs snapshots of both source shards and both new shards
     PinnedFetches,
-    /// A node hangs, a stand-in runs on a backup of its disk, and then the first one wakes
+    /// A node hangs, a replacement runs on a backup of its disk, and then the first process wakes
     Twin,
-    /// The same, but both partners lose power before it wakes
+    /// Like twin, but both peers lose power before the first process wakes
     TwinAfterBlackout,
-    /// The same, but one partner is rolled back to before the stand-in, and hears the first one before the other
+    /// Like twin, but one peer is rolled back to before the replacement, and then hears from the first process
     TwinAfterRollback,
-    /// The same, but both partners have been replaced by nodes that never knew the first one
+    /// Like twin, but both peers have been replaced by nodes that never knew the first process
     TwinAmongStrangers,
-    /// A node that is vouched for hangs before it has rejoined, and wakes after its stand-in has died
+    /// A node that is vouched for hangs before it has rejoined, and wakes after its replacement has died
     VouchedTwin,
     /// A vouch for a sound disk is handed to a later start on an old one
     LingeringVouch,
@@ -118,7 +118,7 @@ impl Attack {
             drawn.tuning.ledger = resolver::impatient();
         }
         if matches!(self, Self::PinnedFetches | Self::LeaptChild) {
-            drawn.most_lanes = 1;
+            drawn.max_lanes = 1;
             drawn.tuning.replica.min_checkpoint_log_bytes = 1_000;
         }
         Mix {
@@ -134,7 +134,7 @@ impl Attack {
             conditions: NetworkConditions::fair(rng),
             log_delay: rng.millis(0.1..=5.0),
             storm: Duration::MAX,
-            headless: false,
+            directory_down: false,
             quitter_share: 0.0,
             ..drawn
         }
@@ -178,30 +178,30 @@ impl Attack {
     }
 }
 
-/// With three voters the first candidate has won or lost before it answers the forgetful one. It takes five.
+/// This needs five voters. With three, the first candidate has won or lost before it answers the rolled-back voter.
 fn second_vote(script: &mut AttackScript) {
-    let [forgetful, fickle, loyal, first, second] = script.members();
+    let [stale, fickle, loyal, first, second] = script.members();
     script.link_only(&[]);
     script.wait(Duration::from_secs(3));
-    let (term, backup) = (script.term_on(first) + 1, script.back_up(forgetful));
+    let (term, backup) = (script.term_on(first) + 1, script.back_up(stale));
 
     // The first candidate gets two votes of three. Its request for the third is held up.
-    script.link_only(&[(first, forgetful), (first, fickle)]);
+    script.link_only(&[(first, stale), (first, fickle)]);
     script.wait_for("a first candidate", |script| script.term_on(first) == term);
-    script.link_only(&[(first, forgetful)]);
+    script.link_only(&[(first, stale)]);
     script.tap(&[first], fickle);
     script.slow_down(first);
     script.wait(MOMENT);
     let request = script.untap();
 
-    script.roll_back(forgetful, backup);
-    script.link_only(&[fickle, loyal, first, second].map(|other| (forgetful, other)));
-    script.wait_for("the rejoin", |script| script.has_joined(forgetful));
+    script.roll_back(stale, backup);
+    script.link_only(&[fickle, loyal, first, second].map(|other| (stale, other)));
+    script.wait_for("the rejoin", |script| script.has_joined(stale));
 
-    // The second stands in the same term, and would have its third vote from the forgetful one.
+    // The second candidate stands in the same term, and would get its third vote from the rolled-back voter.
     script.link_only(&[(second, loyal), (second, fickle)]);
     script.wait_for("a second candidate", |script| script.term_on(second) == term);
-    script.link_only(&[(second, loyal), (second, forgetful), (first, fickle)]);
+    script.link_only(&[(second, loyal), (second, stale), (first, fickle)]);
     script.deliver(request);
     script.wait(MOMENT);
 }
@@ -226,7 +226,7 @@ fn hidden_promotion(script: &mut AttackScript) {
 
     script.roll_back(leader, backup);
     script.link_only(&[(leader, ignorant)]);
-    script.pester(&[leader, ignorant], payment);
+    script.keep_asking_status(&[leader, ignorant], payment);
 }
 
 fn replayed_read(script: &mut AttackScript) {
@@ -256,25 +256,25 @@ fn self_greeting(script: &mut AttackScript) {
     script.ask(leader, ClientRequest::Submit(mint.clone()));
     script.wait(MOMENT);
 
-    // A node greets whoever writes from a start that it does not know, even if that is itself.
-    let mut letters = script.untap();
-    letters.iter_mut().for_each(|letter| letter.from = leader);
-    script.deliver(letters);
+    // A node sends a Hello to any sender whose incarnation it does not know, even if that sender is itself.
+    let mut packets = script.untap();
+    packets.iter_mut().for_each(|packet| packet.from = leader);
+    script.deliver(packets);
     script.link_only(&[(leader, follower)]);
     script.wait(3 * MOMENT);
     let ledger_checker = &script.world.ledger_checker;
     assert!(ledger_checker.was_accepted(mint.id(), ledger_checker.moment()), "the leader forgot its own log");
 }
 
-/// They revive the directory too, so no news comes from there.
+/// The former members held the directory too and bring back its old state, so it cannot tell them of the move.
 fn revival(script: &mut AttackScript) {
     let (former, present): ([NodeId; 3], [NodeId; 3]) = (script.members(), script.outsiders());
     let backups = former.map(|node| script.back_up(node));
-    former.into_iter().zip(present).for_each(|(from, to)| script.hand_on(from, to));
+    former.into_iter().zip(present).for_each(|(from, to)| script.move_replicas(from, to));
     let payment = script.pay(present[0]);
 
     former.into_iter().zip(backups).for_each(|(node, backup)| script.roll_back(node, backup));
-    script.pester(&former, payment);
+    script.keep_asking_status(&former, payment);
 }
 
 /// The two that left are a majority of the old members, so the one that stayed must tell them.
@@ -282,7 +282,7 @@ fn revival_in_the_dark(script: &mut AttackScript) {
     let (former @ [one, two, stayed], present): ([NodeId; 3], [NodeId; 3]) =
         (script.members(), script.outsiders());
     let backups = former.map(|node| script.back_up(node));
-    [one, two].into_iter().zip(present).for_each(|(from, to)| script.hand_on(from, to));
+    [one, two].into_iter().zip(present).for_each(|(from, to)| script.move_replicas(from, to));
     let payment = script.pay(present[0]);
     script.wait(Duration::from_secs(3));
 
@@ -291,10 +291,11 @@ fn revival_in_the_dark(script: &mut AttackScript) {
     former.into_iter().zip(backups).for_each(|(node, backup)| script.roll_back(node, backup));
     script.silence_directory();
     script.link_only(&[(one, two), (one, stayed), (two, stayed)]);
-    script.pester(&former, payment);
+    script.keep_asking_status(&former, payment);
 }
 
-/// Waiting for a candidate with that tail would use up a good part of a claim's 10 s.
+/// The survivors must not wait for a candidate with the old leader's uncommitted entries. That would use up much of a
+/// claim's 10 s.
 fn stranded_tail(script: &mut AttackScript) {
     let [leader, dead, survivors @ ..] = script.members::<5>();
     script.link_only(&[]);
@@ -314,19 +315,19 @@ fn stranded_tail(script: &mut AttackScript) {
     assert!(!script.has_reached("rejoin: a fenced replica asked again"), "the tail held up the election");
 }
 
-/// The parent is silenced, so two nodes are a majority of the child alone.
+/// The source shard's replicas are cut off from each other, so the new shard must reach a majority without their help.
 fn missed_split(script: &mut AttackScript) {
     let [leader, follower, laggard] = script.members();
     script.silence_directory();
     script.link_only(&[(leader, follower)]);
-    let child = script.split();
+    let new_shard = script.split();
     script.world.cuts.push(script.world.silence(SHARD));
 
     script.link_only(&[(follower, laggard)]);
-    let (began, applied) = (script.world.event_queue.now(), script.applied(child));
-    script.wait_for("the child to commit", |script| script.applied(child) > applied);
+    let (began, applied) = (script.world.event_queue.now(), script.applied(new_shard));
+    script.wait_for("the new shard to commit", |script| script.applied(new_shard) > applied);
     let took = script.world.event_queue.now() - began;
-    assert!(took <= Duration::from_secs(6), "the child stood still for {took:?}");
+    assert!(took <= Duration::from_secs(6), "the new shard made no progress for {took:?}");
 }
 
 /// The payment is then only on the leader, which is cut off. The other two must not form a majority without it.
@@ -337,12 +338,12 @@ fn damaged_log(script: &mut AttackScript) {
     let payment = script.pay(leader);
 
     script.link_only(&[(holder, laggard)]);
-    let server = script.world.server_of(holder).expect("it exists");
+    let server = script.world.server_of(holder).expect("the node exists");
     script.world.crash(server);
-    assert!(script.world.raft_checker.try_to_forget(holder));
+    assert!(script.world.raft_checker.try_to_lose_data(holder));
     script.world.lose_synced_write(server, true);
     script.restart_vouched_for(holder);
-    script.pester(&[holder, laggard], payment);
+    script.keep_asking_status(&[holder, laggard], payment);
 }
 
 /// Only one disk is lost, and the one that is vouched for is current.
@@ -352,12 +353,12 @@ fn discarded_birth(script: &mut AttackScript) {
     script.link_only(&[(leader, holder)]);
     (0..8).for_each(|_| _ = script.pay(leader));
 
-    script.split_in_secret(leader, holder);
-    let server = script.world.server_of(holder).expect("it exists");
+    script.split_unannounced(leader, holder);
+    let server = script.world.server_of(holder).expect("the node exists");
     script.world.crash(server);
     script.world.start(server);
 
-    // Its rejoin waits for the laggard, while the child's letters come.
+    // Its rejoin waits for the lagging follower, while messages for the new shard arrive.
     script.link_only(&[(leader, holder)]);
     script.wait(Duration::from_secs(5));
 
@@ -366,39 +367,40 @@ fn discarded_birth(script: &mut AttackScript) {
     script.wait(Duration::from_secs(5));
 }
 
-/// Both followers would get past the split by snapshots of the parent, and so never have the child's state.
+/// Both followers would get past the split by a snapshot of the source shard, and so never have the new shard's state.
 fn only_child(script: &mut AttackScript) {
     let [leader, holder, laggard] = script.members();
     script.silence_directory();
     script.link_only(&[(leader, holder)]);
     script.wait(Duration::from_secs(2));
-    let child = script.split_in_secret(leader, holder);
-    script.world.cuts.push(script.world.silence(child));
+    let new_shard = script.split_unannounced(leader, holder);
+    script.world.cuts.push(script.world.silence(new_shard));
     script.wait(Duration::from_secs(3));
 
     script.link_only(&[(leader, laggard)]);
     (0..40).for_each(|_| _ = script.pay(leader));
-    // The next checkpoint comes once the first is no longer lent.
+    // The leader writes its next checkpoint only once no follower is fetching the previous one.
     script.wait(Duration::from_secs(7));
     script.link_only(&[(leader, laggard), (leader, holder)]);
     script.wait(Duration::from_secs(5));
     script.destroy(leader);
 }
 
-/// The parents' snapshots may take both of the lane's places for fetches, so they must not wait there for the children's.
+/// The source shards' snapshots may take both of the lane's fetch slots, so they must not hold them while waiting for
+/// the new shards' snapshots.
 fn pinned_fetches(script: &mut AttackScript) {
     let [leader, holder, laggard] = script.members();
     script.silence_directory();
-    let parents = [SHARD, script.split()];
+    let sources = [SHARD, script.split()];
     script.wait(Duration::from_secs(3));
-    let mut shards = parents.to_vec();
-    for parent in parents {
-        let range = script.world.raft_checker.groups[&parent].range;
+    let mut shards = sources.to_vec();
+    for source in sources {
+        let range = script.world.raft_checker.groups[&source].range;
         let at = range.first + (range.last - range.first) / 2;
-        let (child, from) = (parent.new_shard_at(at), script.world.nodes());
-        script.world.cuts.push(Cut { from, to: vec![laggard], only: Some(child) });
-        script.world.order(parent, ChangeKind::Split(at));
-        shards.push(child);
+        let (new_shard, from) = (source.new_shard_at(at), script.world.nodes());
+        script.world.cuts.push(Cut { from, to: vec![laggard], only: Some(new_shard) });
+        script.world.order(source, ChangeKind::Split(at));
+        shards.push(new_shard);
     }
     script.wait(MOMENT * 2);
     script.link_only(&[(leader, holder)]);
@@ -411,7 +413,7 @@ fn pinned_fetches(script: &mut AttackScript) {
     script.world.cuts.clear();
     script.silence_directory();
     script.wait(Duration::from_secs(60));
-    let server = script.world.server_of(laggard).expect("it exists");
+    let server = script.world.server_of(laggard).expect("the node exists");
     let statuses = script.world.servers[server].lanes().flat_map(|lane| lane.statuses());
     let behind: Vec<_> = statuses
         .filter(|it| shards.contains(&it.group) && it.applied + 5 < script.applied(it.group))

@@ -45,7 +45,7 @@ pub fn slow_reboot(script: &mut AttackScript) {
     expect_a_leader(script, "one disk was lost");
 }
 
-/// The old voters would be a majority of both configurations, if the forgetful one did not wait for the newcomer.
+/// The old voters would be a majority of both configurations, if the rolled-back one did not wait for the newcomer.
 pub fn hidden_swap(script: &mut AttackScript) {
     let ([leader, staying, leaving], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
     script.silence_directory();
@@ -62,7 +62,7 @@ pub fn hidden_swap(script: &mut AttackScript) {
 
     script.roll_back(leader, backup);
     script.link_only(&[(leader, staying), (leader, leaving), (staying, leaving)]);
-    script.pester(&[leader, staying, leaving], payment);
+    script.keep_asking_status(&[leader, staying, leaving], payment);
 }
 
 /// Had the move gone on as ordered, the leader's would be the only copy left of three.
@@ -110,10 +110,10 @@ fn move_directory_away(script: &mut AttackScript) {
 }
 
 fn server_of(script: &AttackScript, node: NodeId) -> usize {
-    script.world.server_of(node).expect("it exists")
+    script.world.server_of(node).expect("the node exists")
 }
 
-/// No disk is old, so the operator vouches for all that are left.
+/// Vouches for all remaining disks, since none is stale, and checks that the shard elects a leader.
 fn expect_a_leader(script: &mut AttackScript, loss: &str) {
     for server in 0..script.world.servers.len() {
         script.world.feed_all(server, || SimInput::Vouch(Duration::from_secs(600)));

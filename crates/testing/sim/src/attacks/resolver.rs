@@ -15,7 +15,7 @@ pub fn impatient() -> LedgerTuning {
     LedgerTuning { resolve_after: RESOLVE_AFTER, ..LedgerTuning::default() }
 }
 
-/// A slow log must not be given more to do for being slow: it would never catch up.
+/// Checks that the resolver adds no needless writes to a slow log, which would then never catch up.
 pub fn slow_log(script: &mut AttackScript) {
     let [leader, followers @ ..] = script.members::<3>();
     let (far, near) = (mint(script, false), mint(script, true));
@@ -45,7 +45,7 @@ fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
     let range = script.world.raft_checker.groups[&SHARD].range;
     let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); INPUTS.into()]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
-    let mint = mints.find(|it| range.contains(&it.id()) == on_the_shard).expect("there is no end to them");
+    let mint = mints.find(|it| range.contains(&it.id()) == on_the_shard).expect("the iterator is endless");
     script.ask(script.members::<3>()[0], ClientRequest::Submit(mint.clone()));
     script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
     mint

@@ -1,4 +1,4 @@
-//! The moves from which attacks are made. Nothing happens on a stage but what the script does.
+//! The steps from which attacks are built. During an attack there is no random fault or workload, only what it scripts.
 
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use crate::world::World;
 
 /// The shard under attack. It is founded on the same nodes as the directory, and the first of them leads it.
 pub const SHARD: GroupId = GroupId::shard(0, 0);
-/// Enough for some round trips and syncs, and too little for any timeout.
+/// Long enough for a few round trips and syncs, and too short for any timeout.
 pub const MOMENT: Duration = Duration::from_millis(150);
-const PATIENCE: Duration = Duration::from_secs(30);
+const WAIT_LIMIT: Duration = Duration::from_secs(30);
 
 pub struct AttackScript<'a> {
     pub world: &'a mut World,
@@ -29,7 +29,7 @@ impl<'a> AttackScript<'a> {
         script
     }
 
-    /// Ends the attack, and demands what is demanded after a storm.
+    /// Ends the attack, and runs the same recovery checks as after a storm.
     pub fn clear(self) {
         self.world.cuts.clear();
         self.world.mix.storm = self.world.event_queue.now();
@@ -45,9 +45,9 @@ impl<'a> AttackScript<'a> {
         self.repeat(what, |_| {}, is_so);
     }
 
-    /// Acts once a second, and stops at the very event that brings `what` about.
+    /// Calls `act` once a second, and stops at the first event after which `is_so` holds. `what` names that condition.
     pub fn repeat(&mut self, what: &str, act: impl Fn(&mut Self), is_so: impl Fn(&Self) -> bool) {
-        for _ in 0..PATIENCE.as_secs() {
+        for _ in 0..WAIT_LIMIT.as_secs() {
             act(self);
             let again = self.world.event_queue.now() + Duration::from_secs(1);
             while !is_so(self) && self.world.step(again) {}
@@ -55,7 +55,7 @@ impl<'a> AttackScript<'a> {
                 return;
             }
         }
-        panic!("the script waited in vain for {what}");
+        panic!("the script timed out waiting for {what}");
     }
 
     pub fn membership(&self, group: GroupId) -> &Membership {
@@ -81,7 +81,7 @@ impl<'a> AttackScript<'a> {
     }
 
     pub fn term_on(&self, node: NodeId) -> u64 {
-        self.status_on(node).route.expect("it is not blank").term
+        self.status_on(node).route.expect("the replica is initialized").term
     }
 
     pub fn has_joined(&self, node: NodeId) -> bool {
@@ -98,14 +98,14 @@ impl<'a> AttackScript<'a> {
     }
 
     fn server(&self, node: NodeId) -> usize {
-        self.world.server_of(node).expect("it exists")
+        self.world.server_of(node).expect("the node exists")
     }
 
-    /// One that belongs on the shard.
+    /// Returns a new mint whose home is [`SHARD`].
     pub fn new_mint(&mut self) -> Payment {
         let range = self.world.raft_checker.groups[&SHARD].range;
         let mut mints = std::iter::repeat_with(|| self.world.workload.new_mint());
-        mints.find(|mint| range.contains(&mint.id())).expect("there is no end to them")
+        mints.find(|mint| range.contains(&mint.id())).expect("the iterator is endless")
     }
 
     /// A node that is not running refuses the connection.
@@ -116,7 +116,8 @@ impl<'a> AttackScript<'a> {
         }
     }
 
-    /// Has the shard accept something. A client's own retries go to any node, and perhaps to one that is stuck.
+    /// Submits a mint at `node` until the shard accepts it. The client's own retries would go to any node, even a stuck
+    /// one.
     pub fn pay(&mut self, node: NodeId) -> PaymentId {
         let mint = self.new_mint();
         let is_accepted = |Self { world }: &Self| {
@@ -126,8 +127,8 @@ impl<'a> AttackScript<'a> {
         mint.id()
     }
 
-    /// Asks after the payment for long enough that the nodes could rejoin, elect a leader and deny it.
-    pub fn pester(&mut self, nodes: &[NodeId], payment: PaymentId) {
+    /// Asks for the payment's status for long enough that the nodes could wrongly rejoin, elect a leader and deny it.
+    pub fn keep_asking_status(&mut self, nodes: &[NodeId], payment: PaymentId) {
         for _ in 0..40 {
             nodes.iter().for_each(|&node| self.ask(node, ClientRequest::Status(payment)));
             self.wait(MOMENT);
@@ -142,19 +143,19 @@ impl<'a> AttackScript<'a> {
         );
     }
 
-    /// Halves the shard, and returns the child once it has a leader.
+    /// Splits the shard in half, and returns the new shard once it has a leader.
     pub fn split(&mut self) -> GroupId {
         let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
-        let child = SHARD.new_shard_at(at);
+        let new_shard = SHARD.new_shard_at(at);
         let is_led = |Self { world }: &Self| {
-            world.replicas().any(|(_, it)| it.status.group == child && it.status.phase == Phase::Leading)
+            world.replicas().any(|(_, it)| it.status.group == new_shard && it.status.phase == Phase::Leading)
         };
         self.repeat("a split", |script| script.world.order(SHARD, ChangeKind::Split(at)), is_led);
-        child
+        new_shard
     }
 
-    /// Halves the shard with the help of `holder`, and cuts all links before that hears of the commit.
-    pub fn split_in_secret(&mut self, leader: NodeId, holder: NodeId) -> GroupId {
+    /// Commits a split with `holder`'s acknowledgement, and cuts all links before `holder` learns of the commit.
+    pub fn split_unannounced(&mut self, leader: NodeId, holder: NodeId) -> GroupId {
         self.cut_one_way(holder, leader);
         self.tap(&[holder], leader);
         let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
@@ -168,7 +169,7 @@ impl<'a> AttackScript<'a> {
     }
 
     /// Moves a node's replicas of the shard and of the directory.
-    pub fn hand_on(&mut self, from: NodeId, to: NodeId) {
+    pub fn move_replicas(&mut self, from: NodeId, to: NodeId) {
         for group in [SHARD, GroupId::DIRECTORY] {
             self.order(group, ChangeKind::Move { from: Some(from), to }, |members| {
                 members.on(from).is_none()
@@ -176,7 +177,7 @@ impl<'a> AttackScript<'a> {
         }
     }
 
-    /// Mends these links, and cuts all others.
+    /// Restores these links, and cuts all others. Cuts that affect only one group stay.
     pub fn link_only(&mut self, links: &[(NodeId, NodeId)]) {
         self.world.cuts.retain(|cut| cut.only.is_some());
         for from in self.world.nodes() {
@@ -194,7 +195,7 @@ impl<'a> AttackScript<'a> {
         self.world.cuts.push(self.world.silence(GroupId::DIRECTORY));
     }
 
-    /// Begins to keep copies of what the shard's replicas send this way.
+    /// Starts to record what the shard's replicas on `from` send to `to`.
     pub fn tap(&mut self, from: &[NodeId], to: NodeId) {
         let way = Cut { from: from.to_vec(), to: vec![to], only: Some(SHARD) };
         self.world.tap = Some(Tap { way, copies: Vec::new() });
@@ -208,10 +209,10 @@ impl<'a> AttackScript<'a> {
         packets.into_iter().for_each(|packet| self.world.arrive(packet));
     }
 
-    /// Its timeouts will take a hundred times as long.
+    /// Slows the node's clock, so that its timeouts take a hundred times as long.
     pub fn slow_down(&mut self, node: NodeId) {
         let (server, now) = (self.server(node), self.world.event_queue.now());
-        self.world.servers[server].process.as_mut().expect("it runs").clock.set_pace(now, 1);
+        self.world.servers[server].process.as_mut().expect("the server is running").clock.set_pace(now, 1);
     }
 
     pub fn back_up(&mut self, node: NodeId) -> usize {
@@ -220,7 +221,7 @@ impl<'a> AttackScript<'a> {
         self.world.servers[server].backups.len() - 1
     }
 
-    /// As if the backup left out the file in which the node saves its view.
+    /// Gives a backup the node's newest view, as if a restore had left the file with the saved view in place.
     pub fn put_view_in_backup(&mut self, node: NodeId, backup: usize) {
         let (server, newest) = (self.server(node), self.back_up(node));
         let backups = &mut self.world.servers[server].backups;
@@ -229,13 +230,16 @@ impl<'a> AttackScript<'a> {
 
     pub fn roll_back(&mut self, node: NodeId, backup: usize) {
         let server = self.server(node);
-        assert!(self.world.roll_back(server, backup, Duration::ZERO), "{node} may not forget");
+        assert!(
+            self.world.roll_back(server, backup, Duration::ZERO),
+            "{node} cannot be rolled back without breaking the fault assumptions"
+        );
         self.world.start(server);
     }
 
     pub fn destroy(&mut self, node: NodeId) {
         let server = self.server(node);
-        assert!(self.world.raft_checker.try_to_forget(node), "{node} may not be lost");
+        assert!(self.world.raft_checker.try_to_lose_data(node), "{node} may not be lost");
         self.world.crash(server);
         self.world.lose_disk(server, true);
     }
@@ -244,6 +248,6 @@ impl<'a> AttackScript<'a> {
         let server = self.server(node);
         self.world.crash(server);
         self.world.start(server);
-        self.world.feed_all(server, || SimInput::Vouch(PATIENCE));
+        self.world.feed_all(server, || SimInput::Vouch(WAIT_LIMIT));
     }
 }

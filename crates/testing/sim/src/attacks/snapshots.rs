@@ -7,7 +7,8 @@ use tollgate_topology::NodeId;
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
 
-/// A shard of a few hundred coins then takes seconds to write out, as a real one does, and less to fetch.
+/// Tunes the run so that a shard of a few hundred coins takes seconds to write out, as a real one does, and less to
+/// fetch.
 pub fn slow_down_checkpoints(mix: &mut Mix) {
     mix.bulk_delay = Duration::from_millis(1);
     let tuning = &mut mix.tuning.replica;
@@ -21,11 +22,11 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
     script.silence_directory();
     (0..10).for_each(|_| _ = script.pay(leader));
     begin_a_checkpoint(script, laggard);
-    let server = script.world.server_of(laggard).expect("it exists");
+    let server = script.world.server_of(laggard).expect("the node exists");
     script.world.cuts.extend(script.world.around(vec![laggard], None));
-    script.world.servers[server].process.as_mut().expect("it runs").backlog = Some(Vec::new());
+    script.world.servers[server].process.as_mut().expect("the server is running").backlog = Some(Vec::new());
 
-    // The leader cuts off the entries that the follower lacks.
+    // The leader's checkpoint truncates the entries that the follower lacks.
     (0..3).for_each(|_| _ = script.pay(leader));
     begin_a_checkpoint(script, leader);
     finish_checkpoints(script, leader);
@@ -36,7 +37,7 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
     script.pay(leader);
     let took = script.world.event_queue.now() - began;
     assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
-    assert!(took <= Duration::from_secs(5), "the shard stood still for {took:?}");
+    assert!(took <= Duration::from_secs(5), "the shard made no progress for {took:?}");
 }
 
 fn begin_a_checkpoint(script: &mut AttackScript, node: NodeId) {
@@ -54,6 +55,6 @@ fn finish_checkpoints(script: &mut AttackScript, node: NodeId) {
 }
 
 fn is_writing(script: &AttackScript, node: NodeId) -> bool {
-    let server = &script.world.servers[script.world.server_of(node).expect("it exists")];
+    let server = &script.world.servers[script.world.server_of(node).expect("the node exists")];
     server.drive.borrow().is_writing_checkpoint(SHARD)
 }

@@ -8,8 +8,8 @@ use tollgate_topology::{ChangeKind, GroupId, NodeId};
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
 
-/// The follower gets past the split by a snapshot of the parent. No process restarts, so nothing can have been
-/// forgotten, and nobody vouches.
+/// The follower gets past the split by a snapshot of the source shard. No process restarts, so no data can have been
+/// lost, and the new shard must elect a leader without a vouch.
 pub fn leapt_child(script: &mut AttackScript) {
     let (members @ [leader, doomed, laggard], outsiders) = (script.members(), script.outsiders::<3>());
     for (from, to) in members.into_iter().zip(outsiders) {
@@ -18,30 +18,34 @@ pub fn leapt_child(script: &mut AttackScript) {
     }
     script.world.cuts.extend(script.world.around(vec![laggard], None));
     script.wait(Duration::from_secs(2));
-    let child = script.split();
+    let new_shard = script.split();
     (0..20).for_each(|_| _ = script.pay(leader));
     script.wait(Duration::from_secs(5));
     script.destroy(doomed);
     script.world.cuts.clear();
     script.wait(Duration::from_secs(120));
-    let replicas = script.world.replicas().filter(|(_, it)| it.status.group == child);
+    let replicas = script.world.replicas().filter(|(_, it)| it.status.group == new_shard);
     let phases: Vec<_> = replicas.map(|(node, it)| (node, it.status.phase)).collect();
     let is_led = phases.iter().any(|(_, phase)| *phase == Phase::Leading);
-    assert!(is_led, "the child has no leader after 120 s, though nobody restarted: {phases:?}");
+    assert!(is_led, "the new shard has no leader after 120 s, though nobody restarted: {phases:?}");
 }
 
-/// The follower refuses the child's entries while it is blank. Once it has split too, it must be sent those
-/// entries, and not left to wait for a copy of the whole shard.
+/// The follower refuses the new shard's entries while its replica is uninitialized. Once it has applied the split, it
+/// must be sent those entries, and not be left to wait for a snapshot.
 pub fn late_birth(script: &mut AttackScript) {
     let [leader, _, laggard] = script.members();
     (0..60).for_each(|_| _ = script.pay(leader));
     script.wait(MOMENT);
     script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
-    let child = script.split();
+    let new_shard = script.split();
     script.wait(2 * MOMENT);
     script.world.cuts.clear();
     script.wait(3 * MOMENT);
-    assert_eq!(applied_on(script, laggard, child), Some(script.applied(child)), "the follower is behind");
+    assert_eq!(
+        applied_on(script, laggard, new_shard),
+        Some(script.applied(new_shard)),
+        "the follower is behind"
+    );
     assert!(!script.has_reached("snapshot: initialized a replica"), "the follower fetched a snapshot");
 }
 

@@ -12,14 +12,14 @@ use crate::disk::Drive;
 use crate::server::Process;
 
 /// A process that hangs, with its disk.
-struct Sleeper {
+struct HungProcess {
     server: usize,
     process: Process,
     drive: Rc<RefCell<Drive>>,
 }
 
-impl Sleeper {
-    /// Hangs the node, and lets a stand-in rejoin from a backup.
+impl HungProcess {
+    /// Hangs the node, and lets a replacement rejoin from a backup.
     fn replace(script: &mut AttackScript, hung: NodeId) -> Self {
         let (server, backup) = (script.world.server_of(hung).unwrap(), script.back_up(hung));
         script.world.servers[server].process.as_mut().unwrap().backlog = Some(Vec::new());
@@ -33,7 +33,7 @@ impl Sleeper {
         Self { server, process, drive }
     }
 
-    /// The stand-in dies first.
+    /// Crashes the replacement, and resumes the hung process.
     fn wake(self, script: &mut AttackScript) {
         script.world.crash(self.server);
         let machine = &mut script.world.servers[self.server];
@@ -42,8 +42,8 @@ impl Sleeper {
     }
 }
 
-fn pester_and_expect_an_exit(script: &mut AttackScript, nodes: &[NodeId], payment: PaymentId) {
-    script.pester(nodes, payment);
+fn expect_superseded(script: &mut AttackScript, nodes: &[NodeId], payment: PaymentId) {
+    script.keep_asking_status(nodes, payment);
     assert!(script.has_reached("twin: a lone start superseded"), "the earlier start has not ended itself");
 }
 
@@ -56,91 +56,92 @@ fn restart(script: &mut AttackScript, node: NodeId) {
 /// Nobody vouches, and the two never run at the same moment.
 pub fn twin(script: &mut AttackScript) {
     let [leader, hung, laggard] = script.members();
-    let sleeper = Sleeper::replace(script, hung);
+    let hung_process = HungProcess::replace(script, hung);
     script.link_only(&[(leader, hung)]);
     let payment = script.pay(leader);
 
     script.link_only(&[(hung, laggard)]);
-    sleeper.wake(script);
-    pester_and_expect_an_exit(script, &[hung, laggard], payment);
+    hung_process.wake(script);
+    expect_superseded(script, &[hung, laggard], payment);
 }
 
-/// Only the partners' disks remember the stand-in. The laggard's is current, so the operator may vouch for it.
+/// Only the peers' disks remember the replacement. The lagging follower's is current, so the operator may vouch for it.
 pub fn after_blackout(script: &mut AttackScript) {
     let [leader, hung, laggard] = script.members();
-    let sleeper = Sleeper::replace(script, hung);
+    let hung_process = HungProcess::replace(script, hung);
     script.link_only(&[(leader, hung)]);
     let payment = script.pay(leader);
 
     script.link_only(&[(hung, laggard)]);
     restart(script, leader);
     script.restart_vouched_for(laggard);
-    sleeper.wake(script);
-    pester_and_expect_an_exit(script, &[hung, laggard], payment);
+    hung_process.wake(script);
+    expect_superseded(script, &[hung, laggard], payment);
 }
 
-/// The payment is on the stand-in and on the leader, which forgets both. The laggard knows only of the stand-in.
+/// The payment is on the replacement and on the leader, which forgets both. The lagging follower knows only of the replacement.
 pub fn after_rollback(script: &mut AttackScript) {
     let [leader, hung, laggard] = script.members();
     let backup = script.back_up(leader);
-    let sleeper = Sleeper::replace(script, hung);
+    let hung_process = HungProcess::replace(script, hung);
     script.link_only(&[(leader, hung)]);
     let payment = script.pay(leader);
 
-    let (server, stand_ins_drive) = (sleeper.server, script.world.servers[sleeper.server].drive.clone());
+    let (server, replacement_drive) =
+        (hung_process.server, script.world.servers[hung_process.server].drive.clone());
     script.roll_back(leader, backup);
-    sleeper.wake(script);
+    hung_process.wake(script);
     script.wait(Duration::from_secs(1));
-    // The laggard's answer would complete the inquiry, if the sleeper's still counted.
+    // The lagging follower's response would complete the recovery round, if the hung process's response still counted.
     script.link_only(&[(leader, laggard)]);
-    script.pester(&[leader, laggard], payment);
-    assert!(!script.has_joined(leader), "it rejoined on the word of a superseded start");
+    script.keep_asking_status(&[leader, laggard], payment);
+    assert!(!script.has_joined(leader), "the leader rejoined on a response from a superseded process");
 
     // The only disk that holds the payment comes back.
     script.world.crash(server);
-    script.world.servers[server].drive = stand_ins_drive;
+    script.world.servers[server].drive = replacement_drive;
 }
 
 pub fn among_strangers(script: &mut AttackScript) {
     let ([first, hung, second], [leader, laggard, _]) = (script.members(), script.outsiders());
-    let sleeper = Sleeper::replace(script, hung);
+    let hung_process = HungProcess::replace(script, hung);
     // A planner whose goals are a moment old may move a replica back.
-    let hand_on = |script: &mut AttackScript| {
-        script.hand_on(first, leader);
-        script.hand_on(second, laggard);
+    let move_replicas = |script: &mut AttackScript| {
+        script.move_replicas(first, leader);
+        script.move_replicas(second, laggard);
         script.wait(Duration::from_secs(2));
     };
     let have_gone = |script: &AttackScript| {
         [first, second].iter().all(|&node| script.membership(SHARD).on(node).is_none())
     };
-    script.repeat("the partners to go", hand_on, have_gone);
-    // Nothing that they have only heard in a hello survives this.
+    script.repeat("the partners to go", move_replicas, have_gone);
+    // The restart makes it forget whatever it has learnt only from a Hello.
     restart(script, laggard);
     script.wait(Duration::from_secs(3));
     script.link_only(&[(leader, hung)]);
     let payment = script.pay(leader);
 
     script.link_only(&[(hung, laggard)]);
-    sleeper.wake(script);
-    pester_and_expect_an_exit(script, &[hung, laggard], payment);
+    hung_process.wake(script);
+    expect_superseded(script, &[hung, laggard], payment);
 }
 
-/// The vouch is right when it is given.
+/// The vouch is true when it is given, but no longer when the hung process wakes.
 pub fn vouched(script: &mut AttackScript) {
     let [leader, hung, laggard] = script.members();
     script.link_only(&[(leader, laggard)]);
     script.restart_vouched_for(hung);
     script.wait(MOMENT);
     script.slow_down(hung);
-    let sleeper = Sleeper::replace(script, hung);
+    let hung_process = HungProcess::replace(script, hung);
     script.link_only(&[(leader, hung)]);
     let payment = script.pay(leader);
 
     script.link_only(&[(hung, laggard)]);
-    sleeper.wake(script);
+    hung_process.wake(script);
     let (server, now) = (script.world.server_of(hung).unwrap(), script.world.event_queue.now());
     script.world.servers[server].process.as_mut().unwrap().clock.set_pace(now, Clock::TRUE_PACE);
-    script.pester(&[hung, laggard], payment);
+    script.keep_asking_status(&[hung, laggard], payment);
 }
 
 /// The disk is current when the operator vouches for it, with the command's default of five minutes.
@@ -162,5 +163,5 @@ pub fn lingering_vouch(script: &mut AttackScript) {
     script.world.cuts.clear();
     script.world.cuts.extend(script.world.around(vec![leader], None));
     script.roll_back(vouched, backup);
-    script.pester(&[vouched, laggard], payment);
+    script.keep_asking_status(&[vouched, laggard], payment);
 }

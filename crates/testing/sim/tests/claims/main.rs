@@ -1,4 +1,4 @@
-//! Every interleaving of the real ledger and the real validator's attempts, on small cases.
+//! Model-checks the claim protocol: every interleaving of the real ledger and the real validator, on small cases.
 //!
 //! There are three slots. Coin A lies in the first and coin B in the second.
 
@@ -34,7 +34,8 @@ fn pay(coins: &[u16], home: u16) -> Payment {
     in_slot(home, Draft::transfer(inputs, output(coins.len())))
 }
 
-/// If any validator takes the first two slots for one shard, they are one until a split.
+/// Checks one case. If any validator believes that the first two slots are one shard, they start as one, which may
+/// split.
 fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     let joined = submissions.iter().any(|(_, joins_slots)| *joins_slots);
     let slots: &[(u32, u32)] = if joined { &[(0, 1), (2, 2)] } else { &[(0, 0), (1, 1), (2, 2)] };

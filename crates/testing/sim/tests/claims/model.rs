@@ -1,4 +1,4 @@
-//! The states of a few attempts and shards, and every way from one to the next.
+//! The model: the states of a few attempts and shards, and the transitions between them.
 //!
 //! A shard takes a request in one step, as its log makes it. A request once sent may arrive at any later
 //! time, any number of times, or never, so a validator's crash or pause needs no step of its own. A reply
@@ -34,7 +34,7 @@ pub struct ModelState {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 enum ModelValidator {
-    /// With the calls that it waits for.
+    /// An attempt in progress, with the calls that it waits for.
     Attempting(Attempt, Vec<(CallKind, Arc<[u8]>)>),
     Answered(Verdict),
     /// It said `retry`, or ran out of tickets.
@@ -48,7 +48,8 @@ pub enum Action {
     Reply(usize, CallKind, Op),
     /// The shard is too busy for this copy of the request.
     Refuse(usize, CallKind),
-    /// Its leader favours a rival or wants a new dry run. Letting it do so at any time covers every rule of priority.
+    /// The shard's leader favours a rival or wants a new dry run. Allowing that at any time covers every rule of
+    /// priority.
     Contest(usize, CallKind),
     GiveUp(usize),
     /// A shard has seen a ticket on a claim for too long, and asks the home.
@@ -131,7 +132,7 @@ impl ModelCase {
         let ModelValidator::Attempting(mut attempt, mut calls) = state.validators[validator].clone() else {
             return;
         };
-        let mut world = self.surroundings(validator, &mut state.tickets_drawn);
+        let mut world = self.context(validator, &mut state.tickets_drawn);
         act(&mut attempt, &mut world);
         let effects = world.effects;
         calls.retain(|(call, _)| attempt.wants(*call));
@@ -139,7 +140,7 @@ impl ModelCase {
         self.carry_out(state, validator, effects);
     }
 
-    fn surroundings<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> ModelContext<'a> {
+    fn context<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> ModelContext<'a> {
         ModelContext {
             validator,
             joins_slots: self.submissions[validator].1,
@@ -216,7 +217,7 @@ impl Model for ModelCase {
         let mut state =
             ModelState { shards, validators: Vec::new(), sent: BTreeSet::new(), tickets_drawn: 0 };
         for (validator, (payment, _)) in self.submissions.iter().enumerate() {
-            let mut world = self.surroundings(validator, &mut state.tickets_drawn);
+            let mut world = self.context(validator, &mut state.tickets_drawn);
             let attempt = Attempt::begin(payment.clone(), &mut world);
             let effects = world.effects;
             state.validators.push(ModelValidator::Attempting(attempt, Vec::new()));
@@ -277,8 +278,8 @@ impl Model for ModelCase {
                 _ = state.write(payment.prefix(), &Write::RaiseFloor(ticket))
             }
             Action::Split => {
-                let child = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
-                state.shards.push(Arc::new(child));
+                let new_shard = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
+                state.shards.push(Arc::new(new_shard));
             }
         }
         (state != *before).then_some(state)

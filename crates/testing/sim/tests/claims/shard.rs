@@ -20,7 +20,8 @@ impl History for ModelHistory {
     }
 }
 
-/// It is kept as its own checkpoint, a coin to a piece, so that the order of the coins makes no difference.
+/// A shard, stored as its own checkpoint with one coin in each piece, so that the order of the coins makes no
+/// difference.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct ModelShard {
     pub range: IdRange,
@@ -45,8 +46,8 @@ impl ModelShard {
     }
 
     pub fn split(&mut self, at: u32) -> Self {
-        let child = self.change(|shard_state| shard_state.split(at));
-        Self::close(child, &ModelHistory(Rc::new(self.history.clone().into())))
+        let new_shard = self.change(|shard_state| shard_state.split(at));
+        Self::close(new_shard, &ModelHistory(Rc::new(self.history.clone().into())))
     }
 
     fn open(&self) -> (ShardState<ModelHistory>, ModelHistory) {
