@@ -2,8 +2,8 @@
 //!
 //! `cargo run --release -p tollgate-api --example door_cost`
 
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, sync::Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -82,8 +82,9 @@ async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: 
 }
 
 async fn cpu_nanos(server: &Runtime) -> Result<f64> {
-    let schedstat = server.spawn(async { fs::read_to_string("/proc/thread-self/schedstat") }).await??;
-    Ok(schedstat.split(' ').next().unwrap_or_default().parse()?)
+    let thread = server.spawn(async { rustix::thread::gettid() }).await?;
+    let thread = procfs::process::Process::myself()?.task_from_tid(thread.as_raw_nonzero().get())?;
+    Ok(thread.schedstat()?.sum_exec_runtime as f64)
 }
 
 async fn links_per_second(endpoint: &Endpoint) -> Result<f64> {

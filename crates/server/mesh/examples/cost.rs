@@ -7,7 +7,6 @@
 
 use std::{
     error::Error,
-    fs,
     net::TcpListener,
     pin::Pin,
     sync::{Arc, LazyLock, OnceLock},
@@ -116,9 +115,8 @@ impl EchoNode {
 
 fn cpu_us() -> Result<u64, Box<dyn Error>> {
     let mut total_ns = 0;
-    for thread in fs::read_dir("/proc/self/task")? {
-        let figures = fs::read_to_string(thread?.path().join("schedstat"))?;
-        total_ns += figures.split(' ').next().unwrap_or_default().parse::<u64>()?;
+    for thread in procfs::process::Process::myself()?.tasks()? {
+        total_ns += thread?.schedstat()?.sum_exec_runtime;
     }
     Ok(total_ns / 1_000)
 }

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
@@ -11,8 +12,11 @@ use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
 /// With this much to send, a longer wait would save nothing.
 const FULL_PACKET_BYTES: usize = 64 << 10;
-const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// The pauses between failed dials.
+const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(10))
+    .with_max_delay(Duration::from_millis(250))
+    .without_max_times();
 
 pub struct Peer {
     pub node: NodeId,
@@ -30,8 +34,8 @@ struct PeerState {
     chosen: Option<ChosenLink>,
     /// Includes the backoff after a failure.
     dialling: bool,
-    /// Why the last dial failed and how long the backoff was, until there is a link again.
-    failure: Option<(String, Duration)>,
+    /// Why the last dial failed and the pauses to come, until there is a link again.
+    failure: Option<(String, ExponentialBackoff)>,
 }
 
 struct ChosenLink {
@@ -120,8 +124,9 @@ impl Peer {
         if last.as_ref().is_none_or(|(known, _)| *known != error) {
             tracing::warn!(peer = %self.node, address = state.address, error, "cannot reach a peer");
         }
-        let backoff = last.map_or(FIRST_BACKOFF, |(_, backoff)| MAX_BACKOFF.min(backoff * 2));
-        state.failure = Some((error, backoff));
+        let mut pauses = last.map_or_else(|| BACKOFF.build(), |(_, pauses)| pauses);
+        let backoff = pauses.next().expect("the pauses never end");
+        state.failure = Some((error, pauses));
         state.outbox = Vec::new();
         (mem::take(&mut state.messages), backoff)
     }

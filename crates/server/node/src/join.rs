@@ -3,6 +3,7 @@
 use std::{net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use backon::{BackoffBuilder, ExponentialBuilder};
 use tollgate_directory::{
     CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo, NodeProfile,
 };
@@ -10,7 +11,7 @@ use tollgate_pki::Identity;
 
 use crate::lanes::Lanes;
 
-const PAUSE: Duration = Duration::from_millis(200);
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Longer than the directory's agent keeps trying.
 const SEED_PATIENCE: Duration = Duration::from_secs(10);
@@ -28,8 +29,8 @@ pub async fn join(
          A new cluster is formed with `tollgate init`"
     );
     let request = borsh::to_vec(&(profile, rand::random::<u64>()))?;
-    let mut pause = PAUSE;
-    loop {
+    let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(LONGEST_PAUSE);
+    for pause in backoff.without_max_times().build() {
         for seed in seeds {
             match ask(identity, from, seed, &request).await {
                 Ok(Ok(CommandReply::Joined(welcome))) => return Ok(*welcome),
@@ -42,8 +43,8 @@ pub async fn join(
             }
         }
         tokio::time::sleep(pause).await;
-        pause = LONGEST_PAUSE.min(2 * pause);
     }
+    unreachable!("the back-off has no limit on attempts")
 }
 
 async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<CommandOutcome> {

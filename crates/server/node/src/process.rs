@@ -3,6 +3,7 @@
 use std::panic::{self, AssertUnwindSafe};
 use std::{fmt::Display, fs, path::Path, thread, time::Duration};
 
+use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
@@ -76,25 +77,31 @@ pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// Zero where there is no `/proc`.
+/// Zero if unknown.
 pub fn resident_bytes() -> u64 {
-    number_in("/proc/self/statm", 1).unwrap_or(0) * rustix::param::page_size() as u64
+    Process::myself()
+        .and_then(|process| process.statm())
+        .map_or(0, |pages| pages.resident * procfs::page_size())
 }
 
 /// The machine's memory, or the tightest limit of a control group around the process. Zero if unknown.
 pub fn available_bytes() -> u64 {
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let versions = [
-        ("0::/", "/sys/fs/cgroup", "memory.max"),
-        (":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
-    ];
-    let limits = versions.into_iter().flat_map(|(marker, root, file)| {
-        let group = groups.lines().find_map(|line| line.split_once(marker)).map_or("", |(_, group)| group);
-        Path::new(group).ancestors().filter_map(move |it| number_in(Path::new(root).join(it).join(file), 0))
-    });
-    limits.chain(number_in("/proc/meminfo", 1).map(|kib| kib << 10)).min().unwrap_or(0)
+    let groups =
+        Process::myself().and_then(|process| process.cgroups()).map_or(Vec::new(), |groups| groups.0);
+    let machine = Meminfo::current().ok().map(|memory| memory.mem_total);
+    groups.iter().flat_map(memory_limits).chain(machine).min().unwrap_or(0)
 }
 
-fn number_in(path: impl AsRef<Path>, word: usize) -> Option<u64> {
-    fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
+/// The limits of a control group and of the groups above it. Version 2 of control groups has hierarchy 0.
+fn memory_limits(group: &ProcessCGroup) -> Vec<u64> {
+    let (root, file) = match group.hierarchy {
+        0 => ("/sys/fs/cgroup", "memory.max"),
+        _ if group.controllers.iter().any(|name| name == "memory") => {
+            ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
+        }
+        _ => return Vec::new(),
+    };
+    let limit =
+        |dir: &Path| fs::read_to_string(Path::new(root).join(dir).join(file)).ok()?.trim().parse().ok();
+    Path::new(group.pathname.trim_start_matches('/')).ancestors().filter_map(limit).collect()
 }

@@ -3,7 +3,6 @@
 //! `cargo run --release -p tollgate-storage --example history -- --help`. It needs Linux, for `/proc`.
 
 use std::{
-    fs,
     path::PathBuf,
     sync::Barrier,
     thread,
@@ -13,6 +12,7 @@ use std::{
 use clap::Parser;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
+use procfs::process::Process;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::PaymentId;
@@ -110,12 +110,10 @@ fn id(lane: u64, serial: u64) -> PaymentId {
 }
 
 fn cpu_ns() -> f64 {
-    let stat = fs::read_to_string("/proc/self/stat").unwrap();
-    let user_and_system_ticks = stat.split(' ').skip(13).take(2);
-    user_and_system_ticks.map(|ticks| ticks.parse::<f64>().unwrap() * 1e7).sum()
+    let stat = Process::myself().unwrap().stat().unwrap();
+    (stat.utime + stat.stime) as f64 * 1e9 / procfs::ticks_per_second() as f64
 }
 
 fn written_bytes() -> f64 {
-    let io = fs::read_to_string("/proc/self/io").unwrap();
-    io.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    Process::myself().unwrap().io().unwrap().wchar as f64
 }

@@ -131,8 +131,8 @@ impl Up {
         kill_process(Pid::from_child(&self.process), signal).unwrap();
         let status = self.process.wait().unwrap();
         let is_gone = |pid: &Pid| {
-            let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()));
-            stat.ok().is_none_or(|stat| stat.contains(") Z "))
+            let stat = procfs::process::Process::new(pid.as_raw_nonzero().get()).and_then(|it| it.stat());
+            stat.ok().is_none_or(|stat| stat.state == 'Z')
         };
         eventually("the nodes to end", async || self.nodes.iter().all(is_gone).then_some(())).await;
         status.success()

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
@@ -17,8 +18,11 @@ use tollgate_payment::{
 
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// The pauses between the tries of one call.
+pub(crate) fn pauses() -> ExponentialBackoff {
+    let (first, longest) = (Duration::from_millis(5), Duration::from_millis(500));
+    ExponentialBuilder::new().with_min_delay(first).with_max_delay(longest).without_max_times().build()
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timeouts {
@@ -185,14 +189,14 @@ impl Client {
         let mut last = (self.turn(), ConnectionError::silent().into());
         let mut last_retry = None;
         let tries = async {
-            for failures in 0.. {
+            for backoff in pauses() {
                 let turn = self.turn();
                 let setback = match timeout(self.timeouts.patience, attempt(turn)).await {
                     Ok(Ok(done)) => return Ok(done),
                     Ok(Err(setback)) => setback,
                     Err(_) => ConnectionError::silent().into(),
                 };
-                let pause = self.recover(turn, &setback, failures)?;
+                let pause = self.recover(turn, &setback, backoff)?;
                 if let TryError::Retry(retry) = setback {
                     last_retry = Some(retry.reason);
                 }
@@ -212,7 +216,12 @@ impl Client {
     }
 
     /// Moves on from the endpoint of `turn` if another may do better, and says how long to wait.
-    pub(crate) fn recover(&self, turn: usize, setback: &TryError, failures: u32) -> Result<Duration, Error> {
+    pub(crate) fn recover(
+        &self,
+        turn: usize,
+        setback: &TryError,
+        backoff: Duration,
+    ) -> Result<Duration, Error> {
         let (asked_for, move_on) = match setback {
             TryError::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
             TryError::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
@@ -223,7 +232,6 @@ impl Client {
             // Of all the calls that failed in this turn, only the first moves on.
             let _ = self.shared.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
         }
-        let backoff = (FIRST_PAUSE * 2u32.pow(failures.min(10))).min(LONGEST_PAUSE);
         Ok(asked_for.max(backoff).mul_f64(rand::random_range(1.0..1.5)))
     }
 

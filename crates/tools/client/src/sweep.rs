@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::{mem, num::NonZero, pin::pin, sync::Arc, thread, time::Duration};
 
+use backon::ExponentialBackoff;
 use futures::{Stream, StreamExt, future};
 use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -15,7 +16,11 @@ use tollgate_payment::{
     Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
-use crate::{Client, ConnectionError, Error, Tag, client::TryError, link::open_stream};
+use crate::{
+    Client, ConnectionError, Error, Tag,
+    client::{TryError, pauses},
+    link::open_stream,
+};
 
 /// The largest window, which is the number of links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
@@ -88,7 +93,7 @@ impl Client {
             unsent: BTreeSet::new(),
             resume_at: Instant::now(),
             progress_at: Instant::now(),
-            failures: 0,
+            pauses: pauses(),
             ending: None,
         };
         chain.run().await
@@ -151,7 +156,7 @@ struct Chain<'a, L, A> {
     resume_at: Instant,
     /// When a link was last accepted, or the window last stood empty.
     progress_at: Instant,
-    failures: u32,
+    pauses: ExponentialBackoff,
     /// Once set, the window takes no more links, and the chain ends in this way when it is empty.
     ending: Option<Result<(), SweepError>>,
 }
@@ -164,11 +169,11 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
             };
             let stopped = |error| SweepError::Stopped(self.swept, error);
-            let pause = self.client.recover(turn, &setback, self.failures).map_err(stopped)?;
+            let backoff = self.pauses.next().expect("the pauses never end");
+            let pause = self.client.recover(turn, &setback, backoff).map_err(stopped)?;
             if self.progress_at.elapsed() >= self.client.timeouts.deadline {
                 return Err(stopped(Error::InDoubt(format!("{}: {setback}", self.client.endpoint(turn)))));
             }
-            self.failures += 1;
             sleep(pause).await;
         }
     }
@@ -291,6 +296,6 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 self.width = WIDEST_WINDOW.min(self.width + 1);
             }
         }
-        (self.progress_at, self.failures) = (Instant::now(), 0);
+        (self.progress_at, self.pauses) = (Instant::now(), pauses());
     }
 }

@@ -1,11 +1,11 @@
 //! What kind of machine a figure was taken on.
 
-use std::fs;
 use std::hint::black_box;
 use std::path::Path;
 use std::time::Duration;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use procfs::{CpuInfo, Current, LoadAverage};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::Backend;
@@ -18,19 +18,18 @@ pub struct Machine {
     pub cores: usize,
     pub has_ifma: bool,
     /// Over the minute before the benchmark. Above about 1, other work was running.
-    pub load_average: Option<f64>,
+    pub load_average: Option<f32>,
 }
 
 impl Machine {
     pub fn this_one() -> Self {
-        let cpuinfo = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
-        let model = cpuinfo.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": "));
-        let loadavg = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        let cpus = CpuInfo::current().ok();
+        let model = cpus.as_ref().and_then(|cpus| cpus.model_name(0));
         Self {
-            processor: model.map_or(std::env::consts::ARCH, |(_, name)| name).to_owned(),
+            processor: model.unwrap_or(std::env::consts::ARCH).to_owned(),
             cores: cores(),
             has_ifma: Backend::fastest() == Backend::Ifma,
-            load_average: loadavg.split(' ').next().and_then(|figure| figure.parse().ok()),
+            load_average: LoadAverage::current().ok().map(|load| load.one),
         }
     }
 }
