@@ -1,10 +1,12 @@
 //! Checkpoints: a sealed file for each group, with a frame for each piece of its state.
 //!
-//! History is not in these files. It only grows, so the node's one store serves every checkpoint. But the
-//! log cannot bring back rows from before a checkpoint, so each notes which edition of the history it needs.
+//! The history of accepted payments is not in these files: it only grows, so one store serves all of the
+//! node's checkpoints. Replaying the log cannot restore rows from before a checkpoint, so each checkpoint
+//! records the oldest edition of the history's manifest that has its rows.
 //!
-//! A group may rightly have no checkpoint, so a list says which do. A group is listed after its first checkpoint
-//! is in place, and taken off the list before its file is deleted.
+//! A new group has no checkpoint, so a missing file does not prove damage. A separate list names the groups
+//! that have one. A group is added to the list after its first checkpoint is in place, and removed from it
+//! before its file is deleted.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -73,8 +75,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Opens the checkpoints of `groups` and deletes all else: drafts, and what a crash left of a group that
-    /// was leaving, which must not be taken for the checkpoint of its next replica here.
+    /// Opens the checkpoints of `groups` and deletes every other file: unfinished checkpoints, and those of
+    /// replicas that were being destroyed at a crash. A later replica of the same group must not load one.
     pub fn open(data_dir: &Path, is_new: bool, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
         let (dir, list) = (&data_dir.join(CHECKPOINTS), data_dir.join(CHECKPOINTED));
         let listed: Option<BTreeSet<GroupId>> =
@@ -97,7 +99,7 @@ impl Checkpoints {
         if let Some((path, _)) = groups.iter().find(|(_, group)| is_lost(group)) {
             return Err(Failure::corrupt("this checkpoint is missing")).at(path);
         }
-        // For those deletions, and for a checkpoint that a killed process had only just put in place.
+        // Makes those deletions durable, and also any checkpoint that was renamed just before a crash.
         dir::sync(dir)?;
         let is_list_right = listed == Some(by_group.keys().copied().collect());
         let checkpoints = Self { dir: dir.to_owned(), list, by_group: Mutex::new(by_group) };
@@ -128,7 +130,8 @@ impl Checkpoints {
         })
     }
 
-    /// Returns the checkpoint that it replaced, which takes a while to drop.
+    /// Makes the draft the group's checkpoint, and returns the previous one. Dropping that frees its file in
+    /// slow steps, so the caller should report completion first.
     pub fn finish(
         &self,
         draft: CheckpointWriter,

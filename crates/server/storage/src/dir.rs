@@ -12,7 +12,7 @@ use crate::failure::{At, Failure, FailureKind, Result};
 const MARKER: &str = "DAMAGED";
 const SET_ASIDE: &str = "set-aside";
 
-/// Keeps other processes out until the file is dropped.
+/// Locks the directory against other processes until the returned file is dropped.
 pub fn lock(dir: &Path) -> Result<File> {
     let file = File::open(dir).at(dir)?;
     match file.try_lock() {
@@ -77,7 +77,7 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     }
     create(&aside)?;
 
-    // The marker comes first and goes last, so that a half-moved directory is never opened.
+    // The marker is written first and moved last, so that a half-moved directory is never opened.
     mark_damaged(dir, "the data was being set aside")?;
     for path in list(dir)? {
         let name = path.file_name().expect("a listed file has a name");

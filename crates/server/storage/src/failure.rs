@@ -1,4 +1,4 @@
-//! What takes a node out of service.
+//! Storage errors. Each of them stops the node.
 
 use std::{
     fmt,
@@ -42,7 +42,7 @@ impl Failure {
     }
 }
 
-/// Makes an error a [`Failure`] that names its file.
+/// Converts an error into a [`Failure`] whose message names the file.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;
 }
@@ -60,7 +60,7 @@ impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         let kind = match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => FailureKind::Full,
-            // A file of ours that is gone, cut short or does not parse.
+            // One of our files is missing, truncated or cannot be parsed.
             ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => FailureKind::Corrupt,
             _ => FailureKind::Io,
         };

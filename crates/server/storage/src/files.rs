@@ -1,4 +1,5 @@
-//! The thread that does every job but the log's, one at a time and in order.
+//! The thread that writes and reads checkpoints and history. It runs every disk job except log writes, one at
+//! a time and in order.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -17,7 +18,7 @@ use crate::{
 const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
 
 pub enum FileTask {
-    /// Any job but [`Job::Log`]. The lane has taken the rows of a [`Piece::History`] already.
+    /// Any job but [`DiskJob::Log`]. The rows of a [`Piece::History`] are already in the lane's buffer.
     Job(DiskJob, OnDone),
     /// Writes the oldest of a lane's frozen buffers to disk.
     Flush(Arc<Frozen>),
@@ -26,7 +27,7 @@ pub enum FileTask {
 pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
     let (history_changed, changes) = crossbeam_channel::bounded(1);
     let for_merger = shared.clone();
-    let _merger = shared.alarm.spawn("history-merge", move || merge::serve(&for_merger, &changes));
+    let _merger = shared.reporter.spawn("history-merge", move || merge::serve(&for_merger, &changes));
     let mut files = Files { shared, history_changed, drafts: HashMap::new() };
     for task in tasks {
         match task {
@@ -39,7 +40,7 @@ pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()
 
 struct Files {
     shared: Arc<SharedStorage>,
-    /// Wakes the merger, and ends it when dropped.
+    /// Wakes the merge thread, which exits when this is dropped.
     history_changed: Sender<()>,
     drafts: HashMap<GroupId, CheckpointWriter>,
 }
@@ -60,7 +61,7 @@ impl Files {
                 }
                 on_done(DiskDone::PieceWritten { group, token });
             }
-            // The lane queued its history ahead of this job, and that is synced by now.
+            // The lane queued a flush of its history before this job, so those rows are already synced.
             DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
                 let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
@@ -95,7 +96,7 @@ impl Files {
     }
 
     fn wake_merger(&self) {
-        // If the channel is full, it will wake anyway.
+        // If the channel is full, a wake-up is already pending.
         let _ = self.history_changed.try_send(());
     }
 

@@ -37,7 +37,7 @@ impl LaneDisk {
     }
 
     fn queue(&self, task: FileTask) {
-        // The thread is gone only if it has raised the alarm, and then no job is ever done.
+        // Sending fails only after the thread has reported a failure, and then the node is stopping.
         let _ = self.0.storage.0.tasks.send(task);
     }
 
@@ -61,24 +61,24 @@ impl Disk for LaneDisk {
     }
 
     fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt> {
-        let SharedStorage { checkpoints, alarm, .. } = self.shared();
+        let SharedStorage { checkpoints, reporter, .. } = self.shared();
         let Some(checkpoint) = checkpoints.get(group) else { return Ok(()) };
         for number in 0..checkpoint.piece_count() {
             match checkpoint.piece(number) {
                 Ok(piece) => each(&piece),
                 Err(failure) if failure.kind == FailureKind::Corrupt => {
-                    alarm.note(&failure);
+                    reporter.note(&failure);
                     return Err(Corrupt(failure.message));
                 }
-                Err(failure) => alarm.raise(failure),
+                Err(failure) => reporter.raise(failure),
             }
         }
         Ok(())
     }
 
     fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry> {
-        let SharedStorage { log, alarm, .. } = self.shared();
-        alarm.unwrap(log.entries(group, first..end, max_bytes))
+        let SharedStorage { log, reporter, .. } = self.shared();
+        reporter.unwrap(log.entries(group, first..end, max_bytes))
     }
 
     fn submit(&self, job: DiskJob) {
@@ -104,10 +104,10 @@ impl Disk for LaneDisk {
 
 impl History for LaneDisk {
     fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
-        let SharedStorage { history, alarm, .. } = self.shared();
+        let SharedStorage { history, reporter, .. } = self.shared();
         let key = key(payment);
-        // In the order in which a row travels, so that it cannot slip past.
-        let row = self.0.recent.borrow_mut().get(key).or_else(|| alarm.unwrap(history.get(key)));
+        // Rows move from memory to disk, so looking in that order cannot miss one that is being flushed.
+        let row = self.0.recent.borrow_mut().get(key).or_else(|| reporter.unwrap(history.get(key)));
         row.map(|row| row.record())
     }
 

@@ -12,15 +12,14 @@
 //! DAMAGED        there once damage has been found
 //! ```
 //!
-//! Lanes only read, and queue jobs. One thread writes the log, with one sync for all the jobs that wait.
-//! Another writes checkpoints and history, in steps small enough not to hold up those syncs, and a
-//! third merges history.
+//! A lane's thread reads from disk itself, but only queues its writes as jobs. One thread writes the log,
+//! with one sync for all waiting jobs (group commit). Another writes checkpoints and history, in steps small
+//! enough not to delay those syncs. A third merges the history's runs.
 //!
 //! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
 //! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
 //! replicas carry on.
 
-mod alarm;
 mod checkpoints;
 mod dir;
 mod failure;
@@ -28,6 +27,7 @@ mod files;
 mod history;
 mod lane;
 mod log;
+mod reporter;
 mod sealed;
 pub mod small_file;
 mod stats;
@@ -43,12 +43,12 @@ use parking_lot::Mutex;
 use tollgate_multiraft::disk::DiskDone;
 
 use crate::{
-    alarm::{FailureReporter, Worker},
     checkpoints::Checkpoints,
     failure::{At, Result},
     files::FileTask,
     history::HistoryStore,
     log::{LogJob, LogReader, LogWriter},
+    reporter::{FailureReporter, Worker},
 };
 pub use crate::{
     dir::{mark_damaged, set_aside},
@@ -57,7 +57,7 @@ pub use crate::{
     stats::StorageStats,
 };
 
-/// Raise it with any change to what is stored, the encoding of entries, states and pieces included.
+/// Raise this with any change to what is stored, including the encoding of entries, states and pieces.
 const FORMAT_VERSION: u32 = 5;
 
 const FORMAT: &str = "format";
@@ -71,10 +71,10 @@ const HISTORY: &str = "history";
 
 type OnDone = Arc<dyn Fn(DiskDone) + Send + Sync>;
 
-/// Sizes. The defaults suit both an idle node and a busy one.
+/// The sizes of files and buffers. The defaults suit both an idle node and a busy one.
 #[derive(Debug, Clone)]
 pub struct StorageOptions {
-    /// The log is freed a file at a time.
+    /// The size of one log file. Disk space is freed a whole file at a time.
     pub log_file_bytes: u64,
     /// The most rows of history that a lane gathers before they are written. Each takes under 50 bytes.
     pub history_buffer_rows: usize,
@@ -91,7 +91,8 @@ impl Default for StorageOptions {
 #[derive(Clone)]
 pub struct Storage(Arc<OpenStorage>);
 
-/// Dropped in this order: closing the queues ends the workers, and the lock outlasts them.
+/// The fields are dropped in this order: closing the queues ends the workers, and only then is the lock
+/// released.
 struct OpenStorage {
     /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
     log_jobs: Sender<LogJob>,
@@ -105,7 +106,7 @@ struct OpenStorage {
 struct SharedStorage {
     dir: PathBuf,
     options: StorageOptions,
-    alarm: Arc<FailureReporter>,
+    reporter: Arc<FailureReporter>,
     log: LogReader,
     checkpoints: Checkpoints,
     history: HistoryStore,
@@ -124,17 +125,17 @@ impl Storage {
     ) -> Result<Self> {
         dir::create(dir)?;
         let lock = dir::lock(dir)?;
-        let alarm = Arc::new(FailureReporter::new(dir, on_failure));
+        let reporter = Arc::new(FailureReporter::new(dir, on_failure));
         let (shared, log_writer) =
-            recover(dir, options, &alarm).inspect_err(|failure| alarm.note(failure))?;
+            recover(dir, options, &reporter).inspect_err(|failure| reporter.note(failure))?;
         let shared = Arc::new(shared);
 
         let (log_jobs, waiting_jobs) = crossbeam_channel::unbounded();
         let (tasks, waiting_tasks) = crossbeam_channel::unbounded();
         let (for_log, for_files) = (shared.clone(), shared.clone());
         let workers = [
-            alarm.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
-            alarm.spawn("files", move || files::serve(for_files, waiting_tasks)),
+            reporter.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
+            reporter.spawn("files", move || files::serve(for_files, waiting_tasks)),
         ];
         Ok(Self(Arc::new(OpenStorage { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
     }
@@ -155,17 +156,17 @@ impl Storage {
         self.0.shared.log.torn.exist()
     }
 
-    /// Ends [`Self::has_torn_write`], once the log jobs submitted so far are synced. It blocks until then.
+    /// Blocks until the log jobs submitted so far are synced, and then clears [`Self::has_torn_write`].
     pub fn dismiss_torn_write(&self) {
         let (done, is_done) = crossbeam_channel::bounded(1);
         let on_done = Arc::new(move |_| _ = done.send(()));
         let _ = self.0.log_jobs.send(LogJob { sequence: 0, writes: Vec::new(), on_done });
         if is_done.recv().is_ok() {
-            self.0.shared.alarm.unwrap(self.0.shared.log.torn.delete());
+            self.0.shared.reporter.unwrap(self.0.shared.log.torn.delete());
         }
     }
 
-    /// Lists the directory, so it is not for a lane's thread.
+    /// Lists the data directory to measure it, so do not call it on a lane's thread.
     pub fn stats(&self) -> StorageStats {
         let SharedStorage { dir, history, .. } = &*self.0.shared;
         StorageStats {
@@ -177,7 +178,7 @@ impl Storage {
         }
     }
 
-    /// Without the present sizes, which take a walk through the folders.
+    /// Like [`Self::stats`], but without the current sizes, so it does no I/O.
     pub fn totals(&self) -> StorageStats {
         *self.0.shared.stats.lock()
     }
@@ -191,10 +192,11 @@ pub fn has_been_opened(dir: &Path) -> bool {
 fn recover(
     dir: &Path,
     options: StorageOptions,
-    alarm: &Arc<FailureReporter>,
+    reporter: &Arc<FailureReporter>,
 ) -> Result<(SharedStorage, LogWriter)> {
     dir::check_unmarked(dir)?;
-    // The format file is written first and gets its name last, so from then on whatever is missing has been lost.
+    // The format file is written first under a temporary name, and renamed last. Once it exists, any other
+    // file that is missing must have been lost.
     let (format, pending) = (dir.join(FORMAT), dir.join(PENDING_FORMAT));
     let is_new = small_file::load(&format, FORMAT_VERSION)?.is_none();
     if is_new {
@@ -211,9 +213,9 @@ fn recover(
         std::fs::rename(&pending, &format).at(&format)?;
         dir::sync(dir)?;
     }
-    let (dir, alarm) = (dir.to_owned(), alarm.clone());
+    let (dir, reporter) = (dir.to_owned(), reporter.clone());
     Ok((
-        SharedStorage { dir, options, alarm, log, checkpoints, history, stats: Mutex::default() },
+        SharedStorage { dir, options, reporter, log, checkpoints, history, stats: Mutex::default() },
         log_writer,
     ))
 }

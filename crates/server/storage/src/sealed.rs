@@ -1,7 +1,8 @@
-//! The format of every file but the log's: written once, checksummed throughout, and there whole or not at all.
+//! Sealed files, the format of everything but the log: written once, checksummed throughout, and put in place
+//! atomically.
 //!
-//! A file is a row of frames, each followed by its CRC-32. The first holds a magic word and the version. Then
-//! come the caller's frames, then a summary that says where those are, and last an end mark with the
+//! A file is a sequence of frames, each followed by its CRC-32. The first holds a magic word and the version.
+//! Then come the caller's frames, then a summary that says where those are, and last an end mark with the
 //! summary's offset. A frame's offset seeds its checksum, so a frame in the wrong place fails too.
 
 use std::{
@@ -28,7 +29,8 @@ const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 /// Where the caller's first frame starts.
 pub const BODY_OFFSET: u64 = 12 + CHECKSUM_BYTES;
 
-// The log's syncs queue behind whatever else the disk was given, so it is given only this much at a time.
+// The log's syncs wait behind all other I/O on the disk, so files are written and freed in steps of this
+// size.
 const WRITE_STEP_BYTES: usize = 2 << 20;
 const FREE_STEP_BYTES: u64 = 16 << 20;
 const FREE_PAUSE: Duration = Duration::from_millis(2);
@@ -43,7 +45,7 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
-/// A file in the making, under a temporary name. Dropping it discards it.
+/// A file that is being written under a temporary name. Dropping it discards it.
 pub struct Writer {
     file: SealedFile,
     path: PathBuf,
@@ -119,7 +121,7 @@ impl SealedFile {
         Ok((file, summary))
     }
 
-    /// The room that a frame of this length takes.
+    /// The size on disk of a frame of this length.
     pub const fn framed(length: usize) -> u64 {
         length as u64 + CHECKSUM_BYTES
     }

@@ -6,10 +6,11 @@ use std::time::Duration;
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StorageStats {
     pub log_written_bytes: u64,
-    /// Roughly what purging has copied out of old log files, besides.
+    /// An estimate of the bytes that purging has copied out of old log files. They are not in
+    /// `log_written_bytes`.
     pub log_rewritten_bytes: u64,
     pub checkpoint_written_bytes: u64,
-    /// Merges included.
+    /// Includes what merges have rewritten.
     pub history_written_bytes: u64,
     pub log_syncs: u64,
     /// The time that those syncs took, with their writes.

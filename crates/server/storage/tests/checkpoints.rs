@@ -50,7 +50,7 @@ fn abandoned_restarted_and_deleted_checkpoints_leave_nothing() {
 }
 
 #[test]
-fn a_group_without_a_state_is_swept_away_at_the_start() {
+fn a_group_without_a_state_is_deleted_at_the_start() {
     let (dir, group) = (tempdir().unwrap(), shard(0));
     let node = TestStorage::open(dir.path()).unwrap();
     node.log(vec![LogWrite::Append(group, vec![entry(6, 1, 10)])]).unwrap();

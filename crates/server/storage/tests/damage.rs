@@ -128,7 +128,7 @@ fn a_replaced_entry_does_not_come_back() {
             files(&dir.path().join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref()));
         eventually("the entry is purged", || {
             index += 1;
-            // Saving the state keeps the group's outline out of the rewrite queue.
+            // Saving the state keeps the group's summary out of the rewrite queue.
             let writes =
                 vec![LogWrite::Append(busy, vec![entry(index, 1, 2000)]), LogWrite::Truncate(busy, index)];
             node.log([writes, vec![LogWrite::State(idle, vec![1])]].concat()).unwrap();

@@ -17,7 +17,7 @@ fn a_directory_in_use_is_neither_opened_nor_set_aside() {
 }
 
 #[test]
-fn another_version_is_refused_but_not_condemned() {
+fn another_version_is_refused_but_not_marked_as_damaged() {
     let dir = tempdir().unwrap();
     TestStorage::open(dir.path()).unwrap().host(shard(0));
     let format = dir.path().join("format");

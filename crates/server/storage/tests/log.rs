@@ -10,7 +10,7 @@ use crate::harness::*;
 mod harness;
 
 #[test]
-fn random_writes_outlive_merging_purging_and_restarts() {
+fn random_writes_survive_merging_purging_and_restarts() {
     for seed in 0..4 {
         let (dir, mut random, mut model) =
             (tempdir().unwrap(), SmallRng::seed_from_u64(seed), ExpectedLog::default());

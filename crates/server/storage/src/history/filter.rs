@@ -1,7 +1,8 @@
-//! A Bloom filter that answers from one cache line, and says "maybe" to about one absent ID in a thousand.
+//! A blocked Bloom filter: a look-up reads one cache line, and about one absent ID in a thousand is a false
+//! positive.
 //!
-//! An ID is a digest already, so its second half serves as the hash. A client that grinds IDs to fool the
-//! filter gains one wasted read for each.
+//! An ID is already a digest, so its second half serves as the hash. A client that searches for IDs that fool
+//! the filter causes only one wasted read with each.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

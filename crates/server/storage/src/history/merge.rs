@@ -1,7 +1,8 @@
-//! The thread that merges runs, so that look-ups stay cheap and forgotten rows are freed.
+//! Compaction: the thread that merges runs, so that look-ups stay cheap and the space of forgotten rows is
+//! freed.
 //!
-//! Disk bandwidth is the scarce thing, and a filter costs a look-up only one cache miss. So runs are merged
-//! late and many at a time: a row is written once more for each 32-fold growth of its run.
+//! Disk bandwidth is scarce, while each extra run costs a look-up only one cache miss in its filter. So
+//! compaction is size-tiered with a large fan-in: a row is rewritten once for each 32-fold growth of its run.
 
 use std::{
     collections::BTreeMap,
@@ -20,14 +21,17 @@ use super::{
 };
 use crate::{SharedStorage, failure::Result};
 
-/// Runs are of one tier if their sizes lie between the same two powers of this. So many are merged.
+/// Runs belong to one tier if their sizes lie between the same two powers of this number. A tier is merged
+/// once it has this many runs.
 const FAN_IN: u64 = 32;
-/// Larger runs are left alone: memory for filters runs out before there can be many.
+/// Larger runs are not merged with others. There can never be many, since their filters would not fit in
+/// memory.
 const MAX_INPUT_ROWS: u64 = 1 << 25;
 /// A run is rewritten by itself once one row in this many is forgotten.
 const FORGOTTEN_SHARE: u64 = 4;
 
-/// A merge at full speed would take the disk from the log. This is 40 MB/s, unless runs are piling up.
+/// A merge writes this many rows in each [`STEP_TIME`] (40 MB/s), so that it does not delay the log's syncs.
+/// With more than [`TOO_MANY_RUNS`] runs it goes at full speed.
 const STEP_ROWS: u64 = 50_000;
 const STEP_TIME: Duration = Duration::from_millis(50);
 const TOO_MANY_RUNS: usize = 160;

@@ -1,8 +1,8 @@
 //! The history of accepted payments: recent rows in each lane's memory, and the rest in sorted runs on disk.
 //!
-//! It is a log-structured store with nothing but what history needs. Rows have one size and never change,
-//! so there are no versions, tombstones or order of precedence. There is no journal either, since replaying
-//! the Raft log inserts again whatever a crash loses. A look-up never waits for a sync.
+//! It is a minimal log-structured merge tree. Rows have a fixed size and never change, so there are no
+//! versions or tombstones, and it does not matter which run a row is found in. There is no write-ahead log,
+//! since replaying the Raft log inserts again whatever a crash loses. A look-up never waits for a sync.
 //!
 //! The *manifest* names the runs and the forgotten ranges. A run is synced before the manifest names it, and
 //! deleted only after the manifest has stopped naming it.
@@ -47,7 +47,7 @@ const MANIFEST: &str = "manifest";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
-    /// How often it has been replaced.
+    /// How many times the manifest has been replaced.
     edition: u64,
     next_number: u64,
     runs: Vec<u64>,
@@ -63,7 +63,7 @@ impl Manifest {
 /// The rows that are on disk, of all lanes.
 pub struct HistoryStore {
     dir: PathBuf,
-    /// Locked for writing only to swap in what is on disk already.
+    /// The write lock is held only to swap in a list that is already on disk, so readers never wait for I/O.
     runs: RwLock<Runs>,
     /// The next run's number. Whoever changes `runs` holds this throughout.
     next_number: Mutex<u64>,
@@ -71,7 +71,7 @@ pub struct HistoryStore {
 }
 
 impl HistoryStore {
-    /// The checkpoints count on the rows of `needed_edition`.
+    /// Fails as corrupt if the manifest is older than `needed_edition`, whose rows the checkpoints rely on.
     pub fn open(dir: &Path, is_new: bool, needed_edition: u64) -> Result<Self> {
         let manifest_path = dir.join(MANIFEST);
         if is_new && !manifest_path.exists() {
@@ -82,7 +82,7 @@ impl HistoryStore {
         if edition < needed_edition {
             return Err(Failure::corrupt("the history is older than a checkpoint")).at(dir);
         }
-        // A killed process may have left the manifest in place but not durably so.
+        // A killed process may have renamed the manifest without syncing the directory.
         dir::sync(dir)?;
         for path in dir::list(dir)? {
             if path != manifest_path && !runs.iter().any(|&number| run::path_of(dir, number) == path) {
@@ -98,7 +98,7 @@ impl HistoryStore {
         })
     }
 
-    /// Of the manifest that is on disk.
+    /// The edition of the manifest that is on disk.
     pub fn edition(&self) -> u64 {
         self.edition.load(SeqCst)
     }
@@ -134,7 +134,8 @@ impl HistoryStore {
 
     /// Hides the range's rows at once. Merging frees them.
     pub fn forget(&self, range: IdRange) -> Result<()> {
-        // Lanes ask at every start, mostly for ranges that are empty. Each note would cost a sync and slow all merges.
+        // Lanes call this at every start, mostly for empty ranges. Recording those would cost a sync each,
+        // and slow down every merge.
         let runs = self.runs.read().clone();
         if !runs.has_rows_in(range)? {
             return Ok(());
@@ -145,7 +146,7 @@ impl HistoryStore {
         })
     }
 
-    /// The number of the merged run, and the inputs that `choose` picked.
+    /// Returns the number for the merged run, and the input runs that `choose` picked.
     fn begin_merge(&self, choose: impl FnOnce(&Runs) -> Option<Runs>) -> Option<(u64, Runs)> {
         let mut next_number = self.next_number.lock();
         let inputs = choose(&self.runs.read())?;

@@ -1,4 +1,4 @@
-//! The rows of one lane that are not on disk yet.
+//! The memtable: the rows of one lane that are not on disk yet.
 //!
 //! The lane's thread never rehashes, sorts or frees here. A buffer has a fixed size; when it is full it is
 //! frozen and a new one begun. Frozen buffers stay readable until the disk has their rows.
@@ -14,12 +14,12 @@ use crate::failure::Result;
 /// Buffers start this small and grow by this factor, so that a quiet lane takes little memory.
 const FIRST_BUFFER_ROWS: usize = 3_000;
 const GROWTH: usize = 4;
-const MOST_UNINDEXED_ROWS: usize = 256;
+const MAX_UNINDEXED_ROWS: usize = 256;
 
 struct Buffer {
     rows: Vec<Row>,
-    /// Positions in `rows`, from the first on. The newest are added when needed, and many at a time, so that
-    /// their cache misses overlap.
+    /// Indexes a prefix of `rows`. New rows are indexed lazily and in batches, so that their cache misses
+    /// overlap.
     index: HashTable<u32>,
 }
 
@@ -58,7 +58,7 @@ impl Frozen {
 }
 
 pub struct Recent {
-    /// Seeded at random and fed the whole ID, since clients can grind any part of one.
+    /// Seeded at random and given the whole ID, since a client can choose any part of an ID by brute force.
     hasher: DefaultHashBuilder,
     active: Buffer,
     frozen: Arc<Frozen>,
@@ -82,13 +82,14 @@ impl Recent {
     /// Returns whether the buffer is now full, and must be frozen.
     pub fn insert(&mut self, row: Row) -> bool {
         self.active.rows.push(row);
-        if self.active.rows.len() - self.active.index.len() >= MOST_UNINDEXED_ROWS {
+        if self.active.rows.len() - self.active.index.len() >= MAX_UNINDEXED_ROWS {
             self.active.index_all(&self.hasher);
         }
         self.active.rows.len() == self.active.rows.capacity()
     }
 
-    /// Begins a new buffer, unless this one is empty. The caller must see to one [`Frozen::flush_oldest`].
+    /// Freezes the active buffer and starts a new one, unless it is empty. The caller must then arrange
+    /// exactly one call of [`Frozen::flush_oldest`].
     pub fn freeze(&mut self) -> Option<Arc<Frozen>> {
         if self.active.rows.is_empty() {
             return None;

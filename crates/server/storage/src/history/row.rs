@@ -11,7 +11,7 @@ pub fn key(id: &PaymentId) -> Key {
     std::array::from_fn(|at| u64::from_be_bytes(words[at]))
 }
 
-/// As [`PaymentId::prefix`].
+/// The same value as [`PaymentId::prefix`].
 pub fn prefix(key: Key) -> u32 {
     (key[0] >> 32) as u32
 }

@@ -1,4 +1,4 @@
-//! A run: ascending rows in a sealed file, with a frame for each block of them.
+//! A run (an SSTable): sorted rows in a sealed file, with one frame for each block of rows.
 //!
 //! The filter and the first ID of each block stay in memory, at 2.25 bytes a row. So a miss almost never
 //! reads, and a hit reads one block. The operating system's page cache is the only cache.
@@ -56,7 +56,7 @@ impl Run {
         self.summary.rows
     }
 
-    /// To within a block.
+    /// The number of rows in `range`, accurate to one block.
     pub fn rows_in(&self, range: IdRange) -> u64 {
         let blocks_while =
             |below: &dyn Fn(u32) -> bool| self.summary.first_keys.partition_point(|&key| below(prefix(key)));
@@ -91,7 +91,7 @@ impl Run {
         self.file.delete()
     }
 
-    /// Empty beyond the last.
+    /// Reads a block. A number past the last block gives no bytes.
     fn block(&self, number: u64) -> Result<Vec<u8>> {
         let rows = self.rows().saturating_sub(number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
         if rows == 0 {
@@ -139,7 +139,7 @@ impl RunWriter {
         Ok(Self { writer, summary, block: Vec::with_capacity(BLOCK_BYTES) })
     }
 
-    /// The row must be above all earlier ones.
+    /// Rows must be pushed in ascending order.
     pub fn push(&mut self, row: Row) -> Result<()> {
         if self.block.is_empty() {
             self.summary.first_keys.push(row.key);

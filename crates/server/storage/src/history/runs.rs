@@ -16,10 +16,10 @@ use super::{
 };
 use crate::failure::Result;
 
-/// The rows of `range` no longer count in the runs numbered below `before`.
+/// A range deletion: the rows of `range` are ignored in every run whose number is below `before`.
 ///
-/// A merge leaves out what was forgotten when it began, and takes its run's number then. So what is
-/// forgotten while it works applies to its run too.
+/// A merge takes its output's number when it begins, and omits what was forgotten by then. A range that is
+/// forgotten during the merge has a higher `before`, so it applies to the output too.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Forgotten {
     pub range: IdRange,
@@ -69,7 +69,7 @@ impl Runs {
         Ok(())
     }
 
-    /// Roughly how many of the run's rows still count.
+    /// Estimates how many of the run's rows are not forgotten.
     pub fn rows_left(&self, run: &Run) -> u64 {
         let left = self.remembered(run, IdRange::ALL);
         left.into_iter().map(|range| run.rows_in(range)).sum::<u64>().min(run.rows())
@@ -88,7 +88,7 @@ impl Runs {
         Ok(false)
     }
 
-    /// The parts of `range` in which the run's rows still count.
+    /// The parts of `range` that are not forgotten in this run.
     fn remembered(&self, run: &Run, range: IdRange) -> Vec<IdRange> {
         let mut left = vec![range];
         for forgotten in self.forgotten_in(run) {

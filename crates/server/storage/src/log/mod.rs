@@ -1,15 +1,17 @@
 //! The Raft logs of all groups, in one `raft-engine`.
 //!
-//! The engine is trusted with bytes, but not with saying what exists. After a restart it may bring back
-//! entries that were dropped, and it does not notice a lost file. So each write also stores, atomically:
+//! We rely on the engine to store bytes, but not to know which entries exist. After a restart it may bring
+//! back entries that were dropped, and it does not notice a lost file. So each write also stores, atomically:
 //!
-//! - an [`RegionSummary`] of each group that it touches: its state, and which entries it has, with their terms;
-//! - the roster of groups, if that changed;
-//! - a digest of all outlines, which holds only if every group is as it was at one and the same write;
+//! - a [`RegionSummary`] of each group that it touches: its state, and which entries it has, with their
+//!   terms;
+//! - the [`RegionTable`], which lists the groups, if that changed;
+//! - a digest of all summaries, which matches only if every group was recovered to the same write;
 //! - a [`Stamp`] with the write's number.
 //!
-//! Those show that the log is as it once was. To show that it is as it *last* was, the number must be no lower than
-//! what [`synced`] recorded, or than what the bytes that were cut off its end prove ([`torn`]).
+//! These prove that the recovered log is a state that really existed. To prove that it is the *latest* state,
+//! the write's number must be no lower than the one that [`synced`] recorded, or than the one that can be
+//! read from the bytes cut off the log's end ([`torn`]).
 //!
 //! A group lives in one of the engine's *regions*, and gets a fresh one after it is cleared. A region's
 //! number is never reused, so a purge that is copying the old log cannot mix it into the new one.
@@ -41,21 +43,20 @@ use self::{
     torn::{Stamp, TornWrites},
 };
 use crate::{
-    LOG, SYNCED, TORN,
-    alarm::catch_panic,
-    dir,
+    LOG, SYNCED, TORN, dir,
     failure::{At, Failure, FailureKind, Result},
+    reporter::catch_panic,
 };
 
 type Engine = raft_engine::Engine<TornWrites>;
 
-/// The region that holds the roster, the digest and the stamp.
+/// The region that holds the region table, the digest and the stamp.
 const HEAD: u64 = 0;
-const ROSTER: &[u8] = b"roster";
+const REGION_TABLE: &[u8] = b"roster";
 const DIGEST: &[u8] = b"digest";
 const STAMP: &[u8] = b"stamp";
-/// The key of the outline, in each group's region.
-const OUTLINE: &[u8] = b"outline";
+/// The key of the summary, in each group's region.
+const SUMMARY: &[u8] = b"outline";
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct RegionTable {
@@ -69,8 +70,8 @@ struct RegionSummary {
     indexes: Range<u64>,
     /// Roughly the size of those entries.
     bytes: u64,
-    /// The first index of each run of entries that share a term, and that term. If the engine loses entries that
-    /// replaced others, it brings back the old ones, and only their terms give them away.
+    /// The first index of each run of entries that share a term, and that term. If the engine loses entries
+    /// that replaced others, it brings back the old ones, and only their terms reveal that.
     terms: Vec<(u64, u64)>,
 }
 
@@ -102,11 +103,11 @@ impl RegionSummary {
     }
 }
 
-/// What one encoded outline adds to the digest, by XOR.
-fn digest_of(region: u64, outline: &[u8]) -> u32 {
+/// One encoded summary's contribution to the digest, which is the XOR of all contributions.
+fn digest_of(region: u64, summary: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(region as u32);
-    hasher.update(outline);
-    // CRCs are linear: without the product, like changes to two outlines would cancel out.
+    hasher.update(summary);
+    // CRCs are linear, so without the multiplication the same change in two summaries would cancel out.
     (u64::from(hasher.finalize()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
 }
 
@@ -123,8 +124,8 @@ impl MessageExt for RaftEntry {
 /// The reading side of the log.
 pub struct LogReader {
     engine: Engine,
-    /// As of the last finished write.
-    roster: RwLock<RegionTable>,
+    /// The region table as of the last finished write.
+    region_table: RwLock<RegionTable>,
     synced: SyncedFile,
     pub torn: TornWrites,
 }
@@ -147,14 +148,14 @@ impl LogReader {
             ..Config::default()
         };
         let files = if dir.is_dir() { dir::list(dir)? } else { Vec::new() };
-        settle_tails(&files)?;
+        sync_and_evict_tails(&files)?;
         files.iter().try_for_each(|path| check_header(path).at(path))?;
         catch_panic(|| {
             let engine = Engine::open_with_file_system(config, Arc::new(torn.clone()))?;
             // The engine does not sync the names of the first files that it makes.
             dir::sync(dir)?;
-            let roster = load(&engine, HEAD, ROSTER)?.unwrap_or_default();
-            let log = Self { engine, roster: RwLock::new(roster), synced, torn };
+            let region_table = load(&engine, HEAD, REGION_TABLE)?.unwrap_or_default();
+            let log = Self { engine, region_table: RwLock::new(region_table), synced, torn };
             let writer = LogWriter::recover(&log, is_new, last_synced)?;
             Ok((log, writer))
         })
@@ -164,9 +165,9 @@ impl LogReader {
     /// The groups that have a state, without their checkpoints.
     pub fn stored(&self) -> std::result::Result<Vec<StoredGroup>, Corrupt> {
         let mut stored = Vec::new();
-        for (&group, &region) in &self.roster.read().regions {
+        for (&group, &region) in &self.region_table.read().regions {
             if let Some(RegionSummary { state: Some(state), indexes, .. }) =
-                load(&self.engine, region, OUTLINE)?
+                load(&self.engine, region, SUMMARY)?
             {
                 stored.push(StoredGroup { group, state, last_index: indexes.last(), checkpoint: None });
             }
@@ -175,7 +176,7 @@ impl LogReader {
     }
 
     pub fn entries(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<Entry>> {
-        let region = self.roster.read().regions.get(&group).copied();
+        let region = self.region_table.read().regions.get(&group).copied();
         let region = region.unwrap_or_else(|| panic!("group {group} has no log"));
         let fetch = || {
             let (mut entries, limit) = (Vec::new(), Some(max_bytes));
@@ -195,8 +196,8 @@ impl LogReader {
             }
             entries => entries.at(self.engine.path().as_ref())?,
         };
-        let outline: RegionSummary = load(&self.engine, region, OUTLINE)?.unwrap_or_default();
-        if let Some(stale) = entries.iter().find(|entry| outline.contradicts(entry)) {
+        let summary: RegionSummary = load(&self.engine, region, SUMMARY)?.unwrap_or_default();
+        if let Some(stale) = entries.iter().find(|entry| summary.contradicts(entry)) {
             let message = format!("group {group} has lost entry {}, and an older one is back", stale.index);
             return Err(Failure::corrupt(message)).at(self.engine.path().as_ref());
         }
@@ -206,13 +207,14 @@ impl LogReader {
 
 /// Makes the newest file of each of the engine's queues read as it is on the disk, so that recovery builds on
 /// nothing that a power cut could still take away.
-fn settle_tails(files: &[PathBuf]) -> Result<()> {
+fn sync_and_evict_tails(files: &[PathBuf]) -> Result<()> {
     let newest = |queue| files.iter().filter(|path| path.extension().is_some_and(|it| it == queue)).max();
     for path in ["raftlog", "rewrite"].into_iter().filter_map(newest) {
         let file = File::open(path).at(path)?;
         // A killed process may have left a write in the page cache.
         file.sync_data().at(path)?;
-        // After a failed sync, Linux goes on showing the writes that it lost, and takes them for written.
+        // After a failed sync, Linux keeps the lost writes in the page cache and marks them clean. Dropping
+        // the cache makes recovery read what is really on the disk.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)
             .map_err(std::io::Error::from)
@@ -247,7 +249,7 @@ fn load<T: BorshDeserialize>(
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
-            // The engine takes a bad last write of any file for a torn one, and then fails to cut it off
+            // The engine treats a bad last write in any file as torn, and then fails to truncate the file,
             // because it opened the older files read-only.
             Error::Io(error)
                 if error.kind() == ErrorKind::InvalidInput && error.to_string() == "ftruncate" =>

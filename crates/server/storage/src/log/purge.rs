@@ -1,9 +1,9 @@
 //! Keeps the log small.
 //!
-//! Files can be deleted only oldest first, and what still lives in them must first be copied to the engine's
-//! *rewrite queue*. The engine's own rule waits for a fixed size and counts entries, so it either wastes disk
-//! on a quiet node or copies gigabytes on a busy one. Ours goes by live bytes: it copies the little that idle
-//! groups leave in a file, and waits for busy groups to checkpoint.
+//! Log files can be deleted only oldest first, and their live entries must first be copied to the engine's
+//! *rewrite queue*. The engine's own policy waits for a fixed size and counts entries, so it either wastes
+//! disk on a quiet node or copies gigabytes on a busy one. Our policy counts live bytes: it copies the few
+//! that idle groups leave in a file, and waits for busy groups to drop theirs after a checkpoint.
 
 use std::{collections::BTreeMap, fs::File, os::unix::fs::MetadataExt, thread, time::Duration};
 
@@ -13,11 +13,12 @@ use super::Engine;
 
 /// A file is purged once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
-/// Files are purged whatever it costs while the log is this many times its live size.
+/// Files are purged, however much must be copied, while the log is larger than this many times its live size
+/// plus [`SPARE_FILES`] files.
 const MAX_SPREAD: u64 = 4;
-/// ... plus this many files.
+/// See [`MAX_SPREAD`].
 const SPARE_FILES: u64 = 4;
-/// A disk that is told to discard hundreds of megabytes at once keeps the log's syncs waiting meanwhile.
+/// Space is freed at this rate, because discarding hundreds of megabytes at once delays the log's syncs.
 const FREED_BYTES_PER_S: f64 = 128e6;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -44,7 +45,8 @@ impl Purge {
 
     /// Panics if the disk fails.
     pub fn run(&self, engine: &Engine) {
-        // A deleted file keeps its room while it is open. One that cannot be opened is only freed sooner.
+        // A deleted file keeps its space while it is open, so holding the files open lets us free them
+        // gradually. A file that cannot be opened is freed at once, which is harmless.
         let paths = crate::dir::list(engine.path().as_ref()).unwrap_or_default();
         let files: Vec<File> = paths.iter().flat_map(File::open).collect();
         engine.purge_manager().must_rewrite_append_queue(Some(self.last_file), None);

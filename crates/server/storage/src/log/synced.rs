@@ -1,7 +1,7 @@
 //! The number of the last write that the log has synced, kept outside the log.
 //!
-//! A log cannot show that its own end is missing. So after each sync, and before anyone hears of it, the write's
-//! number goes into this file. A log that ends short of that number has lost synced writes.
+//! A log cannot show that its own end is missing. So after each sync, and before the write is acknowledged,
+//! its number is written to this file. A log that ends before that number has lost synced writes.
 //!
 //! The file is not synced with each write, which would double the cost. It is exact after a crash of the process.
 //! After a power cut it can be behind by about [`SYNC_AFTER`], but it is never ahead.
@@ -51,7 +51,8 @@ impl SyncedFile {
         self.file.sync_data().at(&self.path)
     }
 
-    /// Syncs the file a little after each of the `changes`, or at once if the sender of `closing` is gone.
+    /// Syncs the file [`SYNC_AFTER`] after each message on `changes`, or at once if `closing` is
+    /// disconnected.
     pub fn keep_synced(&self, changes: &Receiver<()>, closing: &Receiver<()>) -> Result<()> {
         for () in changes {
             let _ = closing.recv_timeout(SYNC_AFTER);
@@ -76,8 +77,9 @@ fn read(path: &Path) -> Result<u64> {
     let numbers: Vec<u64> = fs::read(path)?.as_chunks().0.iter().filter_map(valid).collect();
     match numbers[..] {
         [first, second] => Ok(first.max(second)),
-        // A half-written slot was getting a later number, which the log had synced. A damaged one may have held
-        // the next number too. If it did not, we report damage to the log that is really damage to this file.
+        // One slot is unreadable. If it is half written, it was getting a later number, which the log had
+        // already synced. If it is damaged, it may also have held the next number. So we assume that it did.
+        // At worst, damage to this file is then reported as damage to the log.
         [only] => Ok(only + 1),
         _ => Err(Failure::corrupt("it fails its checksums")),
     }

@@ -1,9 +1,9 @@
 //! What the engine cuts off the end of the log when it starts.
 //!
-//! The engine cuts the newest file at the first write that does not parse, and tells nobody. A power cut leaves
-//! such a write, but so does damage. So the engine gets a file system that first copies those bytes into a folder.
-//! The copies are evidence: they may prove that synced writes were lost, and until they are deleted they show
-//! that the log might have lost one.
+//! The engine silently truncates the newest file at the first write that does not parse. A power cut leaves
+//! such a write, but so does damage. So we give the engine a file system that copies those bytes into a
+//! folder before it truncates. The copies may prove that synced writes were lost. Even if they do not, their
+//! presence records that the log might have lost one.
 
 use std::{
     fs::{self, File},
@@ -20,14 +20,14 @@ use crate::{
     failure::{At, Result},
 };
 
-/// Part of every write, and recognizable among bytes that no longer parse.
+/// A marker in every write, which can be found by searching bytes that no longer parse.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     /// Random for each log, so that no client can put a false stamp into a payment.
     secret: u64,
     /// Writes are numbered from one.
     pub number: u64,
-    /// A stamp that a power cut has torn lacks one of the two.
+    /// The secret is repeated after the number, so that a torn stamp is not recognized.
     secret_again: u64,
 }
 
@@ -55,7 +55,8 @@ impl TornWrites {
         self.0.exists()
     }
 
-    /// The last write that the copies prove to have been synced: a write begins only after the one before it is.
+    /// The number of the last write that the copies prove to have been synced. A write begins only after the
+    /// previous one is synced, so that is one less than the highest stamp in them.
     pub fn last_synced(&self, stamp: &Stamp) -> Result<u64> {
         let mut last_begun = 0;
         for path in if self.exist() { dir::list(&self.0)? } else { Vec::new() } {
@@ -75,10 +76,10 @@ impl TornWrites {
         let (mut file, mut tail) = (File::open(path)?, Vec::new());
         file.seek(SeekFrom::Start(offset))?;
         file.read_to_end(&mut tail)?;
-        // Zeros are room that the engine had set aside and not yet used.
+        // Trailing zeros are space that the engine preallocated and had not yet used.
         let Some(last) = tail.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
         tracing::warn!(file = %path.display(), offset, bytes = last + 1, "cutting off the unreadable end of a log file");
-        // The rewrite queue holds only copies, and the outlines show whether any of those was needed.
+        // The rewrite queue holds only copies, and the summaries show whether any of those was needed.
         if path.extension().is_some_and(|queue| queue == "rewrite") {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! The thread that writes the log: every job that waits goes into one write and one sync.
+//! The thread that writes the log, with group commit: all waiting jobs go into one write and one sync.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -14,21 +14,22 @@ use tollgate_multiraft::disk::{DiskDone, Entry, LogWrite};
 use tollgate_topology::GroupId;
 
 use super::{
-    DIGEST, HEAD, LogReader, OUTLINE, ROSTER, RaftEntry, RegionSummary, RegionTable, STAMP, Stamp, digest_of,
-    load, purge::Purge, usage::LogUsage,
+    DIGEST, HEAD, LogReader, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, Stamp,
+    digest_of, load, purge::Purge, usage::LogUsage,
 };
 use crate::{
     OnDone, SharedStorage,
-    alarm::{Worker, catch_panic},
     failure::{At, Failure, Result},
+    reporter::{Worker, catch_panic},
     sealed::encode,
 };
 
 /// A write takes no further job once it is this large. To read one entry, the engine reads its whole write.
 const FULL_WRITE_BYTES: usize = 4 << 20;
 
-/// A sync costs CPU whatever its size. So after a write this large, which shows that the node is busy, jobs
-/// gather until the gap has passed. A quiet node does not wait. Slow syncs are dear ones, and get a longer gap.
+/// A sync costs CPU time whatever its size. A write of this size shows that the node is busy, so the next
+/// write waits for a gap in which more jobs gather. A quiet node does not wait. The gap is three times as
+/// long as the last sync took, within the bounds below.
 const BUSY_WRITE_BYTES: usize = 8 << 10;
 const SHORTEST_BUSY_GAP: Duration = Duration::from_millis(2);
 const LONGEST_BUSY_GAP: Duration = Duration::from_millis(5);
@@ -43,7 +44,7 @@ pub struct LogJob {
 
 #[derive(Default)]
 struct Region {
-    outline: RegionSummary,
+    summary: RegionSummary,
     /// Its part of the log's digest, as last written.
     digest: u32,
     usage: LogUsage,
@@ -51,9 +52,9 @@ struct Region {
 
 #[derive(Default)]
 pub struct LogWriter {
-    /// Of the last write.
+    /// The stamp of the last write.
     stamp: Stamp,
-    roster: RegionTable,
+    region_table: RegionTable,
     regions: BTreeMap<u64, Region>,
     digest: u32,
     active_file: u64,
@@ -64,13 +65,13 @@ pub struct LogWriter {
     // The write that is being put together.
     batch: LogBatch,
     touched: BTreeSet<u64>,
-    roster_changed: bool,
+    region_table_changed: bool,
 }
 
 impl LogWriter {
-    /// Checks that the engine has every synced write and all that the outlines name, and drops whatever else it has.
+    /// Checks that the engine has every synced write and all that the summaries name, and drops whatever else it has.
     pub(super) fn recover(log: &LogReader, is_new: bool, last_synced: u64) -> Result<Self> {
-        let (engine, roster) = (&log.engine, log.roster.read().clone());
+        let (engine, region_table) = (&log.engine, log.region_table.read().clone());
         let (first_file, active_file) = engine.file_span(LogQueue::Append);
         let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(Stamp::of_new_log);
         let last_synced = last_synced.max(log.torn.last_synced(&stamp)?);
@@ -79,13 +80,18 @@ impl LogWriter {
                 format!("it ends at write {}, but write {last_synced} had been synced", stamp.number);
             return Err(Failure::corrupt(message));
         }
-        let mut writer =
-            Self { stamp, roster: roster.clone(), active_file, purge_due: true, ..Self::default() };
+        let mut writer = Self {
+            stamp,
+            region_table: region_table.clone(),
+            active_file,
+            purge_due: true,
+            ..Self::default()
+        };
 
-        for (&group, &number) in &roster.regions {
+        for (&group, &number) in &region_table.regions {
             let lost = |what| Failure::corrupt(format!("group {group} has lost {what}"));
-            let outline: RegionSummary = load(engine, number, OUTLINE)?.ok_or_else(|| lost("its state"))?;
-            let indexes = outline.indexes.clone();
+            let summary: RegionSummary = load(engine, number, SUMMARY)?.ok_or_else(|| lost("its state"))?;
+            let indexes = summary.indexes.clone();
             if indexes.is_empty() {
                 writer.batch.add_command(number, DROP_ALL_ENTRIES);
             } else if engine.first_index(number) <= Some(indexes.start)
@@ -95,14 +101,14 @@ impl LogWriter {
             } else {
                 return Err(lost("entries"));
             }
-            let (digest, mut usage) = (digest_of(number, &encode(&outline)), LogUsage::default());
-            usage.add(indexes, first_file, outline.bytes);
+            let (digest, mut usage) = (digest_of(number, &encode(&summary)), LogUsage::default());
+            usage.add(indexes, first_file, summary.bytes);
             writer.digest ^= digest;
-            writer.regions.insert(number, Region { outline, digest, usage });
+            writer.regions.insert(number, Region { summary, digest, usage });
         }
 
-        let is_blank = is_new && engine.is_empty();
-        if !is_blank && load(engine, HEAD, DIGEST)? != Some(writer.digest) {
+        let is_empty = is_new && engine.is_empty();
+        if !is_empty && load(engine, HEAD, DIGEST)? != Some(writer.digest) {
             return Err(Failure::corrupt("some of its writes are missing"));
         }
 
@@ -111,9 +117,9 @@ impl LogWriter {
                 writer.batch.add_command(number, Command::Clean);
             }
         }
-        // Nobody will hear of a group without a state, so nobody else would clear it.
-        for (&group, number) in &roster.regions {
-            if writer.regions[number].outline.state.is_none() {
+        // A group without a state is not reported to its lane, so nothing else would ever clear it.
+        for (&group, number) in &region_table.regions {
+            if writer.regions[number].summary.state.is_none() {
                 writer.clear(group);
             }
         }
@@ -127,8 +133,9 @@ impl LogWriter {
         let _syncer;
         let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
         let for_syncer = shared.clone();
-        _syncer =
-            shared.alarm.spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
+        _syncer = shared
+            .reporter
+            .spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
 
         let mut next_write = Instant::now();
         while let Ok(first) = jobs.recv() {
@@ -156,7 +163,7 @@ impl LogWriter {
                 stats.log_sync_time += start.elapsed();
             }
 
-            // Each lane hears only of its last job.
+            // Each lane is notified only of its last job, which implies the earlier ones.
             let mut told = HashSet::new();
             for (on_done, sequence) in taken.iter().rev() {
                 if told.insert(Arc::as_ptr(on_done).addr()) {
@@ -174,7 +181,7 @@ impl LogWriter {
     fn stage(&mut self, write: LogWrite) -> Result<()> {
         match write {
             LogWrite::Append(group, entries) => self.append(group, &entries)?,
-            LogWrite::State(group, state) => self.touch(group).1.outline.state = Some(state),
+            LogWrite::State(group, state) => self.touch(group).1.summary.state = Some(state),
             LogWrite::Truncate(group, last) => self.truncate(group, last.saturating_add(1)),
             LogWrite::Clear(group) => self.clear(group),
         }
@@ -184,24 +191,24 @@ impl LogWriter {
     fn append(&mut self, group: GroupId, entries: &[Entry]) -> Result<()> {
         let Some(first) = entries.first().map(|entry| entry.index) else { return Ok(()) };
         let end = first + entries.len() as u64;
-        let (number, Region { outline, .. }) = self.touch(group);
-        let held = outline.indexes.clone();
+        let (number, Region { summary, .. }) = self.touch(group);
+        let held = summary.indexes.clone();
         assert!(held.is_empty() || first <= held.end, "entry {first} of {group} does not follow {held:?}");
         if first < held.end {
             // The engine panics if entries are replaced while a purge is copying them.
             self.purger.wait();
         }
         if first < held.start {
-            // The engine refuses to overwrite its way below its first entry.
+            // The engine refuses an append that starts below its first entry.
             self.batch.add_command(number, DROP_ALL_ENTRIES);
         }
         let size_before = self.batch.approximate_size();
         self.batch.add_entries::<RaftEntry>(number, entries)?;
         let bytes = (self.batch.approximate_size() - size_before) as u64;
 
-        let Region { outline, usage, .. } = self.regions.get_mut(&number).expect("just touched");
-        outline.indexes = if held.is_empty() { first..end } else { held.start.min(first)..end };
-        outline.note_terms(entries);
+        let Region { summary, usage, .. } = self.regions.get_mut(&number).expect("just touched");
+        summary.indexes = if held.is_empty() { first..end } else { held.start.min(first)..end };
+        summary.note_terms(entries);
         if first < held.end {
             usage.retain(0..first);
         }
@@ -210,27 +217,27 @@ impl LogWriter {
     }
 
     fn truncate(&mut self, group: GroupId, first_kept: u64) {
-        let (number, Region { outline, usage, .. }) = self.touch(group);
-        outline.truncate(first_kept);
-        usage.retain(outline.indexes.clone());
+        let (number, Region { summary, usage, .. }) = self.touch(group);
+        summary.truncate(first_kept);
+        usage.retain(summary.indexes.clone());
         self.batch.add_command(number, Command::Compact { index: first_kept });
         self.purge_due = true;
     }
 
     fn clear(&mut self, group: GroupId) {
-        let Some(number) = self.roster.regions.remove(&group) else { return };
-        self.digest ^= self.regions.remove(&number).expect("the roster names it").digest;
+        let Some(number) = self.region_table.regions.remove(&group) else { return };
+        self.digest ^= self.regions.remove(&number).expect("the region table names it").digest;
         self.touched.remove(&number);
         self.batch.add_command(number, Command::Clean);
-        (self.roster_changed, self.purge_due) = (true, true);
+        (self.region_table_changed, self.purge_due) = (true, true);
     }
 
-    /// The group's region, new if need be, whose outline will go into this write.
+    /// The group's region, new if need be, whose summary will go into this write.
     fn touch(&mut self, group: GroupId) -> (u64, &mut Region) {
-        let number = *self.roster.regions.entry(group).or_insert_with(|| {
-            self.roster_changed = true;
-            self.roster.last_region += 1;
-            self.roster.last_region
+        let number = *self.region_table.regions.entry(group).or_insert_with(|| {
+            self.region_table_changed = true;
+            self.region_table.last_region += 1;
+            self.region_table.last_region
         });
         self.touched.insert(number);
         (number, self.regions.entry(number).or_default())
@@ -240,14 +247,14 @@ impl LogWriter {
     fn commit(&mut self, log: &LogReader) -> Result<u64> {
         for number in mem::take(&mut self.touched) {
             let region = self.regions.get_mut(&number).expect("a touched region exists");
-            region.outline.bytes = region.usage.bytes();
-            let outline = encode(&region.outline);
-            let digest = digest_of(number, &outline);
+            region.summary.bytes = region.usage.bytes();
+            let summary = encode(&region.summary);
+            let digest = digest_of(number, &summary);
             self.digest ^= mem::replace(&mut region.digest, digest) ^ digest;
-            self.batch.put(number, OUTLINE.into(), outline)?;
+            self.batch.put(number, SUMMARY.into(), summary)?;
         }
-        if self.roster_changed {
-            self.batch.put(HEAD, ROSTER.into(), encode(&self.roster))?;
+        if self.region_table_changed {
+            self.batch.put(HEAD, REGION_TABLE.into(), encode(&self.region_table))?;
         }
         self.batch.put(HEAD, DIGEST.into(), encode(&self.digest))?;
         self.stamp.number += 1;
@@ -256,8 +263,8 @@ impl LogWriter {
         let bytes = log.engine.write(&mut self.batch, true)?;
         log.synced.record(self.stamp.number)?;
 
-        if mem::take(&mut self.roster_changed) {
-            log.roster.write().clone_from(&self.roster);
+        if mem::take(&mut self.region_table_changed) {
+            log.region_table.write().clone_from(&self.region_table);
         }
         let (_, active_file) = log.engine.file_span(LogQueue::Append);
         if mem::replace(&mut self.active_file, active_file) != active_file {
@@ -279,7 +286,7 @@ impl LogWriter {
         };
         shared.stats.lock().log_rewritten_bytes += purge.copied_bytes;
         let for_purge = shared.clone();
-        shared.alarm.spawn("log-purge", move || {
+        shared.reporter.spawn("log-purge", move || {
             let engine = &for_purge.log.engine;
             catch_panic(|| {
                 purge.run(engine);

@@ -1,4 +1,4 @@
-//! How a failure stops the node, from whichever thread meets it.
+//! Reports a storage failure, from whichever thread meets it, so that the node stops.
 
 use std::{
     panic::{self, AssertUnwindSafe},
@@ -23,7 +23,7 @@ impl FailureReporter {
         Self { dir: dir.to_owned(), on_failure: Box::new(on_failure), raised: Once::new() }
     }
 
-    /// Sees to it that damage is remembered at the next start.
+    /// If the failure is corruption, marks the data directory, so that the next start refuses to open it.
     pub fn note(&self, failure: &Failure) {
         if failure.kind == FailureKind::Corrupt
             && let Err(error) = mark_damaged(&self.dir, &failure.message)
@@ -32,7 +32,8 @@ impl FailureReporter {
         }
     }
 
-    /// Reports the first failure and, should the process live on, unwinds this thread.
+    /// Passes the first failure to the node's callback. If the callback does not end the process, this thread
+    /// unwinds.
     pub fn raise(&self, failure: Failure) -> ! {
         self.note(&failure);
         self.raised.call_once(|| (self.on_failure)(failure));
@@ -43,15 +44,16 @@ impl FailureReporter {
         result.unwrap_or_else(|failure| self.raise(failure))
     }
 
-    /// Runs `work` on a new thread. An error or a panic there raises the alarm.
+    /// Runs `work` on a new thread, and reports an error or a panic there as a storage failure.
     pub fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce() -> Result<()> + Send + 'static) -> Worker {
-        let alarm = self.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || alarm.unwrap(catch_panic(work)));
+        let reporter = self.clone();
+        let thread =
+            thread::Builder::new().name(name.into()).spawn(move || reporter.unwrap(catch_panic(work)));
         Worker(Some(self.unwrap(thread.map_err(Failure::from))))
     }
 }
 
-/// A thread that is waited for when this is dropped.
+/// A thread that is joined when this handle is dropped.
 #[derive(Default)]
 pub struct Worker(Option<JoinHandle<()>>);
 
@@ -62,7 +64,7 @@ impl Worker {
 
     pub fn wait(&mut self) {
         if let Some(thread) = self.0.take() {
-            // If it failed, it has raised the alarm already.
+            // A thread that failed has already reported its failure.
             let _ = thread.join();
         }
     }
@@ -74,7 +76,8 @@ impl Drop for Worker {
     }
 }
 
-/// `raft-engine` unwraps the errors of syncing and purging, so the panic's text is all that is left of them.
+/// Turns a panic into a [`Failure`]. `raft-engine` panics when a sync or a purge fails, so the panic's text
+/// is the only clue to the cause.
 pub fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
