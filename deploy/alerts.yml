@@ -5,7 +5,7 @@ groups:
   - name: payments
     rules:
       - alert: TollgateNoMajority
-        expr: sum(rate(tollgate_answers_total{reason="no_majority"}[1m])) > 0
+        expr: sum(rate(tollgate_responses_total{reason="no_majority"}[1m])) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -27,7 +27,7 @@ groups:
           summary: "A coin on {{ $labels.instance }} has been unavailable for {{ $value | humanizeDuration }}."
 
       - alert: TollgateLedgerFull
-        expr: sum(rate(tollgate_answers_total{reason="ledger_full"}[1m])) > 0
+        expr: sum(rate(tollgate_responses_total{reason="ledger_full"}[1m])) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -35,8 +35,8 @@ groups:
 
       - alert: TollgateOverloaded
         expr: |
-          sum(rate(tollgate_answers_total{reason="overloaded"}[1m]))
-            / sum(rate(tollgate_answers_total[1m])) > 0.01
+          sum(rate(tollgate_responses_total{reason="overloaded"}[1m]))
+            / sum(rate(tollgate_responses_total[1m])) > 0.01
         for: 5m
         labels: { severity: critical }
         annotations:

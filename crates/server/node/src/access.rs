@@ -10,7 +10,7 @@ use tollgate_topology::ClientId;
 
 use crate::rate_limit::RateLimit;
 
-/// The one client of a node that asks for no credentials.
+/// The client ID of every caller at a node that requires no credentials.
 pub const ANYONE: ClientId = ClientId(0);
 
 /// A new secret for a [`Credential`].
@@ -23,14 +23,15 @@ pub fn new_token() -> String {
 pub struct Keyring {
     by_token: HashMap<[u8; 32], Credential>,
     rate_limits: HashMap<ClientId, RateLimit>,
-    /// Only for a clearer refusal. The directory forgets a revoked credential, and so does a restart.
+    /// Used only to say "revoked" instead of "unknown". The directory forgets revoked credentials, so this is
+    /// lost at a restart.
     ever_known: HashSet<[u8; 32]>,
 }
 
 impl Keyring {
     pub fn replace(&mut self, credentials: &[Credential]) {
         self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
-        // A bucket is kept, or every change in the cluster would refill it.
+        // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
         let mut buckets = std::mem::take(&mut self.rate_limits);
         for (client, cost_per_s) in credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?)))
         {
@@ -57,13 +58,13 @@ impl Keyring {
     }
 }
 
-/// The same at every node, so that a shard sees one client whichever way its requests come.
+/// Derived from the token, so that a shard sees the same client whichever node its requests come through.
 fn client_id(credential: &Credential) -> ClientId {
     let [a, b, c, d, ..] = credential.token_sha256;
     ClientId(u32::from_be_bytes([a, b, c, d]).max(ANYONE.0 + 1))
 }
 
-/// The names of nodes and credentials end up in paths, URLs and certificates.
+/// Checks that the name of a node or a credential is safe to use in paths, URLs and certificates.
 pub fn check_name(name: &str) -> anyhow::Result<()> {
     let plain = name.chars().all(|it| it.is_ascii_alphanumeric() || "._-".contains(it));
     anyhow::ensure!(

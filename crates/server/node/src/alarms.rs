@@ -1,7 +1,8 @@
 //! What this node's own replicas are waiting for.
 //!
-//! The cluster's alarms come from the directory, which can be stalled by the same fault as the shards. These need
-//! no other node, and are what `tollgate status` and the console show then.
+//! The cluster's alarms come from the directory, which can be stalled by the same fault as the shards. The
+//! alarms here need no other node, so `tollgate status` and the console show them when the directory does not
+//! answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use tollgate_topology::{GroupId, NodeId};
 
 use crate::node::Node;
 
-/// The gravest first. Groups that wait for the same nodes share an alarm.
+/// Returns this node's alarms, the most serious first. Groups that wait for the same nodes share an alarm.
 pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
     let mut waits: BTreeMap<_, Vec<GroupId>> = BTreeMap::new();
     for replica in node.lane_stats().await.replicas {
@@ -40,7 +41,7 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
     waits.into_iter().map(alarm).collect()
 }
 
-/// Why a replica cannot serve, and the nodes that can end that.
+/// Why a replica cannot serve, and which nodes it is waiting for.
 fn wait_of(status: &ReplicaStatus) -> Option<(AlarmKind, BTreeSet<NodeId>)> {
     match (&status.phase, &status.route) {
         (Phase::Rejoining { waiting_for }, _) if !waiting_for.is_empty() => {

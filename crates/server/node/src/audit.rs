@@ -1,4 +1,4 @@
-//! Checking the books: every replica of every shard is asked for its figures.
+//! The audit: collects the totals of every replica of every shard, and checks that they agree and add up.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ type VoterReports = Vec<(NodeId, Option<Books>)>;
 pub async fn audit(lanes: &Lanes, status: ClusterStatus) -> Audit {
     // A lane does nothing else while it counts, so no node is given many shards at once.
     let at_once = status.nodes.len().div_ceil(status.replication.into());
-    let testimonies = stream::iter(status.shards).map(|shard| ask(lanes, shard)).buffered(at_once);
-    judge(testimonies.collect().await)
+    let all_reports = stream::iter(status.shards).map(|shard| ask(lanes, shard)).buffered(at_once);
+    judge(all_reports.collect().await)
 }
 
 async fn ask(lanes: &Lanes, shard: ShardStatus) -> (IdRange, VoterReports) {
@@ -34,11 +34,11 @@ async fn ask(lanes: &Lanes, shard: ShardStatus) -> (IdRange, VoterReports) {
 fn judge(shards: Vec<(IdRange, VoterReports)>) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let mut ranges = Vec::new();
-    for (shard, testimony) in &shards {
+    for (shard, reports) in &shards {
         let mut agreed: Option<(NodeId, &Books)> = None;
-        for (node, books) in testimony {
+        for (node, books) in reports {
             let Some(books) = books else {
-                audit.problems.push(format!("shard {shard}: {node} did not show its books"));
+                audit.problems.push(format!("shard {shard}: {node} did not report its totals"));
                 continue;
             };
             audit.replicas += 1;
@@ -99,7 +99,7 @@ mod tests {
     #[test]
     fn each_kind_of_fault_is_named() {
         assert_eq!(problems(|_| {}), "");
-        assert!(problems(|it| it[0].1[1].1 = None).contains("n2 did not show"));
+        assert!(problems(|it| it[0].1[1].1 = None).contains("n2 did not report"));
         assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().digest = 8).contains("but n2 has"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.unspent += 1)).contains("is not unspent"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.claims = 2)).contains("2 claims"));

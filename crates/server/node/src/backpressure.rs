@@ -1,10 +1,13 @@
-//! Shards that floods must keep off for a moment.
+//! Backpressure between nodes: remembers which shards are overloaded, so that floods are kept away from them.
 //!
-//! A lane does its shards' work first, and takes new questions in the time that is left. So the floods that
-//! quick nodes let in could leave a slower one no time for its own clients. Such a lane is *strained*. Its shards
-//! say so with their replies, and whoever hears that turns away what a flood asks of them, before any signature
-//! is checked. The flood's other questions go on, and nobody else is touched. Nor is a flood that has had under a quarter
-//! of an equal share: it may be only a burst, beside a greedy client that is never refused and so is no flood.
+//! A lane does its shards' work first, and takes new client requests in the time that is left. So floods that
+//! fast nodes admit could leave a slower node no time for its own clients. A lane in that state sets a flag
+//! in its shards' responses. A node that sees the flag refuses a flood's requests for those shards, before it
+//! checks any signature.
+//!
+//! The flood's other requests, and other streams, are not affected. Nor is a flood that has had less than a
+//! quarter of an equal share: it may be only a burst, next to a greedy client that is never refused and so is
+//! not a flood.
 
 use std::time::{Duration, Instant};
 
@@ -12,10 +15,10 @@ use hashbrown::HashMap;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::{GroupId, RangeMap};
 
-/// A few rounds of a strained lane.
-const BELIEVED_FOR: Duration = Duration::from_millis(20);
+/// How long a signal of backpressure lasts: a few rounds of an overloaded lane.
+const SIGNAL_LASTS: Duration = Duration::from_millis(20);
 
-/// When each shard last said that it was strained.
+/// When each shard last signalled backpressure.
 #[derive(Default)]
 pub struct Backpressure(HashMap<GroupId, Instant>);
 
@@ -33,7 +36,7 @@ impl Backpressure {
         let mut heard = shards
             .prefixes_needed_by(client_request)
             .filter_map(|prefix| self.0.get(&shards.route(prefix).group));
-        heard.any(|&heard| now < heard + BELIEVED_FOR)
+        heard.any(|&heard| now < heard + SIGNAL_LASTS)
     }
 }
 
@@ -55,7 +58,7 @@ mod tests {
     }
 
     #[test]
-    fn only_the_shard_that_spoke_is_spared_and_not_for_long() {
+    fn backpressure_covers_only_the_shard_that_signalled_and_expires() {
         let routes = two_shards(1 << 31);
         let (now, mut backpressure) = (Instant::now(), Backpressure::default());
         backpressure.hear(now, routes[0].group);
@@ -64,7 +67,7 @@ mod tests {
         let spared = |now, byte| {
             backpressure.is_needed_by(now, &shards, &ClientRequest::<Payment>::Status(PaymentId([byte; 32])))
         };
-        assert_eq!([spared(now, 0), spared(now, 255), spared(now + BELIEVED_FOR, 0)], [true, false, false]);
+        assert_eq!([spared(now, 0), spared(now, 255), spared(now + SIGNAL_LASTS, 0)], [true, false, false]);
     }
 
     #[test]

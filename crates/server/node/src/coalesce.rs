@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 const SHORTEST_GAP: Duration = Duration::from_millis(20);
 
-/// When the last gathering began, and its response, unless its request was cancelled.
+/// When the latest response began to be built, and that response, unless its request was cancelled.
 type Latest = Arc<Mutex<Option<(Instant, Option<Response<Bytes>>)>>>;
 
 /// A route for a page that is the same for every caller.

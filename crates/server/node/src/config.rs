@@ -1,4 +1,4 @@
-//! `node.toml`.
+//! A node's settings: reading `node.toml`, checking it, and deriving defaults.
 
 use std::net::ToSocketAddrs;
 use std::num::{NonZeroU8, NonZeroUsize};
@@ -16,7 +16,7 @@ use crate::{FOUNDING_DATA, process};
 const API_PORT: u16 = 7400;
 const PEER_PORT: u16 = 8400;
 
-/// Relative paths start from the folder that holds the file.
+/// The keys of `node.toml`. Relative paths start from the folder that holds the file.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
@@ -38,18 +38,19 @@ pub struct NodeConfig {
     pub seeds: Vec<String>,
     /// TLS and credentials on the public API.
     pub secure: bool,
-    /// Serves without them even where other machines can connect.
+    /// Allows serving without TLS and credentials even where other machines can connect.
     pub allow_insecure_api: bool,
-    /// What to size the threads for. All of the machine's by default.
+    /// The number of cores to size the thread pools for. By default, all of the machine's.
     pub cores: Option<NonZeroUsize>,
     pub lanes: Option<NonZeroU8>,
     pub signature_threads: Option<NonZeroUsize>,
-    /// For the links to other nodes.
+    /// Threads for the links to other nodes.
     pub network_threads: Option<NonZeroUsize>,
-    /// For the public port.
+    /// Threads for the public API.
     pub api_threads: Option<NonZeroUsize>,
     pub signature_backend: SignatureBackend,
-    /// Near it, the node refuses to hold more coins. That of the machine or control group by default.
+    /// Near this limit, the node refuses to hold more coins. By default, the limit of the machine or control
+    /// group.
     pub memory_limit: Option<ByteSize>,
     pub log_format: LogFormat,
     /// A level, or a filter such as `info,tollgate_mesh=debug`.
@@ -60,7 +61,7 @@ pub struct NodeConfig {
     pub checkpoint_rate: Option<ByteSize>,
     /// A shard's log grows by at least this much between checkpoints.
     pub checkpoint_after: Option<ByteSize>,
-    /// The log is freed a file at a time.
+    /// The size of one log file. Disk space is freed a whole file at a time.
     pub log_file_size: Option<ByteSize>,
     pub mesh: tollgate_mesh::MeshTuning,
     #[serde(skip)]
@@ -143,7 +144,7 @@ impl NodeConfig {
         Ok(config)
     }
 
-    /// Checks all that can be checked away from the node's machine.
+    /// Parses the settings, and makes every check that does not need the node's own machine.
     pub fn from_table(table: Table) -> Result<Self> {
         let config: Self = serde_path_to_error::deserialize(table)
             .map_err(|error| anyhow!("bad setting `{}`: {}", error.path(), error.inner().message()))?;
@@ -204,7 +205,7 @@ impl NodeConfig {
         }
     }
 
-    /// The names that the certificate of its API needs.
+    /// The host names that the certificate of the node's API must cover.
     pub fn hosts(&self) -> Vec<String> {
         let (api, peer) = (self.api_address(), self.peer_address());
         let hosts = [host_of(&api), host_of(&peer), Some("localhost"), Some("127.0.0.1")];
@@ -222,7 +223,8 @@ impl NodeConfig {
         }
     }
 
-    /// Refuses to serve strangers by accident.
+    /// Fails if other machines could use the API without credentials, unless the settings explicitly allow
+    /// that.
     pub(crate) fn check_exposure(&self) -> Result<()> {
         let listen = self.api_listen();
         let mut addresses = listen.to_socket_addrs().with_context(|| format!("cannot resolve {listen}"))?;
@@ -286,7 +288,7 @@ pub fn parse_setting(setting: &str) -> Result<Table> {
     parsed.map_err(|_| anyhow!("{key:?} is not the name of a setting"))
 }
 
-/// Lays `overrides` over `table`, section by section.
+/// Merges `overrides` into `table`, recursing into sections.
 pub fn merge(table: &mut Table, overrides: Table) {
     for (key, value) in overrides {
         match (table.get_mut(&key), value) {

@@ -1,4 +1,5 @@
-//! The web console's files, compiled in. They are open to all: its figures come from the admin routes.
+//! The web console's files, compiled into the binary. They need no credential, since all data comes from the
+//! admin routes.
 
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::{Router, response::Redirect, routing::get};

@@ -1,4 +1,4 @@
-//! What a node keeps beside its replicas: who it is, and what it last knew of the cluster.
+//! The files that a node keeps beside its replicas: its identity, and its last view of the cluster.
 
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_fil
 
 use crate::{config::NodeConfig, process};
 
-/// The data directory that `init` stamps, in a founder's folder.
+/// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
 const VERSION: u32 = 3;
@@ -19,18 +19,19 @@ const VIEW: &str = "view";
 pub struct DataDir(pub PathBuf);
 
 impl DataDir {
-    /// Makes this the directory of one node of one cluster. The identity comes last, and decides.
-    pub fn stamp(&self, welcome: &JoinInfo) -> Result<(), Failure> {
+    /// Assigns the directory to one node of one cluster. The identity file is written last, as the commit
+    /// point.
+    pub fn stamp(&self, join_info: &JoinInfo) -> Result<(), Failure> {
         std::fs::create_dir_all(&self.0)?;
-        self.save_view(&welcome.view)?;
-        save(&self.0.join(IDENTITY), &(welcome.node, &welcome.genesis))
+        self.save_view(&join_info.view)?;
+        save(&self.0.join(IDENTITY), &(join_info.node, &join_info.genesis))
     }
 
     /// `None` if the node must join: the directory is empty, or was damaged and has now been set aside.
     pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Option<(JoinInfo, Storage)>, Failure> {
         self.take_over(&Self(config.founding_data.clone()))?;
         let opened =
-            self.load().and_then(|welcome| welcome.map(|it| Ok((it, self.open(config)?))).transpose());
+            self.load().and_then(|join_info| join_info.map(|it| Ok((it, self.open(config)?))).transpose());
         match opened {
             Err(failure) if failure.kind == FailureKind::Corrupt => {
                 let aside = tollgate_storage::set_aside(&self.0)?;
@@ -45,22 +46,23 @@ impl DataDir {
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
     }
 
-    /// `init` cannot reach the disk where a founder will keep its data, so the stamp moves at the first start.
+    /// `tollgate init` cannot write to the disk where a founding node will keep its data. So at the first
+    /// start, the identity moves from the node's folder to the configured data directory.
     fn take_over(&self, founding: &Self) -> Result<(), Failure> {
-        let is_blank = !self.0.join(IDENTITY).exists() && !has_been_opened(&self.0);
-        if is_blank
+        let is_unused = !self.0.join(IDENTITY).exists() && !has_been_opened(&self.0);
+        if is_unused
             && !has_been_opened(&founding.0)
-            && let Some(welcome) = founding.load()?
+            && let Some(join_info) = founding.load()?
         {
-            self.stamp(&welcome)?;
+            self.stamp(&join_info)?;
             if let Err(error) = std::fs::remove_file(founding.0.join(IDENTITY)) {
-                tracing::warn!(%error, dir = %founding.0.display(), "delete this, now that it has been copied");
+                tracing::warn!(%error, dir = %founding.0.display(), "cannot remove the identity file after copying it; delete this directory by hand");
             }
         }
         Ok(())
     }
 
-    /// `None` if it was never stamped.
+    /// `None` if the directory has never been assigned to a node.
     fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let Some((node, genesis)) = load(&self.0.join(IDENTITY))? else {
             let used = has_been_opened(&self.0);

@@ -1,8 +1,8 @@
 //! How much memory the node really needs.
 //!
-//! When a shard moves away, its coins leave holes among those of the other shards, and the process does not
-//! shrink. New coins will fill the holes, so they count as free. Otherwise a node that was once full would
-//! refuse growth for good, however many nodes were added to relieve it.
+//! When a shard moves away, its coins leave holes in the heap, and the process does not shrink. New coins
+//! will fill the holes, so they count as free memory. Otherwise a node that was once full would refuse new
+//! coins forever, however many nodes were added to relieve it.
 
 /// A little less than a coin takes.
 const BYTES_PER_COIN: u64 = 80;

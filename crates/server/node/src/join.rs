@@ -1,4 +1,4 @@
-//! How a node with an empty data directory becomes a member: it asks a seed, which asks the directory.
+//! How a node with an empty data directory becomes a member: it requests a seed, which requests the directory.
 
 use std::{net::IpAddr, time::Duration};
 
@@ -13,10 +13,10 @@ use crate::lanes::Lanes;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// Longer than the directory's agent keeps trying.
-const SEED_PATIENCE: Duration = Duration::from_secs(10);
+/// Longer than the seed keeps retrying a command to the directory.
+const SEED_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Tries the seeds in turn until the cluster says yes or no.
+/// Tries the seeds in turn until the cluster accepts or refuses this node.
 pub async fn join(
     identity: &Identity,
     from: IpAddr,
@@ -33,10 +33,10 @@ pub async fn join(
     for pause in backoff.without_max_times().build() {
         for seed in seeds {
             match ask(identity, from, seed, &request).await {
-                Ok(Ok(CommandReply::Joined(welcome))) => return Ok(*welcome),
+                Ok(Ok(CommandReply::Joined(join_info))) => return Ok(*join_info),
                 Ok(Ok(reply)) => bail!("{seed} answered a request to join with {reply:?}"),
                 Ok(Err(CommandError::Unavailable)) => {
-                    tracing::warn!(seed, "cannot join yet: the directory is silent")
+                    tracing::warn!(seed, "cannot join yet: the directory does not answer")
                 }
                 Ok(Err(refusal)) => bail!("the cluster refuses this node: {refusal}"),
                 Err(error) => tracing::warn!(seed, "cannot join yet: {error:#}"),
@@ -49,11 +49,12 @@ pub async fn join(
 
 async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<CommandOutcome> {
     let reply =
-        tokio::time::timeout(SEED_PATIENCE, tollgate_mesh::call(identity, from, seed, request)).await??;
+        tokio::time::timeout(SEED_TIMEOUT, tollgate_mesh::call(identity, from, seed, request)).await??;
     borsh::from_slice(&reply).context("the seed's answer cannot be read")
 }
 
-/// The seed's side. `caller` is the name in the joiner's certificate, to which its new ID will be bound.
+/// Handles a request to join, at the seed. `caller` is the name in the joining node's certificate, to which
+/// its new ID will be bound.
 pub async fn answer(lanes: &Lanes, caller: &str, request: &[u8]) -> Vec<u8> {
     let Ok((profile, token)) = borsh::from_slice::<(NodeProfile, u64)>(request) else { return Vec::new() };
     if profile.name != caller {

@@ -1,4 +1,4 @@
-//! A running node: the sockets, threads and clocks around the lanes that decide.
+//! A running node: the sockets, threads and clocks around the deterministic lanes, which make all decisions.
 //!
 //! ```text
 //!  clients ─► API ─► admission ─► signature threads ─► lanes ◄─► mesh ◄─► other nodes
@@ -11,8 +11,8 @@
 //!
 //! The API and the mesh each have a tokio runtime of their own, so that no client can delay a message between replicas.
 //!
-//! A node does not try to outlive its own faults. A failed disk or a panic ends the process, and the other
-//! replicas carry on.
+//! A node does not try to recover from its own faults. A failed disk or a panic ends the process, and the
+//! other replicas carry on.
 
 mod access;
 mod admission;

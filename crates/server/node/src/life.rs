@@ -22,16 +22,16 @@ use crate::node::{Node, NodeStage};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, upkeep};
 
-/// Unanswered questions may take this much, counted as `admission::cost`: about 25,000 payments a core.
+/// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
-const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A replica that is this few entries behind is as good as caught up.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A replica that lags by fewer entries than this counts as caught up.
 const CLOSE_BEHIND: u64 = 64;
-/// A node that has had no backlog for this long takes clients, though it is not ready.
+/// If no replica has had a backlog for this long, the node serves clients even though it is not ready.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
-/// When the whole cluster stops at once, nobody takes a leadership.
+/// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
-/// Lets the last settles leave, and other nodes hear who leads now.
+/// A last pause before exit, so that pending settles are sent and other nodes learn of the new leaders.
 const LINGER: Duration = Duration::from_millis(200);
 
 /// Runs a node until SIGTERM or SIGINT. The caller must then end the process.
@@ -53,14 +53,15 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
         .enable_all()
         .build()?;
     let ending = runtime.block_on(live(config, &api_runtime, on_ready));
-    // Lanes run to the very end, and must find the mesh still there.
+    // The lanes run until the process exits and still use the mesh, so the runtimes must not be dropped.
     std::mem::forget((runtime, api_runtime));
     ending
 }
 
 async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    // Left alone, this signal would kill the node without a word. Now the write fails, and the node says why.
+    // By default, exceeding the file size limit kills the process silently. With a handler, the write fails
+    // instead, and the node logs why.
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
 
@@ -69,7 +70,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
         () = told_to_stop() => return Ok(()),
     };
     let (close_api, api_closing) = oneshot::channel::<()>();
-    // A socket is watched by the runtime that registers it.
+    // A socket is polled by the runtime that registers it, so the listener is moved to the API's runtime.
     let api_listener = {
         let _api_context = api_runtime.enter();
         TcpListener::from_std(api_listener.into_std()?)?
@@ -106,9 +107,9 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         Some(opened) => opened,
         None => {
             let profile = config.profile(&identity.certificate().name);
-            let welcome = join(&identity, peer_listener.local_addr()?.ip(), &config.seeds, profile).await?;
-            data_dir.stamp(&welcome)?;
-            (welcome, data_dir.open(&config)?)
+            let join_info = join(&identity, peer_listener.local_addr()?.ip(), &config.seeds, profile).await?;
+            data_dir.stamp(&join_info)?;
+            (join_info, data_dir.open(&config)?)
         }
     };
 
@@ -161,7 +162,7 @@ fn server(node: &Arc<Node>) -> ApiServer {
     if node.config.secure {
         return server.tls(node.identity.api_server_config());
     }
-    // All callers are one client here, so only the limit on connections makes sense.
+    // Without credentials all callers are one client, so the limits for each client are lifted.
     let usual = Limits::default();
     server.limits(Limits {
         connections_per_client: usual.connections,
@@ -179,7 +180,7 @@ async fn catch_up(node: &Node) {
     let is_back = |ReplicaStats { status, .. }: &ReplicaStats| match status.phase {
         Phase::Leading => true,
         Phase::Following => is_led(status) && status.lag < CLOSE_BEHIND,
-        // A replica that is moving in has yet to count for anything.
+        // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
         Phase::Receiving { .. } => status.route.is_none(),
         Phase::Rejoining { .. } => false,
     };
@@ -192,7 +193,7 @@ async fn catch_up(node: &Node) {
         } else if last_busy.elapsed() >= WAITING_AFTER {
             *node.stage.write() = NodeStage::Waiting;
         }
-        sleep(LOOK_EVERY).await;
+        sleep(POLL_INTERVAL).await;
         stats = node.lanes.stats().await;
     }
     *node.stage.write() = NodeStage::Ready;
@@ -202,6 +203,6 @@ async fn catch_up(node: &Node) {
 async fn hand_over(node: &Node) {
     node.lanes.hand_over();
     while node.lanes.stats().await.replicas.iter().any(|replica| replica.status.phase == Phase::Leading) {
-        sleep(LOOK_EVERY).await;
+        sleep(POLL_INTERVAL).await;
     }
 }

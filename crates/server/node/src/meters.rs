@@ -1,4 +1,5 @@
-//! Counts of answers, and of the time spent on the way to them. Each is updated once for a whole batch.
+//! Counters of responses, and histograms of the time spent in each stage. Each is locked once for a whole
+//! batch.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,7 +11,7 @@ use tollgate_payment::{ClientResponse, CoinStatus, PaymentStatus, RejectReason, 
 #[derive(Default)]
 pub struct Meters {
     pub responses: Mutex<BTreeMap<(RequestLabel, OutcomeLabel), u64>>,
-    /// From a question's arrival to its turn.
+    /// From a request's arrival until it leaves the admission queue.
     pub queue: Mutex<Histogram>,
     /// From then until a lane has it.
     pub signatures: Mutex<Histogram>,
@@ -26,7 +27,7 @@ impl Meters {
         responses.iter().for_each(|(_, answer)| *counts.entry(classify(answer)).or_default() += 1);
     }
 
-    /// Since the node started.
+    /// The totals since the node started.
     pub fn traffic(&self) -> Traffic {
         let mut traffic = Traffic { accepted: self.accepted.lock().counts, ..Traffic::default() };
         for (kind, count) in self.responses.lock().iter() {

@@ -1,4 +1,4 @@
-//! A node's figures, gathered only when somebody asks: for Prometheus, and in brief as JSON.
+//! A node's figures, gathered only when somebody requests: for Prometheus, and in brief as JSON.
 
 use std::fmt::{self, Debug};
 use std::sync::Arc;
@@ -97,29 +97,33 @@ impl Snapshot {
         let stats = self.stats();
         let expires = self.node.identity.expires().duration_since(SystemTime::UNIX_EPOCH);
         page.gauge("ready", "Whether the node is ready", stats.ready.into())?;
-        page.seconds("uptime_seconds", "Since the node started", stats.uptime_s)?;
+        page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
         page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
-        page.gauge("memory_limit_bytes", "Near this, growth is refused", stats.memory_limit_bytes)?;
+        page.gauge(
+            "memory_limit_bytes",
+            "Memory use near which the node refuses to hold more coins",
+            stats.memory_limit_bytes,
+        )?;
         page.gauge(
             "certificate_expiry_seconds",
-            "The earlier of two, as a Unix time",
+            "Unix time at which the first of the node's two certificates expires",
             expires.unwrap_or_default().as_secs(),
         )
     }
 
-    fn encode_questions(&self, page: &mut Page) -> fmt::Result {
+    fn encode_requests(&self, page: &mut Page) -> fmt::Result {
         let Node { meters, admission, .. } = &*self.node;
         let mut responses =
-            page.0.encode_descriptor("answers", "Answers to clients", None, MetricType::Counter)?;
+            page.0.encode_descriptor("responses", "Responses to clients", None, MetricType::Counter)?;
         for ((subject, outcome), count) in meters.responses.lock().clone() {
             let (answer, reason) = outcome.labels();
             let labels =
-                [("question", subject.label()), ("answer", answer), ("reason", reason.unwrap_or(""))];
+                [("request", subject.label()), ("response", answer), ("reason", reason.unwrap_or(""))];
             ConstCounter::new(count).encode(responses.encode_family(&labels)?)?;
         }
 
-        let help = "Time that questions spend in each stage";
+        let help = "Time that requests spend in each stage";
         let mut stages = page.0.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
         for (stage, times) in
             [("queue", &meters.queue), ("signatures", &meters.signatures), ("ledger", &meters.ledger)]
@@ -130,14 +134,22 @@ impl Snapshot {
         }
 
         let (help, times) =
-            ("From an accepted payment's arrival to its answer", meters.accepted.lock().clone());
+            ("Time from an accepted payment's arrival to its response", meters.accepted.lock().clone());
         page.0
             .encode_descriptor("accepted_seconds", help, None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(times.sum_s(), times.count(), &times.buckets(), None)?;
 
-        page.gauge("admission_queued_bytes", "Questions that wait their turn", admission.queued())?;
-        page.gauge("admission_held_bytes", "Questions that are unanswered", admission.held())?;
-        page.gauge("questions_in_flight", "Questions that lanes are working on", self.lanes.tasks as u64)
+        page.gauge(
+            "admission_queued_bytes",
+            "Cost in bytes of the requests in the admission queue",
+            admission.queued(),
+        )?;
+        page.gauge(
+            "admission_held_bytes",
+            "Cost in bytes of the admitted requests that are not yet answered",
+            admission.held(),
+        )?;
+        page.gauge("requests_in_flight", "Requests that lanes are working on", self.lanes.tasks as u64)
     }
 
     fn encode_replicas(&self, page: &mut Page) -> fmt::Result {
@@ -154,20 +166,25 @@ impl Snapshot {
         page.family("claims", "Claims not yet settled or released", "shard", gauges(|it| it.claims))?;
         page.family(
             "replication_lag_entries",
-            "Not yet applied; at a leader, not yet on every voter",
+            "Log entries not yet applied or, at a leader, not yet on every voter",
             "shard",
             gauges(|it| it.status.lag),
         )?;
-        page.family("shard_requests", "Requests taken as leader", "shard", counters(|it| it.shard.requests))?;
+        page.family(
+            "shard_requests",
+            "Requests received as leader",
+            "shard",
+            counters(|it| it.shard.requests),
+        )?;
         page.family("shard_writes", "Requests put into the log", "shard", counters(|it| it.shard.writes))?;
         page.gauge(
             "shard_queued_bytes",
-            "Requests that wait for a log",
+            "Size of the requests waiting to enter a log",
             self.sum(|it| it.shard.queued_bytes as u64),
         )?;
         page.gauge(
             "shard_parked_bytes",
-            "Requests that wait for a coin",
+            "Size of the requests waiting for a coin",
             self.sum(|it| it.shard.parked_bytes as u64),
         )?;
         page.seconds(
@@ -181,14 +198,19 @@ impl Snapshot {
         let mesh = &self.mesh;
         page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
         let bytes = [("sent", mesh.bytes_sent), ("received", mesh.bytes_received)];
-        page.family("peer_bytes", "Between nodes", "direction", bytes.map(counted))?;
+        page.family("peer_bytes", "Bytes exchanged with other nodes", "direction", bytes.map(counted))?;
         let messages = [
             ("sent", mesh.messages_sent),
             ("received", mesh.messages_received),
             ("relayed", mesh.messages_relayed),
             ("dropped", mesh.messages_dropped),
         ];
-        page.family("peer_messages", "Between nodes", "fate", messages.map(counted))?;
+        page.family(
+            "peer_messages",
+            "Messages exchanged with other nodes",
+            "outcome",
+            messages.map(counted),
+        )?;
         page.gauge("peer_links", "Links that are up", mesh.links_up)?;
         page.gauge("peer_using_grid", "Whether requests go through relays", mesh.using_grid.into())
     }
@@ -203,7 +225,7 @@ impl Snapshot {
         ];
         page.family(
             "disk_bytes",
-            "On disk",
+            "Size of the data on disk",
             "part",
             sizes.map(|(part, size)| (part, ConstGauge::new(size))),
         )?;
@@ -212,11 +234,11 @@ impl Snapshot {
             (checkpoints, disk.checkpoint_written_bytes),
             (history, disk.history_written_bytes),
         ];
-        page.family("disk_written_bytes", "Written to disk", "part", written.map(counted))?;
+        page.family("disk_written_bytes", "Bytes written to disk", "part", written.map(counted))?;
         page.counter("log_syncs", "Syncs of the log", disk.log_syncs)?;
         page.one(
             "log_sync_seconds",
-            "Time that they took",
+            "Time spent writing and syncing the log",
             ConstCounter::new(disk.log_sync_time.as_secs_f64()),
         )
     }
@@ -226,7 +248,7 @@ impl Collector for Snapshot {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let page = &mut Page(encoder);
         self.encode_process(page)?;
-        self.encode_questions(page)?;
+        self.encode_requests(page)?;
         self.encode_replicas(page)?;
         self.encode_mesh(page)?;
         self.encode_disk(page)

@@ -1,4 +1,4 @@
-//! What a node's threads share, and the faces that it shows to the API and the mesh.
+//! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
 use std::{sync::Arc, time::Instant};
 
@@ -42,7 +42,7 @@ pub struct Node {
     pub meters: Arc<Meters>,
 }
 
-/// Where a node is in its life. It only goes forward.
+/// The stage of a node's life cycle. It only moves forward.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum NodeStage {
     /// Its lanes are reading their replicas from disk.
@@ -51,7 +51,8 @@ pub enum NodeStage {
     CatchingUp,
     /// It validates payments, but some of its replicas wait for other nodes.
     Waiting,
-    /// It stays ready whatever happens to other nodes, or one shard's trouble would take every node out of use.
+    /// All of its replicas have caught up. It then stays ready whatever happens to other nodes. Otherwise one
+    /// failing shard would make a load balancer remove every node.
     Ready,
     Stopping,
 }
@@ -61,7 +62,7 @@ impl Node {
         *self.stage.read()
     }
 
-    /// Empty while the lanes are too busy loading to say.
+    /// Empty while the lanes are loading, since they could not respond.
     pub async fn lane_stats(&self) -> LaneStats {
         if self.stage() == NodeStage::Loading { LaneStats::default() } else { self.lanes.stats().await }
     }

@@ -1,18 +1,19 @@
-//! How soon a thread looks for more work.
+//! Adaptive batching: how long a thread waits before it takes more work.
 //!
-//! Waking a thread costs about as much as a whole payment, and a lane's every round ends in packets and a
-//! sync that wake more. So the more work comes in, the longer the next batch is left to gather. With little
-//! work there is no wait at all.
+//! Waking a thread costs about as much as a whole payment, and each round of a lane ends in packets and a
+//! sync that wake more threads. So the more work arrives, the longer the thread waits for the next batch to
+//! gather. With little work it does not wait at all.
 
 use std::time::{Duration, Instant};
 
 /// A payment passes through about ten rounds, on several nodes, and may wait this long for each.
 const LONGEST_GAP: Duration = Duration::from_millis(2);
-/// A node with one lane has one thread to wake, and is mostly one of many, between which payments wait enough.
+/// A node with one lane has fewer wake-ups to save. It is usually one of many small nodes, where payments
+/// already wait in the mesh, so its gap is shorter.
 const LONGEST_GAP_ALONE: Duration = Duration::from_millis(1);
 /// Below this there is no gap: about 1,500 payments a second through a lane.
 const QUIET_BYTES_PER_S: f64 = 2e6;
-/// From there it grows with the work, up to this.
+/// Above that, the gap grows in proportion to the work, and is longest at this rate.
 const BUSY_BYTES_PER_S: f64 = 6e6;
 const WINDOW: Duration = Duration::from_millis(50);
 

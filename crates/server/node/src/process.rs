@@ -8,15 +8,16 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
 
-/// The names of tokio's threads: those of the mesh and the node's chores, and those of the public API.
+/// The names of tokio's threads: those of the mesh and the background tasks, and those of the public API.
 pub const NETWORK_THREAD: &str = "network";
 pub const API_THREAD: &str = "api";
 
-/// The exit status after which a supervisor should not start the node again, or the two would oust each other in turn.
+/// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
+/// supersede each other in turn.
 const SUPERSEDED: i32 = 3;
 
-/// Ends a process whose place another has taken.
-pub fn step_aside(evidence: impl Display) -> ! {
+/// Exits because another process has started as this node.
+pub fn exit_superseded(evidence: impl Display) -> ! {
     tracing::error!(
         "this node is out of service: another process has started as this node, from a copy of its data, and has \
          superseded this one ({evidence}). This disk is now out of date: never vouch for it, and start it again \
@@ -49,7 +50,8 @@ pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
     thread.unwrap_or_else(|error| die(format_args!("cannot start a thread: {error}")));
 }
 
-/// Tokio would carry on without a task that panics. Other threads unwind, so that storage can tell why.
+/// Makes a panic in any tokio task end the process, where tokio would carry on without the task. Other
+/// threads unwind first, so that storage can report the cause.
 pub fn die_with_any_task() {
     panic::set_hook(Box::new(|panic| {
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
@@ -67,7 +69,8 @@ pub fn yield_to_other_threads() {
     }
 }
 
-/// The usual 1,024 are too few for a node's clients, peers and files.
+/// Raises the limit on open files to its maximum. The usual 1,024 are too few for a node's clients, peers and
+/// files.
 pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -17,7 +17,8 @@ use crate::admission::TaggedRequest;
 
 /// For each coin that a payment adds to the ledger, on top of 1 for each input and output.
 const ADDED_COIN_COST: u32 = 8;
-/// Of one input and the most outputs. A bucket holds at least this, or that payment could never pass.
+/// The cost of a payment with one input and the most outputs. A bucket holds at least this much, or that
+/// payment could never pass.
 const HIGHEST_COST: NonZeroU32 = NonZeroU32::new(transfer_cost(1, MAX_OUTPUTS as u32)).unwrap();
 const SHORTEST_DELAY: Duration = Duration::from_millis(10);
 
@@ -33,7 +34,8 @@ impl<C: Clock> RateLimit<C> {
         Self { cost_per_s, bucket: RateLimiter::direct_with_clock(quota, clock) }
     }
 
-    /// Charges for the requests in order. If they cost too much: how many may pass, and the answer to the rest.
+    /// Charges for the requests in order. If the bucket runs out, returns how many may pass, and the response
+    /// for the rest.
     pub fn charge(&self, requests: &[TaggedRequest]) -> Option<(usize, Retry)> {
         let (allowed, refusal) = requests.iter().enumerate().find_map(|(position, (_, request))| {
             let outcome = self.bucket.check_n(cost(request)).expect("the bucket holds the highest cost");
@@ -48,7 +50,7 @@ impl<C: Clock> RateLimit<C> {
     }
 }
 
-/// It goes by the payment's header, so that nothing is decoded or hashed for a client that is over its limit.
+/// Reads only the payment's header, so that nothing is decoded or hashed for a client that is over its limit.
 fn cost(request: &ClientRequest<Bytes>) -> NonZeroU32 {
     let cost = match request {
         ClientRequest::Submit(bytes) => match Header::read(bytes) {

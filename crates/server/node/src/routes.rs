@@ -1,4 +1,4 @@
-//! The operator's routes. `tollgate-admin` has their types, and a client.
+//! The HTTP routes for operators. `tollgate-admin-api` has their types, and `tollgate-admin` a client.
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 
@@ -77,7 +77,7 @@ async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
     }
 }
 
-/// For those who read only the error. [`own_alarms`] says more.
+/// Explains in one sentence why the directory may not be answering. [`own_alarms`] gives more detail.
 async fn explain_silence(node: &Node) -> String {
     let view = node.view.borrow().clone();
     let members = names(&view, view.directory.membership.nodes());
@@ -87,7 +87,7 @@ async fn explain_silence(node: &Node) -> String {
     format!("{silence}. {me} has started, and waits to hear from {awaited}: see `tollgate vouch --help`")
 }
 
-/// The nodes whose word this one's replicas need before they rejoin.
+/// The names of the nodes that this node's replicas must hear from before they can rejoin.
 async fn awaited(node: &Node) -> Option<String> {
     let replicas = node.lane_stats().await.replicas;
     let awaited = replicas.into_iter().flat_map(|replica| match replica.status.phase {
@@ -190,7 +190,7 @@ async fn revoke(node: ThisNode, name: Param<String>) -> Result {
 async fn order(node: &Node, command: DirectoryCommand) -> Result {
     match &command {
         DirectoryCommand::Issue(credential) => {
-            tracing::info!(name = credential.name, "an admin asks for a credential")
+            tracing::info!(name = credential.name, "an admin requests for a credential")
         }
         command => tracing::info!(?command, "an admin gives a command"),
     }

@@ -1,4 +1,5 @@
-//! The signature threads: they take a batch from admission, check it, and deal it out to the lanes.
+//! The signature threads. Each takes a batch from admission, decodes and verifies it, and distributes it to
+//! the lanes.
 
 use std::{sync::Arc, time::Instant};
 
@@ -18,14 +19,14 @@ struct Checking {
     arrived: Instant,
     is_suspect: bool,
     is_flood: bool,
-    gives_way: bool,
+    is_sheddable: bool,
     passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
     refused: Vec<(Tag, ClientResponse)>,
     refused_cost: u64,
 }
 
 pub fn serve(node: &Node) {
-    // Work that finishes payments goes before work that starts them.
+    // These threads start new payments, so they get a lower priority than the lanes, which finish them.
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
     loop {
@@ -38,17 +39,18 @@ pub fn serve(node: &Node) {
         let spent = node.spent.read();
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
-        for flood in batch.iter_mut().filter(|part| part.gives_way) {
+        for flood in batch.iter_mut().filter(|part| part.is_sheddable) {
             let (view, backpressure) = (node.view.borrow().clone(), node.backpressure.read());
             flood
                 .turn_away(|client_request| backpressure.is_needed_by(started, &view.shards, client_request));
         }
         verify(&mut verifier, &mut batch);
-        deal(node, batch, started);
+        distribute(node, batch, started);
     }
 }
 
-/// A forgery makes its whole batch several times dearer, so a suspect's payments are each checked alone.
+/// One forged signature makes the verification of its whole batch several times slower, so the payments of a
+/// suspected stream are verified one by one.
 fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
     let trusted = batch.iter().filter(|part| !part.is_suspect).flat_map(Checking::payments);
     let mut results = verifier.verify(trusted).into_iter();
@@ -61,45 +63,46 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
     }
 }
 
-/// All questions for one home shard go to one lane. So each lane makes batches for only some shards, and a
-/// chain of payments stays in order. It is the lane after the shard's own, so that a hot shard has two threads.
-fn deal(node: &Node, batch: Vec<Checking>, started: Instant) {
+/// Sends all requests with the same home shard to the same lane. So each lane builds batches for only some
+/// shards, and a chain of payments stays in order. The lane is the one after that which holds the shard's
+/// replica, so that a hot shard's work is spread over two threads.
+fn distribute(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
     let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
     let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
-    let mut hands: Vec<Vec<CheckedBatch>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
+    let mut by_lane: Vec<Vec<CheckedBatch>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
     for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
         stream.answer(refused, refused_cost);
-        let expected = passed.len().div_ceil(hands.len());
+        let expected = passed.len().div_ceil(by_lane.len());
         for (tag, cost, client_request) in passed {
             let (home, client_request) = match client_request {
                 ClientRequest::Submit(signed) => (signed.id(), ClientRequest::Submit(signed.into_payment())),
                 ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
                 ClientRequest::Coin(coin) => (coin.payment, ClientRequest::Coin(coin)),
             };
-            let hand = &mut hands[lane_of(home)];
-            if hand.last().is_none_or(|last| last.stream.number != stream.number) {
-                hand.push(CheckedBatch {
+            let lane_batches = &mut by_lane[lane_of(home)];
+            if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {
+                lane_batches.push(CheckedBatch {
                     stream: stream.clone(),
                     is_flood,
                     arrived,
                     started,
-                    asks: Vec::with_capacity(expected),
+                    requests: Vec::with_capacity(expected),
                 });
             }
-            hand.last_mut().expect("it was just made").asks.push(CheckedRequest {
+            lane_batches.last_mut().expect("it was just made").requests.push(CheckedRequest {
                 tag,
                 cost,
                 client_request,
             });
         }
     }
-    hands.into_iter().enumerate().for_each(|(lane, hand)| node.lanes.ask(lane, hand));
+    by_lane.into_iter().enumerate().for_each(|(lane, lane_batches)| node.lanes.ask(lane, lane_batches));
 }
 
 impl Checking {
     fn decode(
-        StreamBatch { stream, is_flood, gives_way, arrived, requests }: StreamBatch,
+        StreamBatch { stream, is_flood, is_sheddable, arrived, requests }: StreamBatch,
         spent: &SpentCoins,
     ) -> Self {
         let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(requests.len()));
@@ -108,7 +111,7 @@ impl Checking {
             arrived,
             is_suspect,
             is_flood,
-            gives_way,
+            is_sheddable,
             passed,
             refused: Vec::new(),
             refused_cost: 0,
@@ -126,9 +129,9 @@ impl Checking {
         part
     }
 
-    fn turn_away(&mut self, is_unwelcome: impl Fn(&ClientRequest<SignedPayment>) -> bool) {
+    fn turn_away(&mut self, must_refuse: impl Fn(&ClientRequest<SignedPayment>) -> bool) {
         for (tag, cost, client_request) in
-            self.passed.extract_if(.., |(_, _, client_request)| is_unwelcome(client_request))
+            self.passed.extract_if(.., |(_, _, client_request)| must_refuse(client_request))
         {
             self.refused.push((tag, client_request.deferred(OVERLOADED)));
             self.refused_cost += cost;

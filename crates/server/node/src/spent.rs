@@ -1,4 +1,5 @@
-//! Contested coins that were spent a moment ago, so that further rivals cost no signature check.
+//! A cache of contested coins that were spent recently, so that further conflicting payments are rejected
+//! before their signatures are checked.
 
 use hashbrown::HashMap;
 use tollgate_payment::{CoinId, Payment, PaymentId, RejectReason, Rejection};

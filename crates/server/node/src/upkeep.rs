@@ -1,4 +1,4 @@
-//! Chores that keep a node in step with its cluster, its files and its memory.
+//! Background tasks: following the cluster's view, reloading certificates, and measuring memory and traffic.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,7 +29,8 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     Ok(())
 }
 
-/// The cluster plans by what it was told when the node joined, and would not notice a change.
+/// Compares the node's settings with the profile that it joined with. The directory keeps using that profile,
+/// and would not notice a change.
 fn check_profile(node: &Node, view: &View) -> Result<()> {
     let (ours, Some(known)) = (node.config.profile(&node.identity.certificate().name), view.node(node.id))
     else {
@@ -58,7 +59,7 @@ fn adopt(node: &Node, view: &View) {
     if view.node(node.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
         process::die("it has been removed from the cluster");
     }
-    // A replaced node's address is its successor's.
+    // Retired nodes are left out, since a replacement may now have the same address.
     let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     trust(&node.identity, view);
@@ -71,7 +72,8 @@ pub fn trust(identity: &Identity, view: &View) {
     identity.set_names(view.nodes.iter().map(|it| (it.id, it.profile.name.clone())));
 }
 
-/// Not for a mere election: in a large cluster there is always one, and the view is long.
+/// Saves the view to disk when it changes, except for changes of leader: a large cluster always has some, and
+/// its view is large.
 async fn save_view(node: Arc<Node>, mut saved: Arc<View>) {
     let mut views = node.view.subscribe();
     views.mark_changed();

@@ -168,8 +168,9 @@ async fn a_rate_limit_counts_the_coins_that_a_client_adds_on_all_its_streams() {
     assert_eq!(limited, [false, true, true]);
     let metrics = cluster.admin(1).metrics().await.unwrap();
     assert!(
-        metrics
-            .contains(r#"tollgate_answers_total{question="submit",answer="retry",reason="rate_limited"} 2"#)
+        metrics.contains(
+            r#"tollgate_responses_total{request="submit",response="retry",reason="rate_limited"} 2"#
+        )
     );
 }
 

@@ -1,58 +1,59 @@
-//! Taking turns by cost: deficit round robin.
+//! Fair queuing by cost, with deficit round robin.
 
 use std::{collections::VecDeque, hash::Hash};
 
 use hashbrown::HashMap;
 
-/// What one turn is worth: about thirty ordinary payments.
+/// The cost that a flow may spend in one turn: about thirty ordinary payments.
 const QUANTUM: i64 = 16 << 10;
 
-/// Parties that share a server equally. One that overspends a turn sits out until it has paid for it.
+/// Flows (clients, or one client's streams) that share a server equally. A flow that overspends in a turn
+/// skips turns until its deficit is paid off.
 pub struct FairQueue<K, V> {
-    seats: HashMap<K, FairQueueEntry<V>>,
-    /// The parties that may have work.
+    flows: HashMap<K, FairQueueEntry<V>>,
+    /// The flows that may have work, in the order of their turns.
     turns: VecDeque<K>,
 }
 
 struct FairQueueEntry<V> {
-    party: V,
+    flow: V,
     credit: i64,
     has_turn: bool,
 }
 
 impl<K, V> Default for FairQueue<K, V> {
     fn default() -> Self {
-        Self { seats: HashMap::new(), turns: VecDeque::new() }
+        Self { flows: HashMap::new(), turns: VecDeque::new() }
     }
 }
 
 impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
-    /// The party with this key, which is given turns until it has no more work.
+    /// Returns the flow with this key, creating it if needed, and gives it turns until it has no more work.
     pub fn enter(&mut self, key: &K, new: impl FnOnce() -> V) -> &mut V {
-        let seat = self.seats.entry(key.clone()).or_insert_with(|| FairQueueEntry {
-            party: new(),
+        let entry = self.flows.entry(key.clone()).or_insert_with(|| FairQueueEntry {
+            flow: new(),
             credit: 0,
             has_turn: false,
         });
-        if !std::mem::replace(&mut seat.has_turn, true) {
+        if !std::mem::replace(&mut entry.has_turn, true) {
             self.turns.push_back(key.clone());
         }
-        &mut seat.party
+        &mut entry.flow
     }
 
-    /// Gives the next party its turn, and returns what it spent; `None` if nobody has work. `serve` does one
-    /// piece of the party's work and returns the cost, or `None` if there is no more.
+    /// Gives the next flow its turn, and returns the cost that it spent, or `None` if no flow has work.
+    /// `serve` does one piece of the flow's work and returns its cost, or `None` if there is no more.
     pub fn turn(&mut self, mut serve: impl FnMut(&mut V) -> Option<u64>) -> Option<u64> {
         let key = self.turns.pop_front()?;
-        let seat = self.seats.get_mut(&key).expect("a turn goes with its seat");
+        let entry = self.flows.get_mut(&key).expect("every key with a turn has an entry");
         let mut spent = 0;
-        seat.credit += QUANTUM;
-        while seat.credit > 0 {
-            let Some(cost) = serve(&mut seat.party) else {
-                (seat.credit, seat.has_turn) = (0, false);
+        entry.credit += QUANTUM;
+        while entry.credit > 0 {
+            let Some(cost) = serve(&mut entry.flow) else {
+                (entry.credit, entry.has_turn) = (0, false);
                 return Some(spent);
             };
-            seat.credit -= cost as i64;
+            entry.credit -= cost as i64;
             spent += cost;
         }
         self.turns.push_back(key);
@@ -60,15 +61,15 @@ impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&mut V) -> bool) {
-        self.seats.retain(|_, seat| keep(&mut seat.party));
-        self.turns.retain(|key| self.seats.contains_key(key));
+        self.flows.retain(|_, entry| keep(&mut entry.flow));
+        self.turns.retain(|key| self.flows.contains_key(key));
     }
 
     pub fn len(&self) -> usize {
-        self.seats.len()
+        self.flows.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.seats.is_empty()
+        self.flows.is_empty()
     }
 }

@@ -1,15 +1,25 @@
-//! Which questions the node works on, and in what order.
+//! Admission control: which client requests the node works on, and in what order.
 //!
-//! All of this happens before a payment is even decoded, so that turning one away costs next to nothing.
-//! A question passes three tests:
+//! All of this happens before a payment is decoded, so that refusing one costs almost nothing. A request must
+//! pass three checks:
+//!
+//! 1. Its client is within its [rate limit](crate::rate_limit). The node checks that before calling this
+//!    module.
+//! 2. There is memory for it. Every unanswered request counts, here or in a lane, and a client or stream may
+//!    hold only a multiple of what is still free. So payments that stay parked cannot fill the node.
+//! 3. Its stream's [`queue`] is moving. Clients take turns by cost, as do a client's streams
+//!    ([`fair_queue`]).
 //!
 //! 1. Its client is within its [rate limit](crate::rate_limit). The node has checked that before it comes here.
 //! 2. There is room. Whatever is unanswered takes room, here or in a lane, and nobody may hold more than a
 //!    multiple of what is still free. So a flood of payments that sit parked cannot fill the node.
 //! 3. Its stream's queue is moving (`queue`). Clients take turns by cost, as do a client's streams (`rota`).
 //!
-//! Turns come as fast as the signature threads ask for work, and those wait when a lane falls behind. So
-//! nothing here needs to know the node's capacity. The lanes of other nodes have their say through `strain`.
+//! The signature threads pull batches from here, and they block when a lane falls behind. So nothing here
+//! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
+//! [`backpressure`](crate::backpressure).
+//!
+//! A *flood* is a stream that has recently offered at least a third more requests than it was served.
 
 mod fair_queue;
 mod queue;
@@ -35,7 +45,7 @@ use crate::{meters::Meters, pace::BatchPacer};
 
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
-/// A client may hold this many times the free room, and one of its streams just the free room.
+/// A client may hold this many times the free memory. A single stream may hold only as much as is free.
 const CLIENT_SHARE: u64 = 4;
 
 pub type TaggedRequest = (Tag, ClientRequest<Bytes>);
@@ -51,10 +61,11 @@ pub fn cost(client_request: &ClientRequest<Bytes>) -> u64 {
 /// One stream's share of a batch.
 pub struct StreamBatch {
     pub stream: Arc<AdmittedStream>,
-    /// Lately its stream has asked for a third more than it was served, or worse.
+    /// True if the stream has recently offered at least a third more requests than it was served.
     pub is_flood: bool,
-    /// It is a flood's, and that has had enough to be kept off [strained](crate::strain) shards.
-    pub gives_way: bool,
+    /// True if the stream is a flood and has had its minimum share, so its requests are refused if they need
+    /// a shard that signals [backpressure](crate::backpressure).
+    pub is_sheddable: bool,
     pub arrived: Instant,
     pub requests: Vec<TaggedRequest>,
 }
@@ -69,11 +80,11 @@ pub struct Admission {
 
 struct AdmissionState {
     clients: FairQueue<ClientId, ClientQueues>,
-    /// The cost of all that waits its turn.
+    /// The total cost of the queued requests.
     queued: u64,
-    decaying_rate: DecayingRate,
+    recent: DecayingRate,
     pace: BatchPacer,
-    /// A batch that is not full starts no sooner.
+    /// The earliest time at which a batch that is not full may be taken.
     next_batch: Instant,
     streams_opened: u64,
 }
@@ -89,7 +100,7 @@ impl Admission {
         let state = AdmissionState {
             clients: FairQueue::default(),
             queued: 0,
-            decaying_rate: DecayingRate::new(now),
+            recent: DecayingRate::new(now),
             pace: BatchPacer::new(now, lanes),
             next_batch: now,
             streams_opened: 0,
@@ -97,7 +108,7 @@ impl Admission {
         Self { state: Mutex::new(state), has_work: Condvar::new(), room, account: Arc::default(), meters }
     }
 
-    /// Queues as many of the questions as may come in, and answers the rest.
+    /// Queues as many of the requests as can be admitted, and tells the client to retry the rest.
     pub fn offer(
         &self,
         now: Instant,
@@ -114,8 +125,8 @@ impl Admission {
         let is_moving = queue.admits(now, requests.len());
         state.queued -= queue.shed(now);
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &requests) } else { (0, 0) };
-        state.decaying_rate.offer(now, requests.len());
-        self.refuse(requests.split_off(fitting), queue.retry(&state.decaying_rate), replier);
+        state.recent.offer(now, requests.len());
+        self.refuse(requests.split_off(fitting), queue.retry(&state.recent), replier);
         if fitting > 0 {
             queue.stream.hold(cost);
             queue.push(now, requests);
@@ -126,7 +137,7 @@ impl Admission {
         }
     }
 
-    /// Answers questions that were never let in.
+    /// Tells the client to retry requests that were not admitted.
     pub fn refuse(&self, requests: Vec<TaggedRequest>, retry: Retry, replier: &Replier) {
         if !requests.is_empty() {
             let responses = defer(requests, retry);
@@ -154,7 +165,7 @@ impl Admission {
         }
     }
 
-    /// Sheds from queues that nobody has looked at, and forgets those that are no longer used.
+    /// Sheds expired requests from all queues, even while no batch is taken, and removes unused queues.
     pub fn sweep(&self, now: Instant) {
         let AdmissionState { clients, queued, .. } = &mut *self.state.lock();
         clients.retain(|client| {
@@ -166,12 +177,12 @@ impl Admission {
         });
     }
 
-    /// The cost of all that waits its turn.
+    /// The total cost of the queued requests.
     pub fn queued(&self) -> u64 {
         self.state.lock().queued
     }
 
-    /// The cost of all that is unanswered.
+    /// The total cost of the admitted requests that are not yet answered.
     pub fn held(&self) -> u64 {
         self.account.held()
     }
@@ -188,16 +199,16 @@ impl Admission {
             party: if client == ANYONE { ClientId(rand::random()) } else { client },
             replier: replier.clone(),
             own: MemoryAccount::default(),
-            turned_away: 0.into(),
+            refused_after_queue: 0.into(),
             client: account.clone(),
             node: self.account.clone(),
             meters: self.meters.clone(),
         };
-        stream.inherit_distrust();
+        stream.inherit_suspicion();
         stream
     }
 
-    /// How many of the first questions there is room for, and their cost.
+    /// Returns how many requests from the start of the slice fit in memory, and their cost.
     fn fitting(&self, stream: &AdmittedStream, requests: &[TaggedRequest]) -> (usize, u64) {
         let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
         let mut total = 0;
@@ -217,14 +228,14 @@ impl AdmissionState {
         let (mut taken, clients) = (Taken::default(), self.clients.len());
         while taken.served_cost < BATCH_COST {
             let serve = |ClientQueues { streams, .. }: &mut ClientQueues| {
-                let least_share = self.decaying_rate.least_share(clients * streams.len());
-                streams.turn(|queue| queue.serve(now, least_share, &mut taken))
+                let minimum_share = self.recent.minimum_share(clients * streams.len());
+                streams.turn(|queue| queue.serve(now, minimum_share, &mut taken))
             };
             if self.clients.turn(serve).is_none() {
                 break;
             }
         }
-        self.decaying_rate.serve(taken.parts.iter().map(|part| part.requests.len()).sum());
+        self.recent.serve(taken.parts.iter().map(|part| part.requests.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;
         self.next_batch = self.pace.next_round(now, taken.served_cost);
         taken.parts

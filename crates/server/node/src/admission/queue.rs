@@ -1,11 +1,12 @@
-//! One stream's questions that wait their turn, and when more may join them.
+//! One stream's queue of requests, and the rules for admitting and shedding them.
 //!
-//! Newcomers are turned away at the door while the oldest question has waited too long, so a refusal is
-//! prompt. A stream that has had none lately is given time to ride out a burst or a stall. One that has is
-//! sending more than its share, and a long queue would only add delay.
+//! New requests are refused at once while the oldest queued one has waited too long, so that clients hear of
+//! overload promptly. A stream with no recent refusal is allowed a longer delay, to absorb a burst or a
+//! stall. A stream with one is sending more than its share, and a long queue would only add latency.
 //!
-//! A stream also pays for what it offered and was not served. Otherwise a flood would get as large a share as
-//! a client that needs nearly that much, who would fall behind at the first stall and never catch up.
+//! In the fair queue, a stream is also charged for requests that it offered and that were not served.
+//! Otherwise a flood would get the same share as a client that needs nearly that much, and that client would
+//! fall behind at the first stall and never catch up.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -15,42 +16,52 @@ use tollgate_payment::{Retry, RetryReason};
 
 use super::{AdmittedStream, StreamBatch, TaggedRequest, cost, defer};
 
-const PATIENCE: Duration = Duration::from_millis(100);
-const PATIENCE_AFTER_REFUSAL: Duration = Duration::from_millis(20);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const MAX_QUEUE_DELAY_AFTER_REFUSAL: Duration = Duration::from_millis(20);
 const REFUSAL_COUNTS_FOR: Duration = Duration::from_millis(250);
-/// Even a question that was let in is turned away after this long.
+/// An admitted request is shed after waiting this long.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// A flood brings far more within its patience than it will be served, and should soon be told.
+/// The same limit for a flood that was recently refused. It queues far more than will be served, and should
+/// hear so soon.
 const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
-/// A suspect's signatures are checked one by one, at up to this many times the cost.
+/// The signatures of a stream that is suspected of forgery are checked one by one, at up to this many times
+/// the cost.
 const SUSPECT_SURCHARGE: u64 = 4;
 /// A stream is charged at most this many times the cost of what it is served, so that a backlog can drain.
-const MOST_SURCHARGE: u64 = 4;
-/// What a stream has offered and was served counts half as much after each of these.
+const MAX_SURCHARGE: u64 = 4;
+/// The counts of offered and served requests are halved at this interval.
 const HALF_LIFE: Duration = Duration::from_secs(1);
 
 pub const OVERLOADED: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 100 };
 const LONGEST_RETRY_MS: u64 = 1_500;
-/// A stream that has offered little is no flood, even if none of it has been served.
+/// A stream that has offered only about this many requests is not a flood, even if none has been served.
 const FEW_REQUESTS: u64 = 500;
+
+// A queue must refuse new requests before it sheds admitted ones, and must outlive every request in it.
+const _: () = {
+    assert!(MAX_QUEUE_DELAY_AFTER_REFUSAL.as_millis() < MAX_QUEUE_DELAY.as_millis());
+    assert!(MAX_QUEUE_DELAY_AFTER_REFUSAL.as_millis() < LONGEST_FLOOD_WAIT.as_millis());
+    assert!(MAX_QUEUE_DELAY.as_millis() < LONGEST_WAIT.as_millis());
+    assert!(LONGEST_WAIT.as_millis() < FORGOTTEN_AFTER.as_millis());
+};
 
 pub struct StreamQueue {
     pub stream: Arc<AdmittedStream>,
     arrivals: VecDeque<(Instant, std::vec::IntoIter<TaggedRequest>)>,
     refused_at: Option<Instant>,
     last_arrival: Instant,
-    decaying_rate: DecayingRate,
+    recent: DecayingRate,
 }
 
-/// Counts of questions, which fade.
+/// Exponentially decaying counts of the requests that were offered and served.
 pub struct DecayingRate {
     offered: u64,
     served: u64,
     halved_at: Instant,
 }
 
-/// What has been taken out of queues, to be worked on or turned away.
+/// The requests taken from the queues for one batch, and the cost of those that were shed meanwhile.
 #[derive(Default)]
 pub struct Taken {
     pub parts: Vec<StreamBatch>,
@@ -60,17 +71,17 @@ pub struct Taken {
 
 impl StreamQueue {
     pub fn new(stream: AdmittedStream, now: Instant) -> Self {
-        let (stream, decaying_rate) = (Arc::new(stream), DecayingRate::new(now));
-        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, decaying_rate }
+        let (stream, recent) = (Arc::new(stream), DecayingRate::new(now));
+        Self { stream, arrivals: VecDeque::new(), refused_at: None, last_arrival: now, recent }
     }
 
-    /// Whether these newcomers may join. A no counts as a refusal.
-    pub fn admits(&mut self, now: Instant, newcomers: usize) -> bool {
-        self.decaying_rate.served =
-            self.decaying_rate.served.saturating_sub(self.stream.turned_away.swap(0, Relaxed));
-        self.decaying_rate.offer(now, newcomers);
-        let patience = if self.was_refused(now) { PATIENCE_AFTER_REFUSAL } else { PATIENCE };
-        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + patience);
+    /// Returns whether new requests may join the queue, and records a refusal if not.
+    pub fn admits(&mut self, now: Instant, new_requests: usize) -> bool {
+        self.recent.served =
+            self.recent.served.saturating_sub(self.stream.refused_after_queue.swap(0, Relaxed));
+        self.recent.offer(now, new_requests);
+        let max_delay = if self.was_refused(now) { MAX_QUEUE_DELAY_AFTER_REFUSAL } else { MAX_QUEUE_DELAY };
+        let is_behind = self.arrivals.front().is_some_and(|(arrived, _)| now > *arrived + max_delay);
         if is_behind {
             self.refused_at = Some(now);
         }
@@ -81,11 +92,11 @@ impl StreamQueue {
         self.refused_at.is_some_and(|at| now < at + REFUSAL_COUNTS_FOR)
     }
 
-    /// What to tell those who are refused. A backlog that came back every 100 ms would leave the node no time
-    /// to work it off, so the delay grows with the square of the excess. A stream that gets little only
-    /// because others go first is no such burden, so the excess of the whole `node` counts if it is less.
+    /// The retry delay for refused requests. A large backlog that came back every 100 ms would leave the node
+    /// no time for useful work, so the delay grows with the square of the overload. A stream may be served
+    /// little only because others go first, so the overload of the whole `node` is used if it is lower.
     pub fn retry(&self, node: &DecayingRate) -> Retry {
-        let excess = self.decaying_rate.excess().min(node.excess());
+        let excess = self.recent.excess().min(node.excess());
         let after_ms = u64::from(OVERLOADED.after_ms) * excess.clamp(1, 10).pow(2);
         Retry { after_ms: after_ms.min(LONGEST_RETRY_MS) as u32, ..OVERLOADED }
     }
@@ -95,12 +106,13 @@ impl StreamQueue {
         self.arrivals.push_back((now, requests.into_iter()));
     }
 
-    /// Moves the oldest question that is still worth answering, and returns what to charge for it.
-    pub fn serve(&mut self, now: Instant, least_share: u64, taken: &mut Taken) -> Option<u64> {
+    /// Moves the oldest request that has not expired into `taken`, and returns what the fair queue should
+    /// charge for it.
+    pub fn serve(&mut self, now: Instant, minimum_share: u64, taken: &mut Taken) -> Option<u64> {
         taken.shed_cost += self.shed(now);
         let (arrived, requests) = self.arrivals.front_mut()?;
         let asked = requests.next().expect("an empty arrival is removed");
-        let (cost, is_flood) = (cost(&asked.1), self.decaying_rate.is_flood());
+        let (cost, is_flood) = (cost(&asked.1), self.recent.is_flood());
         match taken.parts.last_mut() {
             Some(part) if part.stream.number == self.stream.number => part.requests.push(asked),
             _ => {
@@ -109,7 +121,7 @@ impl StreamQueue {
                 taken.parts.push(StreamBatch {
                     stream: self.stream.clone(),
                     is_flood,
-                    gives_way: is_flood && self.decaying_rate.served >= least_share,
+                    is_sheddable: is_flood && self.recent.served >= minimum_share,
                     arrived: *arrived,
                     requests: part,
                 });
@@ -119,17 +131,13 @@ impl StreamQueue {
             self.arrivals.pop_front();
         }
         taken.served_cost += cost;
-        self.decaying_rate.serve(1);
-        Some(self.decaying_rate.charge(if self.stream.is_suspect() {
-            cost * SUSPECT_SURCHARGE
-        } else {
-            cost
-        }))
+        self.recent.serve(1);
+        Some(self.recent.charge(if self.stream.is_suspect() { cost * SUSPECT_SURCHARGE } else { cost }))
     }
 
-    /// Turns away what has waited too long, and returns its cost.
+    /// Sheds the requests that have waited too long, and returns their cost.
     pub fn shed(&mut self, now: Instant) -> u64 {
-        let is_excess = self.decaying_rate.is_flood() && self.was_refused(now);
+        let is_excess = self.recent.is_flood() && self.was_refused(now);
         let (longest, mut shed) = (if is_excess { LONGEST_FLOOD_WAIT } else { LONGEST_WAIT }, 0);
         while let Some((_, requests)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
             let cost = requests.as_slice().iter().map(|(_, client_request)| cost(client_request)).sum();
@@ -158,9 +166,9 @@ impl DecayingRate {
         self.served += requests as u64;
     }
 
-    /// What one of so many `streams` may have, however much it asks for.
-    pub fn least_share(&self, streams: usize) -> u64 {
-        self.served / streams as u64 / MOST_SURCHARGE
+    /// The number of recent requests that each of `streams` streams is entitled to, even as a flood.
+    pub fn minimum_share(&self, streams: usize) -> u64 {
+        self.served / streams as u64 / MAX_SURCHARGE
     }
 
     fn excess(&self) -> u64 {
@@ -179,8 +187,8 @@ impl DecayingRate {
         3 * self.offered > 4 * (self.served + FEW_REQUESTS)
     }
 
-    /// The cost of a question that is served, and of its share of those that were not.
+    /// The cost of a served request, scaled up by the ratio of offered to served requests.
     fn charge(&self, cost: u64) -> u64 {
-        (cost * self.offered / (self.served + FEW_REQUESTS)).clamp(cost, MOST_SURCHARGE * cost)
+        (cost * self.offered / (self.served + FEW_REQUESTS)).clamp(cost, MAX_SURCHARGE * cost)
     }
 }

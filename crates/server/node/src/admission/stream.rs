@@ -1,4 +1,4 @@
-//! Whose questions they are: the way back for their answers, and the accounts that they count against.
+//! An admitted stream: where its responses go, and the accounts that its requests count against.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,17 +9,17 @@ use tollgate_topology::ClientId;
 
 use crate::meters::Meters;
 
-/// It takes this many good payments to live down one forgery.
+/// The suspicion that one forged signature adds. Each valid payment takes away 1.
 const FORGERY: u64 = 256;
 const SUSPECT_ABOVE: u64 = 4 * FORGERY;
-const MOST_DISTRUST: u64 = 16 * FORGERY;
+const MAX_SUSPICION: u64 = 16 * FORGERY;
 
 /// What the node holds for a stream, a client, or all of them.
 #[derive(Default)]
 pub struct MemoryAccount {
-    /// The cost of the questions that were let in and are not yet answered.
+    /// The cost of the admitted requests that are not yet answered.
     held: AtomicU64,
-    distrust: AtomicU64,
+    suspicion: AtomicU64,
 }
 
 impl MemoryAccount {
@@ -28,8 +28,8 @@ impl MemoryAccount {
     }
 
     fn judge(&self, genuine: u64, forged: u64) {
-        let distrust = (self.distrust.load(Relaxed) + forged * FORGERY).saturating_sub(genuine);
-        self.distrust.store(distrust.min(MOST_DISTRUST), Relaxed);
+        let suspicion = (self.suspicion.load(Relaxed) + forged * FORGERY).saturating_sub(genuine);
+        self.suspicion.store(suspicion.min(MAX_SUSPICION), Relaxed);
     }
 }
 
@@ -37,28 +37,30 @@ impl MemoryAccount {
 pub struct AdmittedStream {
     /// Unique in this process.
     pub number: u64,
-    /// Under this name shards share their queues.
+    /// The ID by which shards divide their queues fairly. Without credentials, each stream gets its own.
     pub party: ClientId,
     pub(super) replier: Replier,
     pub(super) own: MemoryAccount,
-    /// Questions that had their turn in vain, and that its queue still counts as served.
-    pub(super) turned_away: AtomicU64,
+    /// Requests that were refused as overloaded after leaving the queue, and that the queue still counts as
+    /// served.
+    pub(super) refused_after_queue: AtomicU64,
     pub(super) client: Arc<MemoryAccount>,
     pub(super) node: Arc<MemoryAccount>,
     pub(super) meters: Arc<Meters>,
 }
 
 impl AdmittedStream {
-    /// Answers questions that have had their turn, at this cost in all. Those that were then turned away were not
-    /// served, or a flood that is refused quickly enough would pass for a stream that is served in full.
+    /// Answers requests that have left the queue, and whose costs add up to `cost`. Those refused as
+    /// overloaded do not count as served. Otherwise a flood that is refused quickly would look like a stream
+    /// that is served in full.
     pub fn answer(&self, responses: Vec<(Tag, ClientResponse)>, cost: u64) {
         let retries = responses.iter().filter_map(|(_, answer)| answer.retry());
-        let turned_away = retries.filter(|retry| retry.reason == RetryReason::Overloaded).count();
-        self.turned_away.fetch_add(turned_away as u64, Relaxed);
+        let refused_after_queue = retries.filter(|retry| retry.reason == RetryReason::Overloaded).count();
+        self.refused_after_queue.fetch_add(refused_after_queue as u64, Relaxed);
         self.dismiss(responses, cost);
     }
 
-    /// Answers questions that were let in, whether or not they have had their turn.
+    /// Sends the responses to admitted requests, and releases their memory.
     pub(super) fn dismiss(&self, responses: Vec<(Tag, ClientResponse)>, cost: u64) {
         if !responses.is_empty() {
             self.accounts().for_each(|account| _ = account.held.fetch_sub(cost, Relaxed));
@@ -69,18 +71,18 @@ impl AdmittedStream {
 
     /// Whether it has lately sent more forgeries than accidents explain.
     pub fn is_suspect(&self) -> bool {
-        self.own.distrust.load(Relaxed) > SUSPECT_ABOVE
+        self.own.suspicion.load(Relaxed) > SUSPECT_ABOVE
     }
 
-    /// Takes note of how its signatures turned out.
+    /// Records how many of the stream's payments had valid and forged signatures.
     pub fn judge(&self, genuine: u64, forged: u64) {
         self.own.judge(genuine, forged);
         self.client.judge(genuine, forged);
     }
 
-    /// A forger must not clear its name by opening another stream.
-    pub(super) fn inherit_distrust(&self) {
-        self.own.distrust.store(self.client.distrust.load(Relaxed), Relaxed);
+    /// Starts with the client's suspicion, so that a forger gains nothing by opening another stream.
+    pub(super) fn inherit_suspicion(&self) {
+        self.own.suspicion.store(self.client.suspicion.load(Relaxed), Relaxed);
     }
 
     pub(super) fn hold(&self, cost: u64) {

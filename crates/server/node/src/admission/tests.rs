@@ -26,7 +26,7 @@ impl TestClient {
         admission.offer(now, self.client, requests, &self.replier);
     }
 
-    /// How many were turned away for this reason since it last looked.
+    /// How many requests were refused for this reason since the last call.
     fn refused(&mut self, reason: RetryReason) -> usize {
         let responses = std::iter::from_fn(|| self.replies.try_recv().ok()).flatten();
         responses
@@ -57,7 +57,7 @@ fn clients_share_equally_however_many_streams_they_open() {
     let (admission, now) = with_room_for(100_000);
     let (greedy, modest) =
         ([TestClient::of(1), TestClient::of(1), TestClient::of(1), TestClient::of(1)], TestClient::of(2));
-    greedy.iter().chain([&modest]).for_each(|asker| asker.ask(&admission, now, 5000));
+    greedy.iter().chain([&modest]).for_each(|client| client.ask(&admission, now, 5000));
 
     let parts = take(&admission, now, 8);
     assert_eq!(modest.share_of(&parts), 512);
@@ -81,7 +81,7 @@ fn wide_payments_are_charged_for_their_width() {
 }
 
 #[test]
-fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
+fn a_forger_gets_a_smaller_share_even_on_a_new_stream() {
     let (admission, now) = with_room_for(100_000);
     let (forger, honest) = (TestClient::of(1), TestClient::of(2));
     forger.ask(&admission, now, 10);
@@ -95,12 +95,12 @@ fn a_forger_pays_for_the_trouble_and_cannot_shake_it_off() {
 }
 
 #[test]
-fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
+fn a_flood_gets_a_smaller_share_until_it_stops() {
     let (admission, start) = with_room_for(100_000);
     let (flood, modest) = (TestClient::of(1), TestClient::of(1));
     let shares_at = |now| {
         let parts = take(&admission, now, 4);
-        [&flood, &modest].map(|asker| asker.share_of(&parts))
+        [&flood, &modest].map(|client| client.share_of(&parts))
     };
     flood.ask(&admission, start, 1000);
     flood.ask(&admission, start + 110 * MS, 9000);
@@ -111,7 +111,7 @@ fn a_stream_that_keeps_asking_for_too_much_gives_way_until_it_stops() {
 
     let later = start + 10_000 * MS;
     take(&admission, later, 1);
-    [&flood, &modest].iter().for_each(|asker| asker.ask(&admission, later, 400));
+    [&flood, &modest].iter().for_each(|client| client.ask(&admission, later, 400));
     assert_eq!(shares_at(later), [256, 256]);
 }
 
@@ -127,11 +127,11 @@ fn a_flood_is_known_before_any_of_it_is_refused() {
 }
 
 #[test]
-fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
+fn requests_refused_after_the_queue_do_not_count_as_served() {
     let (admission, now) = with_room_for(100_000);
-    let asker = TestClient::of(1);
+    let client = TestClient::of(1);
     let next_part = || {
-        asker.ask(&admission, now, 100);
+        client.ask(&admission, now, 100);
         take(&admission, now, 1).remove(0)
     };
     let parts = Vec::from_iter((0..20).map(|_| next_part()));
@@ -141,7 +141,7 @@ fn a_flood_stays_one_while_it_is_turned_away_after_its_turn() {
 }
 
 #[test]
-fn a_burst_gives_way_only_once_it_has_had_some_share() {
+fn a_burst_is_sheddable_only_after_its_minimum_share() {
     let (admission, now) = with_room_for(100_000);
     let (greedy, bursty) = (TestClient::of(1), TestClient::of(2));
     for _ in 0..80 {
@@ -151,13 +151,13 @@ fn a_burst_gives_way_only_once_it_has_had_some_share() {
     bursty.ask(&admission, now, 5000);
     let parts = take(&admission, now, 20);
     assert!(parts.iter().all(|part| part.is_flood));
-    let kept = parts.iter().position(|part| part.gives_way).unwrap();
+    let kept = parts.iter().position(|part| part.is_sheddable).unwrap();
     let share = bursty.share_of(&parts[..kept]);
     assert!(share.abs_diff((8000 + share) / 8) < 128, "{share} is not an eighth of all that was served");
 }
 
 #[test]
-fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
+fn the_retry_delay_grows_with_the_overload() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = TestClient::of(1);
     flood.ask(&admission, start, 1100);
@@ -174,7 +174,7 @@ fn the_larger_the_excess_the_later_it_is_told_to_come_back() {
 }
 
 #[test]
-fn what_a_flood_slips_into_its_empty_queue_is_soon_turned_away() {
+fn a_floods_queued_requests_are_shed_early() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = TestClient::of(1);
     let mut refused_at = |ms, payments| {
@@ -188,29 +188,29 @@ fn what_a_flood_slips_into_its_empty_queue_is_soon_turned_away() {
 #[test]
 fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
     let (admission, start) = with_room_for(100_000);
-    let mut asker = TestClient::of(1);
+    let mut client = TestClient::of(1);
     let mut refused_at = |ms| {
-        asker.ask(&admission, start + ms * MS, 10);
-        asker.refused(RetryReason::Overloaded)
+        client.ask(&admission, start + ms * MS, 10);
+        client.refused(RetryReason::Overloaded)
     };
     assert_eq!([0, 90, 110].map(&mut refused_at), [0, 0, 10]);
 
-    // For a while it is kept on a short queue.
+    // After a refusal, the stream is allowed only a short delay for a while.
     take(&admission, start + 120 * MS, 1);
     assert_eq!([120, 135, 145].map(&mut refused_at), [0, 0, 10]);
     take(&admission, start + 150 * MS, 1);
     assert_eq!([400, 490].map(&mut refused_at), [0, 0]);
 
-    // With the lanes stalled, those that were let in get their answer too.
+    // Even if the lanes take nothing, admitted requests are answered in the end.
     admission.sweep(start + 1000 * MS);
-    assert_eq!((asker.refused(RetryReason::Overloaded), admission.queued()), (20, 0));
+    assert_eq!((client.refused(RetryReason::Overloaded), admission.queued()), (20, 0));
 }
 
 #[test]
 fn work_that_stays_unanswered_always_leaves_room_for_others() {
     let (admission, now) = with_room_for(1000);
     let mut flood: Vec<TestClient> = (0..50).map(|_| TestClient::of(1)).collect();
-    flood.iter().for_each(|asker| asker.ask(&admission, now, 1000));
+    flood.iter().for_each(|client| client.ask(&admission, now, 1000));
     assert_eq!(flood[0].refused(RetryReason::Overloaded), 500);
     let parked = take(&admission, now, 20);
 

@@ -1,4 +1,4 @@
-//! A lane's way in.
+//! A lane's input queue, which also detects that the lane is overloaded.
 
 use std::time::{Duration, Instant};
 
@@ -6,15 +6,16 @@ use parking_lot::{Condvar, Mutex};
 
 use super::{CheckedBatch, LaneInput};
 
-/// New questions wait outside while the lane has yet to take this many. A lane that is busy finishing
-/// payments takes its mail less often, and so starts fewer: this is what paces an overloaded node.
-const MOST_REQUESTS: usize = 128;
-/// The lane is [strained](crate::strain) if it keeps them outside for this long,
+/// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
+/// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
+/// node.
+const MAX_WAITING_REQUESTS: usize = 128;
+/// The lane signals [backpressure](crate::backpressure) if it blocks a signature thread for this long.
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
-/// or until one that is not a flood's has been at the node for this long.
-const LONGEST_MODEST_WAIT: Duration = Duration::from_millis(10);
+/// It also does so if a blocked request that is not from a flood has been at the node for this long.
+const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
 
-/// Only questions need a bound here. The mesh bounds its messages, and replicas their disk jobs.
+/// Only client requests need a bound here. The mesh bounds its messages, and replicas bound their disk jobs.
 #[derive(Default)]
 pub struct Mailbox {
     mail: Mutex<Mail>,
@@ -27,8 +28,8 @@ pub struct Mailbox {
 struct Mail {
     inputs: Vec<LaneInput>,
     requests: usize,
-    /// More questions wait outside, and should be in by then.
-    awaited_by: Option<Instant>,
+    /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
+    overloaded_after: Option<Instant>,
 }
 
 impl Mailbox {
@@ -40,29 +41,31 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= MOST_REQUESTS {
-            let modest = requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_MODEST_WAIT);
-            mail.awaited_by = modest.chain(mail.awaited_by).chain([Instant::now() + LONGEST_HOLD]).min();
+        while mail.requests >= MAX_WAITING_REQUESTS {
+            let modest =
+                requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
+            mail.overloaded_after =
+                modest.chain(mail.overloaded_after).chain([Instant::now() + LONGEST_HOLD]).min();
             self.is_wanted.notify_one();
             self.has_room.wait(&mut mail);
         }
-        mail.requests += requests.iter().map(|it| it.asks.len()).sum::<usize>();
-        mail.inputs.extend(requests.into_iter().map(LaneInput::Asks));
+        mail.requests += requests.iter().map(|it| it.requests.len()).sum::<usize>();
+        mail.inputs.extend(requests.into_iter().map(LaneInput::Requests));
         drop(mail);
         self.has_mail.notify_one();
     }
 
-    /// Lets mail gather until `deadline`, unless that holds questions back: the lane of a hot shard has no
-    /// time to spare.
+    /// Waits until `deadline` so that inputs form a larger batch. Returns early if a signature thread is
+    /// blocked, since the lane then has no time to spare.
     pub fn gather(&self, deadline: Instant) {
         if Instant::now() < deadline {
             let mut mail = self.mail.lock();
-            self.is_wanted.wait_while_until(&mut mail, |mail| mail.awaited_by.is_none(), deadline);
+            self.is_wanted.wait_while_until(&mut mail, |mail| mail.overloaded_after.is_none(), deadline);
         }
     }
 
-    /// Waits for mail until `deadline`, and exchanges all there is for the empty vector. Returns whether the
-    /// lane is strained.
+    /// Waits for input until `deadline`, and swaps all of it into the `empty` vector. Returns whether the
+    /// lane should signal backpressure.
     pub fn take(&self, deadline: Instant, empty: &mut Vec<LaneInput>) -> bool {
         let mut mail = self.mail.lock();
         if mail.inputs.is_empty() && Instant::now() < deadline {
@@ -70,9 +73,9 @@ impl Mailbox {
         }
         std::mem::swap(&mut mail.inputs, empty);
         mail.requests = 0;
-        let awaited_by = mail.awaited_by.take();
+        let overloaded_after = mail.overloaded_after.take();
         drop(mail);
         self.has_room.notify_all();
-        awaited_by.is_some_and(|time| time < Instant::now())
+        overloaded_after.is_some_and(|time| time < Instant::now())
     }
 }

@@ -20,15 +20,15 @@ use self::mailbox::Mailbox;
 pub use self::thread::serve;
 use crate::admission::AdmittedStream;
 
-/// Questions of one stream, with their signatures checked.
+/// Requests of one stream, with their signatures checked.
 pub struct CheckedBatch {
     pub stream: Arc<AdmittedStream>,
     pub is_flood: bool,
     /// When the first of them reached the node.
     pub arrived: Instant,
-    /// When their turn came.
+    /// When they left the admission queue.
     pub started: Instant,
-    pub asks: Vec<CheckedRequest>,
+    pub requests: Vec<CheckedRequest>,
 }
 
 pub struct CheckedRequest {
@@ -38,7 +38,7 @@ pub struct CheckedRequest {
 }
 
 enum LaneInput {
-    Asks(CheckedBatch),
+    Requests(CheckedBatch),
     /// Still encoded, so that the work of decoding is spread over the lanes.
     FromPeer(tollgate_mesh::MeshMessage),
     FromLane(LaneMessage),
@@ -57,14 +57,14 @@ impl LaneInput {
     /// A rough measure of the work that it brings.
     fn bytes(&self) -> u64 {
         match self {
-            Self::Asks(CheckedBatch { asks, .. }) => asks.iter().map(|ask| ask.cost).sum(),
+            Self::Requests(CheckedBatch { requests, .. }) => requests.iter().map(|ask| ask.cost).sum(),
             Self::FromPeer(message) => message.payload.len() as u64,
             _ => 0,
         }
     }
 }
 
-/// The way to every lane. What is sent to one that is still loading its replicas waits for it.
+/// A handle on every lane's mailbox. Input for a lane that is still loading its replicas waits there.
 #[derive(Clone)]
 pub struct Lanes(Arc<[Mailbox]>);
 
@@ -101,12 +101,13 @@ impl Lanes {
         outcome.await.unwrap_or(Err(CommandError::Unavailable))
     }
 
-    /// The books of a replica on any node. The question or its answer may be lost, and then this never ends.
+    /// Fetches the totals of a replica on any node. The request or its response may be lost, so the caller
+    /// needs a timeout.
     pub async fn inspect(&self, node: NodeId, group: GroupId) -> Option<Inspection> {
         self.call(0, |reply| LaneInput::Inspect(node, group, reply)).await.ok().flatten()
     }
 
-    /// Of all lanes together.
+    /// The statistics of all lanes together.
     pub async fn stats(&self) -> LaneStats {
         let mut all = LaneStats::default();
         for lane in join_all((0..self.count()).map(|lane| self.call(lane, LaneInput::Stats)))

@@ -1,4 +1,4 @@
-//! The questions that a lane is working on, and where their answers go.
+//! The requests that a lane is working on, and where their answers go.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ struct OpenRequest {
     stream: u64,
     tag: Tag,
     cost: u64,
-    /// At the node.
+    /// When the request reached the node.
     arrived: Now,
     /// When the lane got it.
     at: Now,
@@ -37,7 +37,7 @@ struct WaitingStream {
 }
 
 impl OpenRequests {
-    /// Expects this many of the stream's questions to be [added](Self::add).
+    /// Expects this many of the stream's requests to be [added](Self::add).
     pub fn expect(&mut self, stream: Arc<AdmittedStream>, requests: usize) {
         let number = stream.number;
         let new = || WaitingStream { stream, requests: 0, responses: Vec::new(), answered_cost: 0 };
@@ -60,7 +60,7 @@ impl OpenRequests {
             if answer == ClientResponse::Submit(Verdict::Accepted) {
                 accepted.record(now.saturating_sub(asked.arrived), 1);
             }
-            let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has questions");
+            let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has requests");
             if waiting.responses.is_empty() {
                 self.answered.push(asked.stream);
             }

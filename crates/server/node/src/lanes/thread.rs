@@ -1,4 +1,4 @@
-//! One lane's thread: take all the mail, poll once, hand on what comes out.
+//! One lane's thread. In each round it empties the mailbox, polls the lane once, and delivers the output.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ struct LaneThread<'a> {
     last_tag: u64,
 }
 
-/// Loads the lane's replicas, and then serves for good.
+/// Loads the lane's replicas, and then runs the lane until the process ends.
 pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
     let lane = load(node, index, genesis).unwrap_or_else(|corrupt| {
         let _ = tollgate_storage::mark_damaged(&node.config.data_dir, &corrupt.0);
@@ -74,7 +74,7 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
 impl LaneThread<'_> {
     fn take(&mut self, now: Now, input: LaneInput) {
         match input {
-            LaneInput::Asks(asks) => self.ask(now, asks),
+            LaneInput::Requests(requests) => self.ask(now, requests),
             LaneInput::FromPeer(message) => match decode(&message) {
                 Ok(decoded) => self.lane.receive(now, message.from, decoded),
                 Err(error) => tracing::warn!(from = %message.from, %error, "dropping a message"),
@@ -101,13 +101,13 @@ impl LaneThread<'_> {
         }
     }
 
-    fn ask(&mut self, now: Now, CheckedBatch { stream, arrived, started, asks, .. }: CheckedBatch) {
+    fn ask(&mut self, now: Now, CheckedBatch { stream, arrived, started, requests, .. }: CheckedBatch) {
         let waited = (self.node.started + now).saturating_duration_since(started);
-        self.node.meters.signatures.lock().record(waited, asks.len());
+        self.node.meters.signatures.lock().record(waited, requests.len());
         let arrived = arrived.saturating_duration_since(self.node.started);
         let (number, party) = (stream.number, stream.party);
-        self.open_requests.expect(stream, asks.len());
-        for CheckedRequest { tag, cost, client_request } in asks {
+        self.open_requests.expect(stream, requests.len());
+        for CheckedRequest { tag, cost, client_request } in requests {
             self.lane.ask(
                 now,
                 self.open_requests.add(now, arrived, number, tag, cost),
@@ -122,7 +122,7 @@ impl LaneThread<'_> {
         self.lane.poll(now, &mut self.output);
         if let Some(Superseded { group, witness }) = self.output.superseded {
             let witness = crate::alarms::names(self.lane.view(), [witness].into_iter());
-            process::step_aside(format_args!("{witness} has heard from it in group {group}"));
+            process::exit_superseded(format_args!("{witness} has heard from it in group {group}"));
         }
         self.send_messages();
         self.open_requests.answer(now, &mut self.output.responses, &self.node.meters);
@@ -170,7 +170,10 @@ impl LaneThread<'_> {
 /// Only a direct link proves who sent a message, so votes and log entries must not come any other way.
 fn decode(message: &tollgate_mesh::MeshMessage) -> anyhow::Result<LaneMessage> {
     let decoded: LaneMessage = borsh::from_slice(&message.payload)?;
-    anyhow::ensure!(!message.relayed || decoded.may_relay(), "one of this kind is never relayed");
+    anyhow::ensure!(
+        !message.relayed || decoded.may_relay(),
+        "a message of this kind must not come through a relay"
+    );
     Ok(decoded)
 }
 
