@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
 use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Proposer, Replies};
@@ -12,7 +13,6 @@ use crate::{
     Write, entry,
 };
 
-const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(100);
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
@@ -126,7 +126,7 @@ impl<H: History> Shard<H> {
         if now < self.next_look_at_claims {
             return Vec::new();
         }
-        self.next_look_at_claims = now + LOOK_AT_CLAIMS_EVERY;
+        self.next_look_at_claims = now + CLAIM_SCAN_INTERVAL;
         self.state.shrink();
         self.proposer.iter_mut().for_each(Proposer::shrink);
         self.look_at_claims(now)

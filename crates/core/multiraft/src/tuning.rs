@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tollgate_topology::timeouts;
+
 #[derive(Debug, Clone)]
 pub struct ReplicaTuning {
     pub tick: Duration,
@@ -27,9 +29,9 @@ pub struct ReplicaTuning {
 impl Default for ReplicaTuning {
     fn default() -> Self {
         Self {
-            tick: Duration::from_millis(50),
-            heartbeat_ticks: 2,
-            election_ticks: 14,
+            tick: timeouts::RAFT_TICK,
+            heartbeat_ticks: timeouts::HEARTBEAT_TICKS,
+            election_ticks: timeouts::ELECTION_TICKS,
             proposal_gap: Duration::from_millis(1),
             max_uncommitted_entries: 16,
             log_cache_bytes: 8 << 20,

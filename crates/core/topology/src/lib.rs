@@ -8,6 +8,7 @@ mod map;
 mod membership;
 mod order;
 mod scope;
+pub mod timeouts;
 
 pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
 pub use map::{RangeMap, Route};

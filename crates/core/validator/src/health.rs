@@ -7,20 +7,10 @@
 use std::time::Duration;
 
 use tollgate_payment::RetryReason;
+use tollgate_topology::timeouts::{DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, SUSPECT_AFTER, UNREACHABLE_AFTER};
 use tollgate_topology::{NodeId, Now};
 
-/// After this much silence, its members are asked who leads.
-const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
-/// By now a dead leader has been replaced. If members still name it, the fault lies between it and us.
-const DETOUR_AFTER: Duration = Duration::from_millis(1200);
-/// A detour is left alone for this long, and the direct way is tried this often.
-const DETOUR_TRIAL: Duration = Duration::from_millis(500);
-/// After this much silence, probes included, a task that runs out of time blames the shard's majority.
-/// A healthy shard hands its leadership over in less.
-const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
-/// After this much silence, new work for the shard is turned away, so that it cannot crowd out the rest.
-const DOWN_AFTER: Duration = Duration::from_secs(2);
 /// A shard is congested if, over one period, three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);

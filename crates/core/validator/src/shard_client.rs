@@ -5,19 +5,16 @@
 //! work for a shard that is down or congested: work that waits past its deadline is only thrown away.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use slab::Slab;
 use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::reached;
+use tollgate_topology::timeouts::{RESEND_AFTER, RESEND_ORPHAN_AFTER};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
 
 use crate::health::{Period, ShardHealth, restraint};
 
-const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// Longer than a shard waits for a parent. A wait for a coin is short, so there silence means a lost reply.
-const RESEND_ORPHAN_AFTER: Duration = Duration::from_millis(2500);
 /// Far below what a link will carry. A message beyond that would be lost each time that it was sent.
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
@@ -328,6 +325,8 @@ fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tollgate_ledger::{Ticket, Write};
     use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
     use tollgate_topology::Membership;

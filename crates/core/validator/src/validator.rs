@@ -10,6 +10,7 @@ use tollgate_payment::{
     RetryReason,
 };
 use tollgate_probe::reached;
+use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
 
 use crate::attempt::retry_later;
@@ -21,9 +22,8 @@ use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
 
 /// A payment holds up its children's Commits for no longer. It may be stuck, and yet accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
-/// A shard is to stop waiting this long before the deadline, so that the client hears the true reason.
-const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
-/// But it always waits this long, or the last moments would be spent on one attempt after another.
+/// A shard may always wait this long, however near the deadline is.
+/// Otherwise the last moments would be spent on one attempt after another.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
@@ -36,7 +36,7 @@ pub struct ValidatorTuning {
 
 impl Default for ValidatorTuning {
     fn default() -> Self {
-        Self { deadline: Duration::from_secs(3), max_tasks: 200_000 }
+        Self { deadline: REQUEST_DEADLINE, max_tasks: 200_000 }
     }
 }
 

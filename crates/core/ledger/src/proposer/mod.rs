@@ -19,7 +19,7 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, PaymentId, RetryReason};
 use tollgate_probe::reached;
-use tollgate_topology::{ClientId, IdRange, Now};
+use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
@@ -60,10 +60,10 @@ pub struct LedgerTuning {
 impl Default for LedgerTuning {
     fn default() -> Self {
         Self {
-            patience: Duration::from_secs(2),
-            grace: Duration::from_millis(200),
-            resolve_after: Duration::from_secs(3),
-            resolve_awaited_after: Duration::from_millis(700),
+            patience: timeouts::PARK_LIMIT,
+            grace: timeouts::GIVE_WAY_AFTER,
+            resolve_after: timeouts::RESOLVE_AFTER,
+            resolve_awaited_after: timeouts::RESOLVE_AWAITED_AFTER,
             floor_interval: Duration::from_secs(10),
             max_entry_bytes: 512 << 10,
             max_queued_bytes: 4 << 20,

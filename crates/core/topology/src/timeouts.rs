@@ -1,0 +1,105 @@
+//! The timeouts of Raft, the claim protocol and the validator that depend on each other.
+//!
+//! None of them bears on safety: a wrong value costs time or causes retries, but never spends a coin twice.
+//! They decide whether claims are cleaned up within [`CLAIM_LIMIT`]. Their relations are asserted at the end
+//! of this file, so a change that breaks one does not compile.
+//!
+//! Some are only the defaults of a tuning struct, and the assertions do not cover other values that a test
+//! sets there. A timeout that depends on no other stays beside the code that uses it.
+
+use std::time::Duration;
+
+/// The promise to clients: this long after a failure, a payment's claims have been settled or released.
+/// While a shard that the payment needs has no majority, the time runs from the majority's return.
+pub const CLAIM_LIMIT: Duration = Duration::from_secs(10);
+
+// Raft.
+
+/// The unit in which Raft counts time.
+pub const RAFT_TICK: Duration = Duration::from_millis(50);
+/// A leader sends heartbeats at intervals of this many ticks.
+pub const HEARTBEAT_TICKS: usize = 2;
+/// A follower stands for election after hearing no leader for between 1 and 1.5 times this many ticks.
+pub const ELECTION_TICKS: usize = 14;
+
+// A shard's leader.
+
+/// The longest that a leader parks a request which waits for a coin or for a parent payment.
+pub const PARK_LIMIT: Duration = Duration::from_secs(2);
+/// How long a request waits for a coin when wait-die says that it must give way to the holder.
+pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
+/// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
+pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
+/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin.
+pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
+/// How often a replica checks the ages of its claims.
+pub const CLAIM_SCAN_INTERVAL: Duration = Duration::from_millis(100);
+
+// A validator's requests.
+
+/// A validator answers every client request within this time, if only with `retry`.
+pub const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+/// A shard is told to stop waiting this long before the deadline, so that the client learns what it waited for.
+pub const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
+/// A request to a shard is sent again if it has had no final reply for this long.
+pub const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// Replaces [`RESEND_AFTER`] once the shard has said that the request is waiting for a parent payment.
+pub const RESEND_ORPHAN_AFTER: Duration = Duration::from_millis(2500);
+
+// A validator's view of a shard that owes it replies and has sent none.
+
+/// After this much silence, the validator asks the shard's members who leads.
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+/// After this much silence, a request that runs out of time reports that the shard has no majority.
+/// A healthy shard transfers its leadership in less.
+pub const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+/// After this much silence a dead leader would have been replaced. If the members still name it, the fault is
+/// in the network between it and the validator, which then takes a detour: it sends by way of a follower.
+pub const DETOUR_AFTER: Duration = Duration::from_millis(1200);
+/// A detour is given this long before another is tried. The direct route is probed at the same interval.
+pub const DETOUR_TRIAL: Duration = Duration::from_millis(500);
+/// After this much silence, new work for the shard is refused, so that it cannot crowd out other work.
+pub const DOWN_AFTER: Duration = Duration::from_secs(2);
+
+const _: () = {
+    const fn ms(duration: Duration) -> u128 {
+        duration.as_millis()
+    }
+    let heartbeat = ms(RAFT_TICK) * HEARTBEAT_TICKS as u128;
+    let shortest_election = ms(RAFT_TICK) * ELECTION_TICKS as u128;
+    let longest_election = shortest_election * 3 / 2;
+
+    assert!(5 * heartbeat <= shortest_election, "a few lost heartbeats must not start an election");
+    assert!(ms(SUSPECT_AFTER) < shortest_election, "validators must be probing when a new leader is elected");
+    assert!(ms(SUSPECT_AFTER) < ms(UNREACHABLE_AFTER), "a shard must be probed before it is blamed");
+    assert!(ms(UNREACHABLE_AFTER) < ms(DOWN_AFTER), "a shard that is down must also count as unreachable");
+    assert!(longest_election < ms(DETOUR_AFTER), "a dead leader must be replaced before a detour is tried");
+    assert!(ms(DETOUR_AFTER) + ms(DETOUR_TRIAL) < ms(DOWN_AFTER), "a detour must be tried before giving up");
+    assert!(ms(DOWN_AFTER) < ms(REQUEST_DEADLINE), "work for a dead shard must be refused before it expires");
+
+    assert!(
+        ms(GIVE_WAY_AFTER) < ms(RESOLVE_AWAITED_AFTER),
+        "wait-die must end a deadlock before an abort does"
+    );
+    assert!(
+        ms(RESOLVE_AWAITED_AFTER) + ms(CLAIM_SCAN_INTERVAL) < ms(RESEND_AFTER),
+        "an abandoned claim must be noticed before the request that waits for it is sent again"
+    );
+    assert!(ms(RESEND_AFTER) < ms(PARK_LIMIT), "a request must be able to outwait an abandoned claim");
+    assert!(
+        ms(PARK_LIMIT) < ms(RESEND_ORPHAN_AFTER),
+        "a request must not be resent while it awaits a parent"
+    );
+    assert!(ms(RESEND_ORPHAN_AFTER) < ms(REQUEST_DEADLINE), "a lost reply must leave time for a resend");
+    assert!(ms(PARK_LIMIT) + ms(TIME_FOR_REPLY) <= ms(REQUEST_DEADLINE), "a full wait must fit the deadline");
+    assert!(
+        ms(REQUEST_DEADLINE) <= ms(RESOLVE_AFTER),
+        "a live attempt that blocks nobody must not be aborted"
+    );
+
+    // A budget, not a proof: the claim grows old and is noticed, its shard and the home each elect a leader,
+    // the home is reached by a detour, and both the Abort and the Settle or Release have to be repeated.
+    let noticed = ms(RESOLVE_AFTER) + ms(CLAIM_SCAN_INTERVAL);
+    let resolved = noticed + 2 * longest_election + ms(DETOUR_AFTER) + 2 * ms(RESEND_AFTER);
+    assert!(resolved < ms(CLAIM_LIMIT), "an abandoned claim must be resolved within the promised time");
+};
