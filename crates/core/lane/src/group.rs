@@ -1,4 +1,4 @@
-//! The two kinds of Raft group, as one kind of machine.
+//! One state machine type for both kinds of Raft group: a shard, and the directory.
 
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;

@@ -1,4 +1,4 @@
-//! Handing each event to the part that it is for, and gathering what comes out.
+//! Passes each event to the validator, a replica or the directory agent, and gathers their effects.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub struct LaneTuning {
     pub validator: ValidatorTuning,
 }
 
-/// [`Lane::poll`] adds to it. The caller takes what it finds.
+/// The effects of a lane. [`Lane::poll`] appends to them, and the caller drains them.
 #[derive(Debug, Default)]
 pub struct LaneOutput {
     /// Some may be for another lane of this same node.
@@ -49,10 +49,10 @@ pub struct LaneOutput {
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
-    /// Shards whose leaders have just said that they are strained.
+    /// Shards whose leaders have just signalled backpressure.
     pub backpressure: Vec<GroupId>,
     pub outcomes: Vec<(u64, CommandOutcome)>,
-    /// `None` if the node has no such replica, or a blank one.
+    /// `None` if the node has no such replica, or only an uninitialized one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
     pub view_changed: bool,
     /// Another process has taken this node's place, and this one must end.
@@ -66,9 +66,10 @@ pub struct Lane<D: Disk + History> {
     validator: Validator,
     agent: Agent,
     reporter: Reporter,
-    /// What the replicas here knew at the last tick.
+    /// The routes that this lane's replicas knew at the last tick.
     routes: Vec<Route>,
-    /// How many of them served as leaders. That begins a little after the route names one.
+    /// How many of those replicas were serving as leaders. Serving begins a little after the route names a
+    /// leader.
     leading: usize,
     memory: MemoryUsage,
     traffic: Traffic,
@@ -78,7 +79,7 @@ pub struct Lane<D: Disk + History> {
     stopping: bool,
     tick: Duration,
     next_tick: Now,
-    /// It has just told itself something and has yet to act on it, or a shard has work left over.
+    /// True if the lane has yet to act on a message that it sent to itself, or a shard has work left over.
     again: bool,
     outbox: Vec<(NodeId, LaneMessage)>,
     backpressured_shards: Vec<GroupId>,
@@ -141,7 +142,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         })
     }
 
-    /// Ends in exactly one answer with this tag. A payment's signatures must have been checked.
+    /// Starts a client request, which gets exactly one response with this tag. A payment's signatures must have
+    /// been checked.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
         self.validator.ask(now, tag, client, client_request);
     }
@@ -151,12 +153,12 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.command(now, tag, command);
     }
 
-    /// Asks a node for its replica's books. The question or its answer may be lost, or copied.
+    /// Asks a node for an audit of its replica. The request or its response may be lost or duplicated.
     pub fn inspect(&mut self, tag: u64, node: NodeId, group: GroupId) {
         self.outbox.push((node, LaneMessage::Inspect { group, asker: self.me, tag }));
     }
 
-    /// Void unless this lane leads the group. The directory's orders take the same way.
+    /// The order is ignored unless this lane leads the group. The directory's orders are handled the same way.
     pub fn order(&mut self, now: Now, order: GroupChange) {
         self.host.order(now, order);
     }
@@ -182,17 +184,18 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.hurry();
     }
 
-    /// The whole node's.
+    /// Sets a figure for the whole node, not for this lane alone.
     pub fn set_memory(&mut self, memory: MemoryUsage) {
         self.memory = memory;
     }
 
-    /// The whole node's. It is only passed on to the directory.
+    /// Sets a figure for the whole node. The lane only passes it on to the directory.
     pub fn set_traffic(&mut self, traffic: Traffic) {
         self.traffic = traffic;
     }
 
-    /// Whether questions wait too long for this lane. It is only passed on to validators, with replies.
+    /// Sets whether client requests wait too long for this lane. The lane only passes that on to validators,
+    /// with its replies.
     pub fn set_backpressure(&mut self, has_backpressure: bool) {
         self.has_backpressure = has_backpressure;
     }
@@ -218,7 +221,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 let serving = self.host.leads(route.group);
                 self.outbox.push((from, LaneMessage::Route { lane, route, serving }));
             }
-            // This node's own follower is no way round a leader that this node cannot reach.
+            // A follower on this same node is useless as a detour to a leader that this node cannot reach.
             LaneMessage::Route { route, serving: false, .. } if from == self.me.node => {
                 self.validator.learn(&route)
             }
@@ -251,7 +254,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
-    /// Of a shard that is not here. If it once was, its tombstone may be newer than the view that was saved.
+    /// The best known route of a shard that is not here. If it once was, its tombstone may be newer than the
+    /// saved view.
     fn distant_route(&self, prefix: u32) -> Route {
         let mut route = self.validator.map().route(prefix).clone();
         let membership = self.host.membership(route.group);
@@ -446,7 +450,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         took_any
     }
 
-    /// The books of this lane's replica of the shard.
+    /// Audits this lane's replica of the shard.
     pub fn inspection(&self, group: GroupId) -> Option<Inspection> {
         let applied = self.host.statuses().find(|status| status.group == group)?.applied;
         Some(Inspection { applied, audit: self.state(group)?.audit() })

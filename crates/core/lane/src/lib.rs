@@ -2,7 +2,7 @@
 //!
 //! A [`Lane`] joins the parts that decide: a validator, the replicas whose groups have its lane key, and
 //! an agent that talks to the directory. Events go in through its methods, and [`Lane::poll`] gives the
-//! effects. A node runs one lane for every few cores. The simulator runs the very same code.
+//! effects. A node runs one lane for every few cores, and the simulator runs the same code.
 
 mod group;
 mod lane;

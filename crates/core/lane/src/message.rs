@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
 use tollgate_topology::{GroupId, Route};
 
-/// It may be lost, copied, reordered or very late.
+/// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum LaneMessage {
     Requests {
@@ -16,23 +16,23 @@ pub enum LaneMessage {
         group: GroupId,
         to: Requester,
         replies: Vec<(u64, ShardReply)>,
-        /// The work of shards is leaving the sender's lane no time for its own clients.
+        /// Backpressure: work for shards is leaving the sender's lane no time for its own clients.
         has_backpressure: bool,
     },
-    /// Who leads the shard that has this group's first prefix?
+    /// Asks who leads the shard that has this group's first prefix.
     Probe {
         group: GroupId,
         /// Of the leader in the asker's map.
         term: u64,
         lane: u8,
     },
-    /// `serving` says that the sender does.
+    /// `serving` is true if the sender is the shard's leader.
     Route {
         lane: u8,
         route: Route,
         serving: bool,
     },
-    /// To the shard's leader, again and again: the sender follows it, and has no memory for more coins.
+    /// A follower sends this repeatedly to the shard's leader while it has no memory for more coins.
     Full(GroupId),
     Replica(tollgate_multiraft::ReplicaMessage),
     Directory {
@@ -51,7 +51,7 @@ pub enum LaneMessage {
     },
 }
 
-/// One replica's books.
+/// The audit of one replica's state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inspection {
     /// The index of the last entry that it has applied.
@@ -75,7 +75,7 @@ impl LaneMessage {
         }
     }
 
-    /// Whether a client is waiting for it. The rest can ride along with other traffic.
+    /// Whether a client is waiting for this message. Other messages can wait to be sent with later traffic.
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),

@@ -11,14 +11,14 @@ use tollgate_topology::{GroupId, IdRange, Membership, Now, Route};
 
 use crate::group::GroupMachine;
 
-/// The slab, its index and their slack.
+/// An estimate that covers the coin table, its index and their spare capacity.
 const MEMORY_BYTES_PER_COIN: u64 = 100;
 /// Load is measured over no less than this, however often a report is due.
 const LOAD_WINDOW: Duration = Duration::from_millis(900);
 
 #[derive(Debug, Clone, Default)]
 pub struct LaneStats {
-    /// Questions that the validator is working on.
+    /// The number of client requests that the validator is working on.
     pub tasks: usize,
     pub replicas: Vec<ReplicaStats>,
 }
@@ -29,7 +29,7 @@ pub struct ReplicaStats {
     pub coins: u64,
     pub claims: u64,
     pub old_claims: Vec<OldClaim>,
-    /// All zero for the directory, and for a blank replica.
+    /// All zero for the directory, and for an uninitialized replica.
     pub shard: tollgate_ledger::ShardStats,
 }
 

@@ -1,4 +1,4 @@
-//! Writes as a log entry. Every byte here goes to three disks and over two links, so they are packed.
+//! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
 use tollgate_payment::{Packer, Unpacker};
 

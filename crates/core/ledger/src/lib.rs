@@ -1,8 +1,10 @@
 //! A shard: the coins of one range of IDs, the claims on them, and the payments that it has accepted.
 //!
 //! The [`ShardState`] is what the shard's Raft group replicates, and applying the log to it decides everything.
-//! The desk is what only the leader has: it screens requests so that hopeless ones never reach the log,
-//! parks those that must wait, and notices claims that have been left behind. A [`Shard`] is the two together.
+//! The proposer exists only on the leader: it screens requests so that hopeless ones never reach the log, parks
+//! those that must wait, and notices abandoned claims. A [`Shard`] is the two together.
+//!
+//! This crate has no networking, Raft or clock of its own, and it checks no signatures.
 
 mod entry;
 mod proposer;

@@ -45,7 +45,8 @@ pub enum Read {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Op {
     Write(Write),
-    /// Screens a Claim or a Commit, and never logs it. `Granted` says that nothing but a holder stands in its way.
+    /// Screens a Claim or a Commit without logging it. `Granted` means that at most another payment's claim
+    /// stands in its way.
     DryRun(Write),
     Read(Read),
 }
@@ -90,7 +91,7 @@ impl Op {
         }
     }
 
-    /// Roughly.
+    /// The approximate size in bytes.
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Write(write) | Self::DryRun(write) => write.size_bytes(),
@@ -105,7 +106,7 @@ impl Op {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardRequest {
-    /// Comes back with the reply.
+    /// Identifies the request, and is returned with the reply.
     pub call: u64,
     pub client: ClientId,
     pub waiting: Waiting,
@@ -117,10 +118,10 @@ pub struct ShardRequest {
 pub struct Waiting {
     /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
     pub empty_handed: bool,
-    /// The ticket under which the submission first met a rival, if it has. It has then passed a dry run.
-    /// The lower goes first.
+    /// The ticket under which the submission first met a rival, if it has met one. In that case it has also
+    /// passed a dry run. The lower ticket has priority.
     pub seniority: Option<Ticket>,
-    /// After this the validator could no longer tell its client what the write waited for.
+    /// The longest wait that still leaves the validator time to tell its client what the write waited for.
     pub limit_ms: u16,
 }
 
@@ -136,13 +137,13 @@ pub struct Requester {
     pub node: NodeId,
     pub lane: u8,
     pub validator: u64,
-    /// The follower by way of which it talks to a leader that it cannot reach.
+    /// The follower that relays for the validator, if it cannot reach the leader directly.
     pub via: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ShardReply {
-    /// To a Claim, or to a dry run.
+    /// The reply to a Claim or a dry run that succeeded.
     Granted,
     /// The payment is accepted, by this attempt or another.
     Accepted,
@@ -158,7 +159,7 @@ pub enum ShardReply {
     Spent,
     /// The write waits for a coin or a parent, however fast the shard is. Another reply follows.
     Parked { for_parent: bool },
-    /// Not now. An earlier copy of the request may still take effect.
+    /// The request should be retried later. An earlier copy of it may still take effect.
     Busy(RetryReason),
     /// This node does not lead a shard with that ID. The request may still take effect.
     Elsewhere,
@@ -169,11 +170,12 @@ pub enum ShardReply {
 pub enum Obstacle {
     /// The input names no coin that there ever was or will be.
     Invalid(RejectReason),
-    /// By another payment if `spender` is given or the reply is from the home. Otherwise perhaps by this one.
+    /// The coin is spent: by another payment if `spender` is given or the reply is from the home, and otherwise
+    /// perhaps by this one.
     Spent {
         spender: Option<PaymentId>,
     },
-    /// A Commit counted on it being at home, and it is not.
+    /// A Commit expected the input to be at home, and it is not.
     Stray,
     Held {
         holder: PaymentId,

@@ -1,4 +1,4 @@
-//! A shard as its Raft group sees it, and the chores that it does by the clock.
+//! A shard as the state machine of its Raft group, and its periodic work.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +16,8 @@ use crate::{
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
-/// As many as leave their coins in the nearest caches until they are applied.
+/// Writes are prefetched in batches of this size, small enough that their coins stay in cache until they are
+/// applied.
 const WARM_WRITES: usize = 128;
 
 /// A claim that is being resolved, with a prefix in each of the two shards that it needs.
@@ -30,16 +31,16 @@ pub struct OldClaim {
 pub struct Shard<H> {
     state: ShardState<H>,
     tuning: LedgerTuning,
-    /// Only while this replica leads.
+    /// Present only while this replica leads.
     proposer: Option<Proposer>,
-    /// Replies that did not come from the present desk.
+    /// Replies left by an earlier proposer, which send their requesters to the next leader.
     redirects: Replies,
     stats: ShardStats,
-    /// The oldest for each first byte of a home, so that those whose home is down do not hide the rest.
+    /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
     next_look_at_claims: Now,
-    /// Whether the book has come from a checkpoint since the last look.
+    /// Whether the state has been restored from a checkpoint since the claims were last scanned.
     restored: bool,
     /// When to raise the floor, and to where.
     next_floor: (Now, Option<Ticket>),

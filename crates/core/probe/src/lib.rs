@@ -52,11 +52,11 @@ pub enum Bug {
     SkipNewcomer,
     /// A leader confirms every batch of reads under the same context.
     ReuseRead,
-    /// A starting replica asks nobody outside its group.
+    /// A starting replica asks no node outside its group.
     NoBystanders,
-    /// A node takes a vouch though its log has lost its last write.
+    /// A node accepts a vouch although its log has lost its last write.
     VouchForTorn,
-    /// Any start that answers a hello counts, even if a later one has rejoined.
+    /// Any incarnation that answers a hello counts, even if a later one has rejoined.
     TrustTwins,
 }
 

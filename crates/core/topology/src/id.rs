@@ -1,4 +1,4 @@
-//! Names.
+//! Identifiers of nodes, clients, replicas and Raft groups, and ranges of payment IDs.
 
 use std::fmt;
 

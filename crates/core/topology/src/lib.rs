@@ -1,7 +1,7 @@
 //! Who holds what: names for nodes, Raft groups and ranges of IDs, and the map between them.
 //!
-//! These are the words that the ledger, the validator, the replicas and the directory share. Nothing
-//! here decides anything.
+//! These are the types that the ledger, the validator, the replicas and the directory share, along with the
+//! [`timeouts`] on which they must agree. Nothing here decides anything.
 
 mod id;
 mod map;

@@ -9,7 +9,7 @@ use tollgate_payment::{ClientRequest, CoinId, Payment};
 
 use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
-/// What somebody knows of one group.
+/// What a node knows of one group's range, members and leader. It may be out of date.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Route {
     pub group: GroupId,
@@ -55,7 +55,8 @@ impl Route {
 /// A route for every ID.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct RangeMap {
-    /// Each route's first prefix, ascending from zero; apart, so that a search stays in cache.
+    /// Each route's first prefix, ascending from zero. They are stored separately so that a search stays in
+    /// cache.
     firsts: Vec<u32>,
     routes: Vec<Route>,
 }
@@ -82,13 +83,13 @@ impl RangeMap {
         self.firsts.partition_point(|&first| first <= prefix) - 1
     }
 
-    /// A prefix for each request that the question needs: each input on another shard than its home, then the home.
+    /// A prefix for each request that the client request needs: each input on another shard than its home, then the home.
     /// Sharing the home's slot is not enough, since a split may lie inside a slot.
     pub fn prefixes_needed_by<'a, P: AsRef<Payment>>(
         &self,
-        question: &'a ClientRequest<P>,
+        request: &'a ClientRequest<P>,
     ) -> impl Iterator<Item = u32> + Clone + use<'a, P> {
-        let (home, payment) = match question {
+        let (home, payment) = match request {
             ClientRequest::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
             ClientRequest::Status(payment) | ClientRequest::Coin(CoinId { payment, .. }) => (*payment, None),
         };

@@ -10,9 +10,10 @@ use crate::{Incarnation, NodeId, ReplicaId};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     pub id: ReplicaId,
-    /// Otherwise a learner.
+    /// True for a voter, and false for a learner.
     pub voter: bool,
-    /// The start of its node during which it was added. Within that start it has nothing to forget.
+    /// The incarnation of its node during which it was added. In that incarnation it cannot have lost any
+    /// state.
     pub added_during: Option<Incarnation>,
 }
 

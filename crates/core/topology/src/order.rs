@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{GroupId, IdRange, NodeId};
 
-/// Void unless the group still has this range and membership version, so a late copy does nothing.
+/// An order is ignored unless the group still has this range and membership version, so a late copy does
+/// nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GroupChange {
     pub group: GroupId,

@@ -1,13 +1,16 @@
-//! Seeing one payment through: claim the inputs that are not at home, commit at home, settle.
+//! The claim protocol for one payment: claim the inputs that are not at home, commit at home, then settle.
+//!
+//! This is two-phase commit. Claims are the prepare phase, and the decision is logged by the payment's home.
 //!
 //! The one rule that keeps coins safe: **a claim is released only when its ticket can never commit.** That
 //! is so if Commit was never sent for the ticket, if the home says that the ticket is dead, or if the home
 //! shows that the payment can never be accepted. Any other refusal proves nothing, since a delayed copy of
 //! the Commit may still land; then we ask the home to abort first.
 //!
-//! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, holding nothing, so that
-//! a payment which cannot be accepted learns so without keeping a coin from one that can. Until then it goes straight to
-//! its claims: a dry run waits for every parent, so a chain of them would advance by one link for each round of Raft.
+//! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
+//! nothing. A payment that cannot be accepted thus finds out without keeping a coin from one that can. Until it
+//! meets a rival, a payment goes straight to its claims: a dry run waits for every parent, so with dry runs a
+//! chain of payments would advance by only one payment for each round of Raft.
 
 use smallvec::SmallVec;
 use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
@@ -16,7 +19,7 @@ use tollgate_payment::{
 };
 use tollgate_probe::{Bug, planted, reached};
 
-/// What an attempt needs from around it.
+/// What an attempt needs from the validator that runs it.
 pub trait AttemptContext {
     /// A ticket that has never been used.
     fn ticket(&mut self) -> Ticket;
@@ -28,7 +31,7 @@ pub trait AttemptContext {
 /// Which request a reply is to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum CallKind {
-    /// Of an input's Claim, or with no input, of the Commit.
+    /// The dry run of an input's Claim or, if no input is given, of the Commit.
     DryRun {
         ticket: Ticket,
         input: Option<u16>,
@@ -58,19 +61,19 @@ pub enum Effect {
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
-    /// The ticket under which it first met a rival. It is the payment's place in line for a contested coin.
+    /// The ticket under which the payment first met a rival. It is the payment's priority for a contested coin.
     seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
     awaited: u16,
     stage: AttemptStage,
-    /// It has lost time waiting for another payment's claim.
+    /// True if the attempt has lost time waiting for another payment's claim.
     met_holder: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Hold {
-    /// The Commit will take it.
+    /// The input is at home, so the Commit will take it without a claim.
     AtHome,
     InDryRun,
     Wanted,
@@ -91,7 +94,7 @@ enum AttemptStage {
     Over,
 }
 
-/// What follows letting go.
+/// What the attempt does after it has released its claims.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Next {
     /// Take a new ticket. If an input is named, it has left home and must be claimed.
@@ -234,7 +237,8 @@ impl Attempt {
         }
     }
 
-    /// With no claim outstanding: claims all that is wanted together, or commits.
+    /// Sends all the claims that are still needed, or the Commit if there are none. No claim may be
+    /// outstanding.
     fn advance(&mut self, world: &mut impl AttemptContext) {
         let claims = self.inputs.iter().filter(|&&hold| hold != Hold::AtHome).count();
         for input in 0..self.payment.input_count() {
@@ -278,7 +282,7 @@ impl Attempt {
         }
     }
 
-    /// If another attempt got there first, these claims are spent marks all the same.
+    /// Even if another attempt got the payment accepted, the claimed coins are spent and must be settled.
     fn accepted(&mut self, world: &mut impl AttemptContext) {
         for input in self.granted_inputs() {
             world.emit(Effect::Tell(Write::Settle { coin: self.payment.input(input).coin }));
@@ -309,7 +313,7 @@ impl Attempt {
         }
     }
 
-    /// For a ticket whose Commit was sent and may yet land.
+    /// Asks the home to abort the ticket, which is necessary when its Commit was sent and may yet be applied.
     fn abort(&mut self, next: Next, world: &mut impl AttemptContext) {
         if self.granted_inputs().next().is_none() || planted(Bug::TrustBusy) {
             return self.let_go(next, world);
@@ -320,7 +324,7 @@ impl Attempt {
         self.ask(CallKind::Abort(self.ticket), op, false, world);
     }
 
-    /// For a ticket that can never commit, or that has nothing to release.
+    /// Releases the claims. The ticket must be unable ever to commit, or have nothing to release.
     fn let_go(&mut self, next: Next, world: &mut impl AttemptContext) {
         for input in self.granted_inputs() {
             world.emit(Effect::Tell(Write::Release {
@@ -351,7 +355,7 @@ impl Attempt {
     }
 }
 
-/// When a client should come back.
+/// The `retry` answer for this reason, with how long the client should wait.
 pub(crate) fn retry_later(reason: RetryReason) -> Retry {
     let after_ms = match reason {
         RetryReason::InputHeld | RetryReason::ParentUnseen => 50,

@@ -1,8 +1,9 @@
-//! Keeping the Commits of a chain in order.
+//! Sends the Commits of a chain of payments in order, parents first.
 //!
-//! The claims of its links are granted in any order. The shard would park each Commit that came before its
-//! parent's, and judge it twice, on the one thread that the whole chain depends on. So a Commit waits here while
-//! the parent of its first input is still claiming at this validator. To the shard it is only a late message.
+//! The payments' claims are granted in any order. The shard would park each Commit that came before its
+//! parent's, and judge it twice, on the one thread that the whole chain depends on. So a Commit waits here
+//! while the parent of its first input is still claiming at this validator. To the shard it is only a late
+//! message.
 
 use std::collections::VecDeque;
 
@@ -20,7 +21,7 @@ impl<T> CommitOrder<T> {
         Self { behind: HashMap::new() }
     }
 
-    /// The payment's children will wait, until it has its turn or [steps aside](Self::step_aside).
+    /// Makes the payment's children wait until its Commit is sent or it [steps aside](Self::step_aside).
     pub fn expect(&mut self, payment: PaymentId) {
         self.behind.entry(payment).or_default();
     }

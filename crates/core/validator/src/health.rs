@@ -1,8 +1,9 @@
-//! How one shard has been answering, and what follows from that.
+//! A validator's failure detector and congestion detector for one shard.
 //!
-//! The fate of one request says little. Silence from the whole shard says that its leader may be gone or
-//! cut off from us. Writes that are nearly all slow say that a queue stands somewhere on the way, but those
-//! that the shard parked do not count: any client could make it look slow by sending children early.
+//! One slow request says little. Silence from the whole shard means that its leader may be dead or cut off from
+//! this node. If nearly all writes are slow, there is a standing queue somewhere on the way. Writes that the
+//! shard parked do not count, since any client could make a shard look slow by sending children before their
+//! parents.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 /// A shard is congested if, over one period, three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);
-/// A congested shard may be owed as many replies as it gives in a period, and these.
+/// A congested shard may have as many calls outstanding as it answered in the last period, plus this many.
 const SPARE_CALLS: usize = 32;
 
 /// How much longer to wait before and between probes, in a cluster of this many shards. A large cluster's
@@ -26,9 +27,9 @@ pub(crate) fn restraint(shards: usize) -> Duration {
 
 #[derive(Default)]
 pub(crate) struct ShardHealth {
-    /// Since when it has owed a reply and given none.
+    /// The time since which the shard has had calls outstanding and answered none.
     silent_since: Option<Now>,
-    /// The leader in the map has denied it, and nobody has owned up since.
+    /// True if the leader in the map has said that it does not lead, and no leader has been heard from since.
     pub leaderless: bool,
     next_probe: Now,
     /// A member that passes requests on to a leader that we cannot reach, and since when.
@@ -36,9 +37,9 @@ pub(crate) struct ShardHealth {
     /// The members that have been detours. Each gets a turn before any gets a second.
     tried: Vec<NodeId>,
     period: Period,
-    /// The replies of the last period, if that showed congestion.
+    /// The number of replies in the last period, if that period showed congestion.
     congested: Option<usize>,
-    /// When the latest write that it has answered was sent.
+    /// When the latest write that the shard has answered was sent.
     reached: Now,
 }
 
@@ -52,7 +53,7 @@ pub(crate) struct Period {
 }
 
 impl Period {
-    /// `write` is how long it took, if it went through the log.
+    /// Counts a reply. If the request went through the log, `write` is how long it took.
     pub fn count(&mut self, write: Option<Duration>) {
         self.replies += 1;
         self.writes += usize::from(write.is_some());
@@ -66,7 +67,7 @@ impl Period {
 }
 
 impl ShardHealth {
-    /// The leader has spoken, perhaps by way of the detour.
+    /// Records that the leader has been heard from, perhaps by way of the detour.
     pub fn heard(&mut self, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
         self.reached = self.reached.max(replies.reached);
@@ -93,7 +94,8 @@ impl ShardHealth {
         self.detour.map(|(member, _)| member)
     }
 
-    /// `member` has answered a probe, and names the leader that is silent to us. Returns whether to go by it.
+    /// Considers `member` as a detour, after it has answered a probe by naming the leader that this node cannot
+    /// hear. Returns whether it is now the detour.
     pub fn offer_detour(&mut self, now: Now, member: NodeId) -> bool {
         let waited = self.detour.map_or(Duration::MAX, |(_, since)| now - since);
         if waited >= 3 * DETOUR_TRIAL {
@@ -127,8 +129,8 @@ impl ShardHealth {
         self.congested.map(|replies| ((replies + SPARE_CALLS).saturating_sub(owed), RetryReason::Overloaded))
     }
 
-    /// Whether a request that was sent at this time most likely stands in its queue: it is congested, and has
-    /// answered no later write.
+    /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:
+    /// the shard is congested, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
         self.is_congested() && self.reached <= sent
     }
@@ -145,7 +147,7 @@ impl ShardHealth {
         self.silence(now) >= DOWN_AFTER
     }
 
-    /// Whether there is anything to remember, when it owes nothing.
+    /// Whether this record is worth keeping when the shard has no calls outstanding.
     pub fn is_troubled(&self, now: Now) -> bool {
         self.is_down(now) || self.detour.is_some()
     }

@@ -1,9 +1,9 @@
 //! The validator's side of the claim protocol, for payments whose signatures have been checked.
 //!
-//! It logs nothing and decides nothing: the home of a payment decides, and if a validator dies, the shards
-//! find its claims and have another validator finish or undo them. An [`Attempt`] is the protocol for one
-//! payment. The courier gets each request to the right leader. The [`Validator`] runs many of both, and
-//! the look-ups.
+//! A validator logs nothing and decides nothing: the home of a payment decides, and if a validator dies, the
+//! shards find its claims and have another validator finish or undo them. An [`Attempt`] is the protocol for
+//! one payment. The shard client gets each request to the right leader. The [`Validator`] runs many attempts
+//! and look-ups at once over one shard client.
 
 mod attempt;
 mod commit_order;

@@ -1,8 +1,8 @@
-//! Getting each request to the leader of its ID, and its reply back.
+//! Sends each request to the leader of the shard that owns its ID, and matches up the reply.
 //!
-//! When a shard falls silent the courier asks its members who leads, and when that has changed it sends
-//! everything outstanding again. A slow timer covers requests that were simply lost. It also limits new
-//! work for a shard that is down or congested: work that waits past its deadline is only thrown away.
+//! When a shard falls silent, the [`ShardClient`] asks its members who leads, and when the leader has changed
+//! it sends everything outstanding again. A slow timer covers requests that were simply lost. It also limits
+//! new work for a shard that is down or congested, since work that waits past its deadline is wasted.
 
 use std::collections::BTreeMap;
 
@@ -15,11 +15,13 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 
 use crate::health::{Period, ShardHealth, restraint};
 
-/// Far below what a link will carry. A message beyond that would be lost each time that it was sent.
+/// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
+/// resend.
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
-/// A call's number is its place in the slab, and above that a count that tells the place's tenants apart.
+/// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
+/// that reuse one index.
 const PLACE_BITS: u32 = 24;
-/// Requests for one shard in one round, under load.
+/// The typical number of requests for one shard in one round under load.
 const USUAL_BATCH: usize = 16;
 
 /// Something to send to a node.
@@ -27,7 +29,7 @@ const USUAL_BATCH: usize = 16;
 pub enum Dispatch {
     /// On a `detour`, the node is a follower that is to pass them on.
     Requests { group: GroupId, requests: Vec<ShardRequest>, detour: bool },
-    /// Who leads the shard that starts at this group's first prefix?
+    /// Asks who leads the shard that starts at this group's first prefix.
     Probe { group: GroupId, term: u64 },
 }
 
@@ -41,9 +43,9 @@ pub(crate) struct ShardClient<T> {
     healths: BTreeMap<GroupId, ShardHealth>,
     /// In ID order, and nearly always empty.
     limits: Vec<ShardLimit>,
-    /// What the replies that are being taken have shown.
+    /// Statistics of the batch of replies that is being processed.
     replies: Period,
-    /// Some call may now have a better place to go.
+    /// True if the route of some outstanding call may have changed.
     news: bool,
 }
 
@@ -58,13 +60,13 @@ pub struct Call<T> {
 struct Outstanding<T> {
     purpose: T,
     request: ShardRequest,
-    /// The shard and the leader that it was meant for. `None` if it has to go again.
+    /// The shard and the leader that the call was sent to, or `None` if it has to be sent again.
     sent_to: Option<(NodeId, GroupId)>,
     resend_at: Now,
     sent: Now,
-    /// It has gone more than once, so a reply may be to an earlier copy.
+    /// True if the call was sent more than once, so that a reply may be to an earlier copy.
     copied: bool,
-    /// The leader has it, and its delay says nothing about the shard.
+    /// True if the leader has parked the call, so that its delay says nothing about the shard's health.
     parked: bool,
 }
 
@@ -172,7 +174,7 @@ impl<T> ShardClient<T> {
         None
     }
 
-    /// The shard's leader has spoken, with the replies that were just taken if any.
+    /// Records that the shard's leader has been heard from, along with any replies that were just processed.
     pub fn heard(&mut self, now: Now, group: GroupId) {
         let health = self.healths.entry(group).or_default();
         self.news |= health.leaderless;
@@ -213,7 +215,8 @@ impl<T> ShardClient<T> {
                 .iter_mut()
                 .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
             stuck.for_each(|(_, call)| call.sent_to = None);
-            // A shard that counts as down gets no work, so something else must show that the detour leads there.
+            // A shard that counts as down gets no work, so an extra request must test whether the detour
+            // reaches it.
             let mut any_id = PaymentId([0; 32]);
             any_id.0[..4].copy_from_slice(&route.range.first.to_be_bytes());
             self.tell(Op::Read(Read::Status(any_id)));
@@ -228,7 +231,8 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// Looks over every call, if there is news or `ticked`. Those no longer `wanted` are not sent again.
+    /// Resends the calls that need it, if a route has changed or the timer has `ticked`. Calls that are no
+    /// longer `wanted` are not sent again.
     pub fn review(&mut self, now: Now, ticked: bool, wanted: impl Fn(&T) -> bool) {
         if !std::mem::take(&mut self.news) && !ticked {
             return;
@@ -247,7 +251,7 @@ impl<T> ShardClient<T> {
                 due.push((call.request.call, place));
             }
         }
-        // In the order of their asking, so that the links of a chain arrive parents first.
+        // Resend in the original order, so that in a chain of payments each parent arrives before its child.
         due.sort_unstable();
         for (_, place) in due {
             if wanted(&self.calls[place].purpose) {
@@ -300,7 +304,8 @@ impl<T> ShardClient<T> {
     }
 }
 
-/// Otherwise every tick would scan the room that the burst needed, and new work would lie scattered over it.
+/// Frees the capacity that a burst left behind. Otherwise every tick would scan it, and new work would be
+/// scattered over it.
 pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
     if slab.capacity() > 8 * slab.len() + 1024 {
         slab.shrink_to_fit();

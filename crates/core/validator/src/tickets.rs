@@ -5,7 +5,7 @@ use std::time::Duration;
 use tollgate_ledger::Ticket;
 use tollgate_topology::Now;
 
-/// How far past a floor the clock is set, so that it does not meet the next one at once.
+/// How far past a shard's floor the clock jumps, so that its tickets do not fall under the next floor at once.
 const MARGIN_US: u64 = 1_000_000;
 
 /// Starts at the wall clock, runs with the monotonic one, and only ever jumps forward.

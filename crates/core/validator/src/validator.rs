@@ -1,4 +1,4 @@
-//! Many tasks at once: attempts, look-ups, and the resolving of claims that others left behind.
+//! Runs a validator's tasks: attempts at payments, look-ups, and the resolution of abandoned claims.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +20,8 @@ use crate::shard_client::{Call, ShardClient, shrink_after_burst};
 use crate::tickets::TicketClock;
 use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
 
-/// A payment holds up its children's Commits for no longer. It may be stuck, and yet accepted long ago.
+/// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
+/// accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
 /// A shard may always wait this long, however near the deadline is.
 /// Otherwise the last moments would be spent on one attempt after another.
@@ -28,9 +29,10 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct ValidatorTuning {
-    /// Every question is answered within this time, if only with `retry`. It outlasts a shard's patience.
+    /// Every request is answered within this time, if only with `retry`. It must exceed the time for which a
+    /// shard parks a request.
     pub deadline: Duration,
-    /// Tasks under way. Admission should keep well below this.
+    /// The most tasks that may be under way. Admission control should keep well below this.
     pub max_tasks: usize,
 }
 
@@ -42,7 +44,7 @@ impl Default for ValidatorTuning {
 
 #[derive(Debug, Default)]
 pub struct ValidatorOutput {
-    /// Each with the tag of its question.
+    /// Each response comes with the tag of its request.
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
@@ -52,7 +54,7 @@ pub struct Validator {
     tuning: ValidatorTuning,
     tasks: Slab<Task>,
     started: u64,
-    /// The place of the task that resolves each ticket.
+    /// The slab index of the task that resolves each ticket.
     resolving: BTreeMap<(PaymentId, Ticket), usize>,
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
@@ -61,7 +63,7 @@ pub struct Validator {
 }
 
 struct Task {
-    /// Tells it from earlier tenants of its place.
+    /// Tells this task from earlier ones that had the same slab index.
     number: u64,
     tag: u64,
     client: ClientId,
@@ -75,7 +77,7 @@ enum TaskKind {
     Coin,
     /// The coin is claimed, so it is spent if and only if its holder is accepted.
     Holder(payment::Output),
-    /// One question to the home does for all the coins that the ticket has claimed.
+    /// One Abort to the home resolves all the coins that the ticket has claimed.
     Resolve {
         payment: PaymentId,
         ticket: Ticket,
@@ -90,7 +92,7 @@ struct CallOwner {
     call: CallKind,
 }
 
-/// The world as one task sees it.
+/// The parts of the validator that a task may use while it runs.
 struct TaskContext<'a> {
     now: Now,
     deadline: Now,
@@ -120,7 +122,7 @@ impl Validator {
         }
     }
 
-    /// Gives exactly one answer with this tag, by the deadline.
+    /// Starts a request. Exactly one response with this tag follows, by the deadline.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
         if let Err(reason) = self.admit(&client_request) {
             return self.output.responses.push((tag, client_request.deferred(retry_later(reason))));
@@ -139,8 +141,8 @@ impl Validator {
         self.shard_client.admit(self.map().prefixes_needed_by(client_request))
     }
 
-    /// Asks the home to abort the ticket, then settles or releases by its reply. A timer starts the question;
-    /// it never gives the answer.
+    /// Asks the home to abort the ticket, then settles or releases according to its reply. A timer only starts
+    /// this; the outcome is always the home's decision.
     pub fn resolve(&mut self, now: Now, StaleTicket { coin, payment, ticket }: StaleTicket) {
         let task = self.resolving.get(&(payment, ticket)).map(|&place| &mut self.tasks[place].work);
         if let Some(TaskKind::Resolve { coins, .. }) = task {
@@ -195,7 +197,7 @@ impl Validator {
             if is_wanted(&self.tasks, &purpose) {
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
             } else if let (Op::Write(Write::Claim { ticket, input, .. }), ShardReply::Granted) = (op, reply) {
-                // The ticket was let go while this claim was outstanding, so before any Commit.
+                // The ticket was given up while this claim was outstanding, so no Commit was sent for it.
                 reached("validator: a late grant released");
                 self.shard_client.tell(Op::Write(Write::Release { coin: input.coin, ticket }));
             }
@@ -205,7 +207,7 @@ impl Validator {
         }
     }
 
-    /// Lets a task act. It returns whether it is over.
+    /// Runs one step of a task. The step returns whether the task is over.
     fn advance(&mut self, now: Now, place: usize, act: impl FnOnce(&mut TaskKind, &mut TaskContext) -> bool) {
         let Self {
             shard_client,
@@ -363,7 +365,7 @@ impl TaskKind {
 }
 
 impl TaskContext<'_> {
-    /// Asks, and returns the work that awaits the reply.
+    /// Sends the request, and returns the task state that awaits the reply.
     fn read(&mut self, read: Read, work: TaskKind) -> TaskKind {
         self.emit(Effect::Ask {
             call: CallKind::Read,

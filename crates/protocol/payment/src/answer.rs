@@ -1,4 +1,4 @@
-//! What a client may ask, and every answer that it can get.
+//! The requests that a client can make, and every response that it can get.
 
 use std::{fmt, time::Duration};
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CoinId, Output, PaymentId};
 
-/// `P` is the payment in the form that it has reached: bytes at the door, a checked `Payment` behind it.
+/// `P` is the form of the payment: raw bytes on arrival, and a checked `Payment` after validation.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ClientRequest<P> {
     Submit(P),
@@ -23,7 +23,7 @@ pub enum ClientResponse {
 }
 
 impl<P> ClientRequest<P> {
-    /// The answer that says "not now" to this question.
+    /// The `retry` response to this request.
     pub fn deferred(&self, retry: Retry) -> ClientResponse {
         match self {
             Self::Submit(_) => ClientResponse::Submit(Verdict::Retry(retry)),
@@ -34,7 +34,7 @@ impl<P> ClientRequest<P> {
 }
 
 impl ClientResponse {
-    /// What it says if it is "not now".
+    /// The details of the response, if it is a `retry`.
     pub fn retry(&self) -> Option<Retry> {
         match *self {
             Self::Submit(Verdict::Retry(retry))

@@ -5,7 +5,8 @@ use bytes::BufMut;
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
 use crate::{Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
 
-/// A payout with more outputs than this scatters, so that one slot does not gather all the coins.
+/// A payment with more outputs than this is placed by its digest, so that one slot does not gather all the
+/// coins.
 const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
 
 /// A payment's fields, not yet checked.
@@ -22,7 +23,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Follows its first input, unless it is a wide payout.
+    /// A transfer. It is placed with its first input, unless it has very many outputs.
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         let wide = outputs.len() > MOST_OUTPUTS_THAT_FOLLOW;
         let placement = if wide { Placement::Scatter } else { Placement::Follow };

@@ -1,4 +1,4 @@
-//! Why some text or bytes are not what they claim to be.
+//! The errors from parsing identifiers and checking payments.
 
 use thiserror::Error;
 

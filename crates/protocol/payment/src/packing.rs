@@ -8,9 +8,9 @@ use bytes::{BufMut, BytesMut};
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
 use crate::{Amount, CoinId, Input, Output, Payment, PaymentId, PublicKey};
 
-/// Both sides remember this many names, each in the place that its last byte picks.
+/// Packer and unpacker both cache this many names, each at the index that its last byte picks.
 const PLACES: usize = 64;
-/// In place of a place: the name follows in full.
+/// Written instead of a cache index, to say that the name follows in full.
 const NEW_NAME: u8 = 0xff;
 /// A payment's version, kind and placement, and the length of its reference.
 const FLAGS_BYTES: usize = 4;
@@ -34,7 +34,7 @@ impl Packer {
         self.bytes
     }
 
-    /// Seven bits to a byte, lowest first. The eighth says that more follow.
+    /// Writes a varint: seven bits to a byte, lowest first, with the top bit set if more bytes follow.
     pub fn number(&mut self, mut number: u64) {
         while number >= 0x80 {
             self.bytes.push(number as u8 | 0x80);

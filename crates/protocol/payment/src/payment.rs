@@ -242,7 +242,8 @@ impl fmt::Debug for Payment {
     }
 }
 
-/// What a submission says of its own shape. Reading it takes no time, and checks none of the payment's rules.
+/// The sizes that a submission's header declares. Reading them is cheap, and checks none of the payment's
+/// rules.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
     pub kind: PaymentKind,

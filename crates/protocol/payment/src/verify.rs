@@ -1,7 +1,7 @@
 //! Checking many signatures at once.
 //!
 //! Validity is ZIP-215, under which a batch passes exactly when each of its signatures does. So a
-//! failed batch can be divided until the forgeries stand alone, and they hurt no other payment.
+//! failed batch can be bisected until the forgeries are isolated, and they cause no other payment to fail.
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -82,7 +82,8 @@ impl Verifier {
         results
     }
 
-    /// Returns whether there were any. `known_bad` saves checking a half whose twin was clean.
+    /// Finds the forgeries, and returns whether there were any. `known_bad` skips checking one half of a failed
+    /// batch when the other half has passed.
     fn find_forgeries(
         &mut self,
         checks: &[SignatureCheck],

@@ -1,4 +1,5 @@
-//! Answers on the wire. A batch names each distinct answer once, with the tags of all who get it.
+//! The wire form of responses. A batch lists each distinct response once, with the tags of the requests that
+//! get it.
 
 use tollgate_payment::{
     Amount, ClientResponse, CoinStatus, Output, PaymentStatus, RejectReason, Rejection, Retry, RetryReason,
@@ -8,7 +9,8 @@ use tollgate_payment::{
 use crate::v1::{self, Empty, answer_group, coin_status, payment_status, verdict};
 use crate::{BadMessage, Tag, public_key};
 
-/// How many of the latest groups an answer may join. Looking further would make odd batches quadratic.
+/// How many of the latest groups a response may join. Searching all of them would take quadratic time for a
+/// varied batch.
 const OPEN_GROUPS: usize = 16;
 
 const UNKNOWN: BadMessage = BadMessage("an answer is of a kind that this client does not know");

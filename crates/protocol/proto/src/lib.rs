@@ -1,7 +1,7 @@
 //! The gRPC protocol that clients and nodes share, and its translation to and from `tollgate_payment`.
 //!
-//! A stream carries batches laid out as parallel arrays, so that the common questions and answers cost
-//! no allocation each. `tollgate/v1/tollgate.proto` is the definition.
+//! A stream carries batches laid out as parallel arrays, so that the common requests and responses need no
+//! allocation of their own. `tollgate/v1/tollgate.proto` is the definition.
 
 mod answers;
 mod questions;
@@ -19,7 +19,7 @@ pub mod v1 {
     pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
-/// Chosen by the asker of a question, and returned with its answer.
+/// The client chooses it for each request, and gets it back with the response.
 pub type Tag = u64;
 
 pub const MAX_BATCH_QUESTIONS: usize = 16_384;

@@ -1,4 +1,4 @@
-//! Packing questions into batches, and taking them out again.
+//! Packs client requests into batches, and unpacks them again.
 
 use std::iter;
 

@@ -1,7 +1,7 @@
 //! Writes that are ready to be screened, and wait only because a turn's work is bounded.
 //!
 //! This is fair queueing: the next write is from the client that has cost the least work, and each client's
-//! writes keep their order. So whoever sends much waits for it, and nobody else does.
+//! writes keep their order. A client that sends a lot therefore delays only itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,7 +14,7 @@ pub(super) struct Backlog {
     queues: BTreeMap<ClientId, Queue>,
     /// Each client with a queue, by the work that it has cost.
     order: BTreeSet<(u64, ClientId)>,
-    /// Where in `order` the last write was taken, which is where a newcomer starts.
+    /// The position in `order` of the last write taken, which is where a new client starts.
     served: u64,
 }
 

@@ -9,12 +9,12 @@ use tollgate_payment::{MAX_OUTPUTS, Payment};
 
 use crate::{ShardState, Write};
 
-/// About 300 kB.
+/// How far the ceiling lies above the fewest coins held. This many coins take about 300 kB.
 const HEADROOM_COINS: u64 = 2 * MAX_OUTPUTS as u64;
 
 #[derive(Default)]
 pub(crate) struct Capacity {
-    /// Only while the shard is full.
+    /// The most coins that the shard may hold. It is set only while the shard is full.
     ceiling: Option<u64>,
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.

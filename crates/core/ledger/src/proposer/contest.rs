@@ -1,10 +1,13 @@
 //! Who gets a coin that several payments want.
 //!
-//! A payment's first attempt claims its inputs without knowing whether it can have them all. That costs the ordinary
-//! payment nothing, but a doomed one holds coins for a while. So only a coin that nobody else wants is given on trust.
-//! A coin is *contested* once one payment has found it held by another, or a dry run has named it. It then goes only to
-//! an attempt that has just passed a dry run of all its writes, which a doomed payment never does. Among those the
-//! oldest goes first. Nothing here is replicated, and nothing bears on safety.
+//! A payment's first attempt claims its inputs without knowing whether it can have them all. That costs an
+//! ordinary payment nothing, but a payment that is bound to fail holds coins for a while. So a coin is granted
+//! this way only if no other payment wants it.
+//!
+//! A coin is *contested* once one payment has found it held by another, or a dry run has named it. It then goes
+//! only to an attempt that has just passed a dry run of all its writes, which a payment that is bound to fail
+//! never does. Among those attempts the oldest goes first. Nothing here is replicated, and nothing bears on
+//! safety.
 
 use std::time::Duration;
 
@@ -48,7 +51,8 @@ impl Contests {
         self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).flatten())
     }
 
-    /// For a write that has been applied. Any sooner, and the release of an earlier claim could wipe the note.
+    /// Records the holder's seniority. Call it only once the write is applied, or the release of an earlier
+    /// claim could erase the record.
     pub fn note_holder(&mut self, pending: &PendingWrite, reply: ShardReply) {
         if let (Write::Claim { input, .. }, Some(seniority), ShardReply::Granted) =
             (&pending.write, pending.waiting.seniority, reply)
@@ -66,7 +70,7 @@ impl Contests {
 }
 
 impl Proposer {
-    /// Adds the rules for contested coins to what the book has `judged`.
+    /// Adds the rules for contested coins to what the shard's state has `judged`.
     pub(super) fn judge_contest<H: History>(
         &mut self,
         state: &ShardState<H>,
@@ -90,7 +94,8 @@ impl Proposer {
         let is_stale = |proposer: &Self| proposer.is_stale(coin, state.claim_age(&coin, pending.arrived));
         if pending.is_dry_run {
             self.contests.mark(coin);
-            // A claim that is being resolved may last as long as its home is down. That is waited out with no claims.
+            // A claim that is being resolved may last as long as its home is down, so wait for it now, while
+            // holding no claims.
             return holder
                 .filter(|_| is_stale(self))
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
@@ -111,8 +116,9 @@ impl Proposer {
         }
     }
 
-    /// Whether a request may wait for a held coin beyond the grace. This is wait-die: an attempt with claims in hand
-    /// waits only for its juniors, so no ring of waits can close. A first attempt is junior to all.
+    /// Whether a request may wait for a held coin beyond the grace period. This is wait-die: an attempt that
+    /// holds claims waits only for younger ones, so there can be no deadlock. A first attempt counts as the
+    /// youngest.
     pub(super) fn may_wait(&self, pending: &PendingWrite, coin: CoinId) -> bool {
         let is_senior = |own| self.contests.get(&coin).flatten().is_none_or(|holder| own <= holder);
         pending.waiting.empty_handed || pending.waiting.seniority.is_some_and(is_senior)
@@ -136,7 +142,7 @@ impl Proposer {
         for pending in waiters {
             match winner.filter(|_| !pending.is_dry_run) {
                 None => self.backlog.push(pending),
-                // At once, so that nothing in the backlog can overtake it.
+                // Screen the winner at once, so that nothing in the backlog can overtake it.
                 Some(holder) if claimant(&pending).is_some_and(|(_, payment)| payment == holder) => {
                     self.screen(state, pending, false)
                 }

@@ -39,18 +39,19 @@ const MAX_QUEUED_ENTRIES: usize = 16;
 pub struct LedgerTuning {
     /// How long a request waits for a coin or a parent.
     pub patience: Duration,
-    /// How long it waits for a coin when it must give way to the holder. Most holders finish sooner, and
+    /// How long a request waits for a coin when it must give way to the holder. Most holders finish sooner, and
     /// giving way costs log entries.
     pub grace: Duration,
     /// The tickets of a claim that has lasted this long are resolved.
     pub resolve_after: Duration,
-    /// Or for this long, if a request waits for its coin. That costs a holder that was only slow a new attempt,
-    /// so it must outlast a ring: `grace` and three round trips.
+    /// Replaces `resolve_after` while a request waits for the coin. A holder that was only slow then has to
+    /// start again, so this must outlast a deadlock that wait-die ends: `grace` and three round trips.
     pub resolve_awaited_after: Duration,
-    /// An abort record is kept for between one and two of these.
+    /// How often the floor is raised. An abort record is kept for between one and two of these intervals.
     pub floor_interval: Duration,
     pub max_entry_bytes: usize,
-    /// Writes on their way through the log. Those that finish a payment may go to four times as much.
+    /// The limit on writes on their way through the log. Those that finish a payment may go to four times as
+    /// much.
     pub max_queued_bytes: usize,
     pub max_parked_bytes: usize,
     pub max_waiting_reads: usize,
@@ -120,10 +121,10 @@ struct PendingWrite {
     write: Write,
 }
 
-/// Waits for a quorum to confirm that this leader's book is current.
+/// A request that waits for a quorum to confirm that this leader's state is current.
 enum Waiter {
     Read(ReplyTo, Read),
-    /// Before saying that a parent is unseen.
+    /// A write that needs the confirmation before its parent may be reported as unseen.
     LastLook(PendingWrite),
 }
 
@@ -239,7 +240,8 @@ impl Proposer {
                     .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
                 match (contested, self.refusal(state, &pending.write, is_new)) {
                     (Some((_, coin)), _) => {
-                        // It may be waiting for a copy of itself, and then only the log is to blame.
+                        // The write may be waiting for a copy of itself, in which case the delay is the log's
+                        // and not a rival's.
                         let is_own = self.taking.get(&coin).copied() == payment_of(&pending.write);
                         let reason = if is_own { RetryReason::Overloaded } else { RetryReason::InputHeld };
                         (Awaited::Coin(coin), patience, ShardReply::Busy(reason))
@@ -296,7 +298,8 @@ impl Proposer {
         }
     }
 
-    /// Why there is no room for the write, if there is none. What has waited here already is let in.
+    /// Why there is no room for the write, if there is none. A write that has already waited here is always
+    /// admitted.
     fn refusal<H: History>(&self, state: &ShardState<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
         let share = match write {
             Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
@@ -401,7 +404,7 @@ impl Proposer {
         reply
     }
 
-    /// After a split, some of those who wait belong elsewhere.
+    /// Screens the parked requests again after a split, since some of them now belong to the new shard.
     pub fn screen_parked<H: History>(&mut self, state: &ShardState<H>) {
         self.backlog.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
         if self
@@ -414,7 +417,7 @@ impl Proposer {
         self.screen_backlog(state);
     }
 
-    /// Tables that a burst has left far too large miss the cache at every use.
+    /// Shrinks the tables that a burst has left far too large, since those miss the cache at every use.
     pub fn shrink(&mut self) {
         let room = 2 * self.queue.len() + 256;
         self.taking.shrink_to(room);
@@ -454,7 +457,7 @@ impl Proposer {
         self.screen_backlog(state);
     }
 
-    /// Sends everyone on to the next leader.
+    /// Redirects every outstanding request to the next leader.
     pub fn close(mut self) -> Replies {
         if self.parking.bytes() > 0 {
             reached("desk: parked requests sent on to the next leader");

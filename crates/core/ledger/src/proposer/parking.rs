@@ -20,7 +20,7 @@ pub(super) enum Awaited {
 pub(super) struct Parked {
     pub pending: PendingWrite,
     pub until: Now,
-    /// What to say if the time runs out.
+    /// The reply to give if the wait times out.
     pub reply: ShardReply,
 }
 
@@ -54,7 +54,7 @@ impl Parking {
         self.waiting.entry(awaited).or_default().push(parked);
     }
 
-    /// Takes out those who wait for this, in the order in which they came.
+    /// Removes the requests that wait for this coin or parent, in the order in which they came.
     #[inline]
     pub fn wake(&mut self, awaited: Awaited, woken: &mut impl Extend<PendingWrite>) {
         if !self.waiting.is_empty()
@@ -75,7 +75,7 @@ impl Parking {
         taken
     }
 
-    /// Makes room at the cost of whoever takes the most: the older quarter of that client's requests go.
+    /// Makes room by evicting the oldest quarter of the requests of the client that uses the most.
     pub fn evict(&mut self) -> Vec<Parked> {
         let Some((&greediest, _)) = self.bytes_by_client.iter().max_by_key(|(_, bytes)| **bytes) else {
             return Vec::new();

@@ -1,11 +1,12 @@
-//! Who spent the coins that were spent lately.
+//! A cache of the payments that spent recently spent coins.
 //!
-//! The book forgets spenders. Remembering the last few lets the leader turn away a storm of rivals without
-//! reading the history, and lets their validators skip asking whether the spender was the rival itself.
+//! The shard's state does not record spenders. Remembering the last few lets the leader refuse a burst of
+//! rivals without reading the history, and lets their validators skip asking whether the spender was the rival
+//! itself.
 
 use tollgate_payment::{CoinId, PaymentId};
 
-/// A newcomer simply takes the place of whatever was there.
+/// The cache is direct-mapped: a new entry overwrites whatever was in its place.
 pub(super) struct Spenders(Vec<Option<(CoinId, PaymentId)>>);
 
 impl Spenders {

@@ -18,11 +18,12 @@ const ENTRY_BYTES_PER_INPUT: usize = 64;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Progress {
     New,
-    /// It has waited here before.
+    /// The write has been parked before.
     Waited,
     /// It waited for the parent of this input. The parents of those before it have been seen.
     WaitedForParent(u16),
-    /// It waited in vain, and a quorum has since confirmed this leader, so a parent may now be called unseen.
+    /// The write's wait timed out, and a quorum has since confirmed this leader, so a parent may now be
+    /// reported as unseen.
     LastLook,
 }
 
@@ -51,7 +52,8 @@ impl Proposer {
         }
     }
 
-    /// A loop, since each link of a chain wakes the next. It leaves either no backlog or no allowance.
+    /// Screens the backlog until it is empty or the allowance is spent. Each payment of a chain can add its
+    /// child to the backlog.
     pub(super) fn screen_backlog<H: History>(&mut self, state: &ShardState<H>) {
         while self.has_allowance()
             && let Some(pending) = self.backlog.pop()

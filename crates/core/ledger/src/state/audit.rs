@@ -16,12 +16,12 @@ pub struct ShardAudit {
     /// Only the sums of these two over all shards mean anything.
     pub minted: u128,
     pub redeemed: u128,
-    /// Of the unspent coins and the IDs of the accepted payments.
+    /// A digest of the unspent coins and the IDs of the accepted payments.
     pub digest: u64,
 }
 
 impl<H> ShardState<H> {
-    /// Reads every coin, which holds up the lane for some milliseconds a million.
+    /// Reads every coin, which holds up the lane for some milliseconds for each million coins.
     pub fn audit(&self) -> ShardAudit {
         let (mut coins, mut unspent, mut sum) = (0, 0, self.totals.accepted_digest);
         for coin in self.coins.iter() {
@@ -42,7 +42,7 @@ impl<H> ShardState<H> {
     }
 }
 
-/// The same on every machine. It is meant to notice accidents, not attacks.
+/// A hash that is the same on every machine. It is meant to detect accidents, not attacks.
 pub(super) fn digest(bytes: &[u8]) -> u64 {
     let (words, rest) = bytes.as_chunks::<8>();
     let words =

@@ -53,7 +53,7 @@ struct Totals {
     /// Payments accepted by this shard and its ancestors: the serial of the last.
     accepted: u64,
     accepted_digest: u64,
-    /// These two stay with the parent in a split. Only their sums over all shards mean anything.
+    /// These two stay with the source shard in a split. Only their sums over all shards mean anything.
     minted: u128,
     redeemed: u128,
 }
@@ -104,12 +104,13 @@ impl<H: History> ShardState<H> {
         ShardReply::Granted
     }
 
-    /// Makes applying these writes faster, and changes nothing.
+    /// Prefetches what these writes will touch, so that applying them is faster. It changes nothing.
     pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
         self.warm_coins(writes, Payment::output_count);
     }
 
-    /// The same for judging them, which does not touch outputs. An orphan may never get further.
+    /// Prefetches only the inputs, which is all that judging needs. A write whose parent is missing may never
+    /// be applied.
     pub fn warm_inputs<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
         self.warm_coins(writes, |_| 0);
     }
@@ -151,7 +152,7 @@ impl<H: History> ShardState<H> {
     }
 
     /// The first input from position `from` on whose parent belongs here and is neither seen nor `expected`.
-    /// `None` also if only [judging](Book::judge) the payment can say what it waits for.
+    /// `None` also if only [judging](Self::judge) the payment can say what it waits for.
     pub(crate) fn unseen_parent(
         &self,
         payment: &Payment,
@@ -350,7 +351,7 @@ impl<H: History> ShardState<H> {
         })
     }
 
-    /// A table that a burst has left far too large misses the cache at every use.
+    /// Shrinks a table that a burst has left far too large, since it misses the cache at every use.
     pub(crate) fn shrink(&mut self) {
         self.claims.shrink_to(2 * self.claims.len() + 256);
     }
