@@ -85,6 +85,7 @@ impl<H: History> ShardState<H> {
                 return ShardReply::Accepted;
             }
             Write::Abort { payment, ticket } => {
+                assert!(self.range.contains(&payment), "aborted payment {payment} is outside the range");
                 self.aborts.insert((payment, ticket));
                 return ShardReply::Dead { floor: self.totals.floor };
             }
@@ -285,8 +286,10 @@ impl<H: History> ShardState<H> {
     }
 
     fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {
+        assert!(self.range.contains(&coin.payment), "claimed coin {coin} is outside the range");
         let claim =
             self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new(), seen: None });
+        assert_eq!(claim.holder, holder, "coin {coin} was claimed for two payments");
         if !claim.tickets.contains(&ticket) {
             claim.tickets.push(ticket);
         }
@@ -301,8 +304,10 @@ impl<H: History> ShardState<H> {
     }
 
     fn accept(&mut self, payment: &Payment) {
+        assert!(self.range.contains(&payment.id()), "an accepted payment is outside the range");
         for input in payment.inputs().filter(|input| self.range.contains(&input.coin.payment)) {
-            self.claims.remove(&input.coin);
+            let holder = self.claims.remove(&input.coin).map(|claim| claim.holder);
+            assert!(holder.is_none_or(|it| it == payment.id()), "an input was claimed for another payment");
             assert!(self.coins.remove(&input.coin), "the input was just examined");
         }
         self.create_outputs(payment);
