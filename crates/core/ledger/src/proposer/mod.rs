@@ -26,7 +26,7 @@ use self::capacity::Capacity;
 use self::contest::Contests;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
-use self::turn::Progress;
+use self::turn::ScreeningProgress;
 use crate::{
     Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, Ticket, Waiting, Write, entry,
 };
@@ -117,7 +117,7 @@ struct PendingWrite {
     waiting: Waiting,
     is_dry_run: bool,
     arrived: Now,
-    progress: Progress,
+    progress: ScreeningProgress,
     write: Write,
 }
 
@@ -202,7 +202,7 @@ impl Proposer {
             Op::Write(Write::Settle { coin })
                 if state.holder(&coin).is_none() || !self.settling.insert(coin) => {}
             Op::Write(write) | Op::DryRun(write) => {
-                let (client, waiting, progress) = (request.client, request.waiting, Progress::New);
+                let (client, waiting, progress) = (request.client, request.waiting, ScreeningProgress::New);
                 let pending =
                     PendingWrite { caller, client, waiting, is_dry_run, arrived: now, progress, write };
                 self.take_write(state, pending);
@@ -213,7 +213,7 @@ impl Proposer {
     /// Queues a write of the leader's own.
     pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
         let (caller, client, waiting, progress) =
-            (ReplyTo(None), ClientId(0), Waiting::default(), Progress::New);
+            (ReplyTo(None), ClientId(0), Waiting::default(), ScreeningProgress::New);
         self.enqueue(
             state.range(),
             PendingWrite { caller, client, waiting, is_dry_run: false, arrived: now, progress, write },
@@ -271,7 +271,7 @@ impl Proposer {
 
     fn park(&mut self, mut pending: PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
         if let ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen } = reply {
-            pending.progress = Progress::WaitedForParent(input);
+            pending.progress = ScreeningProgress::WaitedForParent(input);
         }
         self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
         if self.parking.bytes() > self.tuning.max_parked_bytes {
@@ -450,7 +450,7 @@ impl Proposer {
             match waiter {
                 Waiter::Read(caller, read) => caller.reply(&mut self.replies, state.read(&read)),
                 Waiter::LastLook(pending) => {
-                    self.backlog.push(PendingWrite { progress: Progress::LastLook, ..pending })
+                    self.backlog.push(PendingWrite { progress: ScreeningProgress::LastLook, ..pending })
                 }
             }
         }

@@ -16,7 +16,7 @@ const ENTRY_BYTES_PER_INPUT: usize = 64;
 
 /// How far a write has got with its screening.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Progress {
+pub(super) enum ScreeningProgress {
     New,
     /// The write has been parked before.
     Waited,
@@ -70,9 +70,10 @@ impl Proposer {
 
     /// Takes a write's screening up where it was left, and counts the inputs looked at.
     fn resume<H: History>(&mut self, state: &ShardState<H>, mut pending: PendingWrite) {
-        let progress = std::mem::replace(&mut pending.progress, Progress::Waited);
+        let progress = std::mem::replace(&mut pending.progress, ScreeningProgress::Waited);
         // Judging all of a child's inputs as each of its parents arrives would be quadratic.
-        if let (Progress::WaitedForParent(last), Write::Commit { payment, .. }) = (progress, &pending.write)
+        if let (ScreeningProgress::WaitedForParent(last), Write::Commit { payment, .. }) =
+            (progress, &pending.write)
             && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.accepting.contains(it))
         {
             self.screened += usize::from(input - last);
@@ -85,11 +86,11 @@ impl Proposer {
             Write::Commit { payment, .. } => usize::from(payment.input_count().max(1)),
             _ => 1,
         };
-        if progress == Progress::LastLook
+        if progress == ScreeningProgress::LastLook
             && let Err(reply) = state.judge(&pending.write, |_| false)
         {
             return pending.caller.reply(&mut self.replies, reply);
         }
-        self.screen(state, pending, progress == Progress::New);
+        self.screen(state, pending, progress == ScreeningProgress::New);
     }
 }
