@@ -41,7 +41,7 @@ wrong. A figure holds for the commit and the machine that are named beside it. F
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.
-- [strain.md](strain.md): keeping the floods of quick nodes from using up a slow one.
+- [backpressure.md](backpressure.md): keeping the floods of quick nodes from using up a slow one.
 - [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client means harm.
 
 ## Memory, disk and network

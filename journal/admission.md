@@ -79,7 +79,7 @@ What remained was the length of a saturated lane's rounds. A surge of 20 s on an
 
 Short rounds cost 4 to 11% of the throughput. So we halve both only for a batch that holds a flood *and* a modest stream
 (59af31c). When everybody is behind there is nobody to protect, and the node works at its most efficient. We have since
-[taken that out](strain.md#full-batches-after-all).
+[taken that out](backpressure.md#full-batches-after-all).
 
 At full length on that machine (59af31c, no violation; misses in bold):
 
@@ -95,10 +95,10 @@ twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s,
 
 That was measured only on the shared Xeon, without the closing questions. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
 and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more through
-the door in 20 ms than it was served in 500, and that was shed. So a refused stream could then queue only about 100 ms of what it was served ([since replaced](strain.md#what-else-it-took)).
+the door in 20 ms than it was served in 500, and that was shed. So a refused stream could then queue only about 100 ms of what it was served ([since replaced](backpressure.md#what-else-it-took)).
 In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were
 as busy as before, so we blame the machine, but we did not show it.
 
 On 8 cores with IFMA the load process took over two of them, offered 2.7 to 2.9 times capacity, and less than 0.9 was accepted.
 And the surge's p99 was mostly over 100 ms. Our guess was that a node paces itself only by its own lanes, so quick nodes let in more than
-the slowest replica can apply promptly, and the validators' window acts only from 150 ms. [The first half was right](strain.md).
+the slowest replica can apply promptly, and the validators' window acts only from 150 ms. [The first half was right](backpressure.md).

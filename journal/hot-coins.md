@@ -144,7 +144,7 @@ One run each with seed 1 and the defaults, alone on 32 cores. No violation. A qu
 | beside a greedy client, status flood, slow reader, forgeries, slow shard | | | 39, 73, 53, 34, 94 |
 
 The bad seconds had a p99 of about one `retry` of 200 ms, which is what a validator says when it takes a shard for congested. So we blamed that, wrongly.
-There were four causes. The surge's has [a page of its own](strain.md).
+There were four causes. The surge's has [a page of its own](backpressure.md).
 
 **The storm's bystanders had waited for our witness again.** No node kept a question for over 45 ms, but in each storm the load's threads stood still
 for 82 to 95 ms. Thirty threads took one lock for each of 20,000 answers. With one lock for a batch (77c606d), and the same nodes, p99 was 45 and 84 ms, not 124 and 132.
