@@ -1,42 +1,61 @@
 # The journal
 
-Why Tollgate is as it is. Each entry gives a problem, the options with their figures, what we chose, and what we got
-wrong. A figure holds for the commit and the machine that are named beside it. For how things work now, read
-[the architecture](../docs/architecture.md).
+This is the record of why Tollgate is built as it is. Each entry opens with its decision, whether that still stands, its key figure, and
+the options that lost. The rest gives the problem, the measurements and our wrong guesses. For how things work now, read
+[the architecture](../docs/architecture.md), which also defines the terms.
 
-## Being right
+If you are new, start with [fabric-x.md](fabric-x.md), [claim-protocol.md](claim-protocol.md) and [rejoining.md](rejoining.md). Then read
+[twins.md](twins.md) and [damaged-logs.md](damaged-logs.md), on the two double spends that our tests missed.
+
+A figure holds only for the commit and the machine that are named beside it. Entries use today's names, so an old commit may call a thing
+something else. Raw results that have left the tree are in commit 4451aa9. A few words recur:
+
+| word | meaning |
+| --- | --- |
+| `retail` | The benchmark's default [workload](../workloads/retail.toml). |
+| seed, attack | One random run of the simulator, and one scripted run. |
+| scenario | A fault test on real processes, run by `tollgate-chaos`. |
+| planted bug | A deliberate bug that a test build can switch on, to show that the tests catch it. |
+| background clients | Well-behaved clients whose latency a scenario measures while others attack. |
+| orphan | A payment whose parent never arrives. |
+| resolver | The part of a validator that asks a payment's home about an old claim. |
+| view | A node's own copy of the directory's state. |
+| IFMA | An AVX-512 extension that makes signatures several times faster to verify. |
+| reference check | The CPU time of one unbatched signature verification, used to compare machines. |
+
+## Correctness
 
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [twins.md](twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
-- [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had blessed the bug.
+- [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
-- [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and what cost majorities.
+- [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and why runs lost their majority.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
 - [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.
 
-## Finding out whether it is
+## Testing
 
 - [simulator.md](simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](checker.md): judging what the clients of real processes saw.
 - [fuzzing.md](fuzzing.md): four coverage-guided targets, what they reach and what they found.
 - [bugs.md](bugs.md): every bug that the fault tests found, and the tests that were themselves wrong.
 
-## Being quick
+## Speed and overload
 
 - [baseline.md](baseline.md): the first version that worked, to measure the others against.
 - [load-generator.md](load-generator.md): making 500,000 payments a second without flattering the servers.
 - [one-machine.md](one-machine.md): where a payment's microseconds go, and which settings matter.
 - [many-small-machines.md](many-small-machines.md): packets, hops and the slowest percent on separate machines.
-- [slow-machines.md](slow-machines.md): why one starved machine sets the p99 of 64, and going round it.
+- [slow-machines.md](slow-machines.md): why one starved machine sets the p99 of 64, and how to avoid it.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
-- [public-api.md](public-api.md): what a batch and a payment cost at the door.
+- [public-api.md](public-api.md): what a batch and a payment cost in the API server.
 - [hostile-clients.md](hostile-clients.md): what a stranger or a token could take through the public port, and the limits now.
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.

@@ -1,19 +1,28 @@
 # Admission
 
+- **Decision:** A node takes requests only as fast as its lanes accept them, serves clients by fair queueing, and refuses excess work on
+  arrival.
+- **Status:** In use. [Backpressure](backpressure.md) later replaced the halved batches and the limit on a queue's length, and
+  [cost](hostile-clients.md#limits-by-cost) replaced bytes in rate limits.
+- **Key figure:** Refusing on arrival cut the p99 of the wait for a `retry` from 283 ms to 45 ms, in one run each.
+- **What lost:** A fixed window of requests in flight, dropping from the head of the queue, and 512 waiting requests for each lane.
+
+## Background
+
 A node cannot know its capacity: that depends on the processor, the payments and the other nodes. Figures here
 are from a crowded machine (load average 140 to 270 on 32 cores), so only large differences mean anything.
 
 ## What paces a node
 
-We thought first of a fixed window of questions in flight, and dropped it on paper. Work that is stuck, behind
+We thought first of a fixed window of requests in flight, and dropped it on paper. Work that is stuck, behind
 a shard with no majority or a parent that never comes, fills such a window without using any CPU, and shuts out
-work that could be done. Counting only young work mends that, but lets a slow machine run away.
+work that could be done. Counting only recent work fixes that, but then nothing limits the backlog of a slow machine.
 
 So there are two separate limits.
 
-- **Pace** comes from the lanes. Signature threads wait while a lane has not taken its last questions, and a
-  lane that is busy finishing payments looks at its mail less often. Stuck work does not enter into it.
-- **Room** only bounds memory. A stream may hold as much as is still free, and a client four times that, so a
+- **Pace** comes from the lanes. Signature threads wait while a lane has not taken its last requests, and a
+  lane that is busy finishing payments checks its inbox less often. Stuck work does not slow this pace.
+- **A memory limit** is separate. A stream may hold as much as is still free, and a client four times that, so a
   flood of orphans always leaves some.
 
 What waits in front of the signature threads is served by deficit round robin, among clients and then among a
@@ -24,7 +33,7 @@ client's streams. Cost is counted in bytes, because those are known before anyth
 Three one-lane nodes held to three cores, `retail`, offered 20,000 to 120,000 a second in turn, with every
 refusal sent again. One run each, on the code of b359741:
 
-| questions that may wait at a lane | accepted a second, offered 30,000 / 45,000 / 120,000 | mean time in the ledger |
+| requests that may wait at a lane | accepted a second, offered 30,000 / 45,000 / 120,000 | mean time in the ledger |
 | --- | --- | --- |
 | 512 | 22,695 / 19,173 / 20,728 | 274 ms |
 | 128 | 29,868 / 28,324 / 29,760 | 114 ms |
@@ -35,40 +44,40 @@ Either way throughput stayed level at four times the load and more, under millio
 
 ## Where to refuse
 
-The first queue (ca6ab0a to eaa48f0) dropped from its head: a question was refused once it had waited 250 ms, or
+The first queue (ca6ab0a to eaa48f0) dropped from its head: a request was refused once it had waited 250 ms, or
 20 ms if its stream had not caught up in that long. We expected overload to mean the second case. But a stream
 that is only somewhat over its share does catch up now and then, and each time its next refusals came a quarter
 of a second late.
 
-Now (21c2239) newcomers are refused at the door while the oldest question has waited over 100 ms, or 20 ms if the
+Now (21c2239) newcomers are refused on arrival while the oldest request has waited over 100 ms, or 20 ms if the
 stream was refused lately. `tollgate-chaos --scenario overload --rate 12000`, one run each:
 
-| | p99 of the wait for a `retry` | bystanders' p99 in the surge | the same when quiet | leaders lost |
+| | p99 of the wait for a `retry` | background clients' p99 in the surge | the same when quiet | leaders lost |
 | --- | --- | --- | --- | --- |
 | from the head | 283 ms | 293 ms | 178 ms | 0 |
-| at the door | 45 ms | 251 ms | 78 ms | 0 |
+| on arrival | 45 ms | 251 ms | 78 ms | 0 |
 
-The second run missed two of the scenario's aims: bystanders' p99 was over twice its quiet value in the surge
+The second run missed two of the scenario's aims: background clients' p99 was over twice its quiet value in the surge
 (251 ms) and in the flood of status queries (194 ms). The machine was so crowded that the capacity which the
 scenario found was less than half of what it then accepted, so we cannot say whether admission is at fault.
 
-Refusing at the door has a price that we accept: what was let in just before an overload waits behind the
-rest, up to the overload's factor times the patience. After 500 ms it is refused anyway.
+Refusing on arrival has a price that we accept: what was let in just before an overload waits behind the
+rest, for up to the allowed wait multiplied by the factor of overload. After 500 ms it is refused anyway.
 
 ## A surge that did not end
 
-On 8 cores `overload` twice left bystanders with a p99 of 8 s "afterwards". In our repeat the cluster held no backlog: about 6,000 questions
+On 8 cores `overload` twice left background clients with a p99 of 8 s "afterwards". In our repeat the cluster held no backlog: about 6,000 requests
 were in flight throughout, for 30 ms each. The backlog was in the load process, and had two causes.
 
 - **The surge was still going on.** Its one thread could not keep up, and went on sending its missed turns for 7 to 18 s after the
   end. Now it stops on time, and offering less than three times capacity is a missed aim of its own (62e15d8).
-- **Equal shares were too small.** Bystanders need half of capacity and had as many streams as the surge, so they got half of
-  a little less. They fell behind for good, and their retries made a second surge. Now a stream pays for what it was refused, up to four
-  times the cost of what it is served (192230c). With both changes, on 8 cores: 127 ms in the surge, and 43 ms afterwards.
+- **Equal shares were too small.** Background clients need half of capacity and had as many streams as the surge, so they got half of
+  a little less. They fell behind for good, and their retries made a second surge. Now a stream's refused requests count against its share, raising the cost of those that
+  are served up to fourfold (192230c). With both changes, on 8 cores: 127 ms in the surge, and 43 ms afterwards.
 
 What remained was the length of a saturated lane's rounds. A surge of 20 s on an idle EPYC without IFMA, one run each:
 
-| batch, and questions that may wait at a lane | cores | capacity | accepted of it | bystanders' p99 |
+| batch, and requests that may wait at a lane | cores | capacity | accepted of it | background clients' p99 |
 | --- | --- | --- | --- | --- |
 | 64 KiB, 128 | 32 | 112,000 | 1.04 | 181 ms |
 | 32 KiB, 64 | 32 | 112,000 | 1.00 | 70 ms |
@@ -89,7 +98,7 @@ At full length on that machine (59af31c, no violation; misses in bold):
 | 8 | 1.14 | 14 ms | **132 ms** | 38 ms | 56 | 39 | 59 | 70 | 59 |
 
 **On a shared machine the same code collapsed once more.** It seems to have lost a third of its speed after the search, so it
-accepted 0.69 of "capacity", and the bystanders' backlog never drained: their thread spent its time on refusals. A delay that
+accepted 0.69 of "capacity", and the background clients' backlog never drained: their thread spent its time on refusals. A delay that
 grows with a stream's excess (0d70978) is meant for that. But a surge's stream is served last, so its own excess is
 twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and 0.85 was accepted. Now the lesser of the two excesses counts.
 

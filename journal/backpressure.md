@@ -1,7 +1,18 @@
 # Floods and the slowest node
 
-At three times capacity, bystanders had a p99 of 946 ms on a Xeon with 32 cores, against an aim of 100 (d7bae7c). We blamed the validators'
-window for a congested shard, which refuses flood and bystander alike. **That was wrong.** We counted refusals where they are made, second by
+- **Decision:** A lane that falls behind signals backpressure, and validators then refuse the requests of floods for the shards that it
+  leads.
+- **Status:** In use. It does not recognise a flood of single calls.
+- **Key figure:** With one node 25% slower, other clients' p99 in a surge was 54 to 114 ms. Without it, and with one node 35% slower, it was
+  98 to 276 ms.
+- **What lost:** A window steered by latency, refusing at the leader, pacing all nodes to the slowest, and sparing a node's followers too.
+
+## Background
+
+A *flood* is a stream that offers much more than it is served, and a *surge* is the period in which the scenario sends one.
+
+At three times capacity, background clients had a p99 of 946 ms on a Xeon with 32 cores, against an aim of 100 (d7bae7c). We blamed the validators'
+window for a congested shard, which refuses flood and background client alike. **That was wrong.** We counted refusals where they are made, second by
 second, and that window made none.
 
 All figures are from `tollgate-chaos --scenario overload` on that machine, cut short after the surge, with `--capacity` at 115,000 or 120,000 and
@@ -10,23 +21,23 @@ So we also made one node's lane spin for a fixed share longer, with a throw-away
 
 ## What happened
 
-| one bad second | its lane is busy | questions of its own clients that it answers |
+| one bad second | its lane is busy | requests of its own clients that it answers |
 | --- | --- | --- |
-| the slow node | 99% | 19,000, where bystanders alone ask 30,000 |
+| the slow node | 99% | 19,000, where background clients alone ask 30,000 |
 | the others | 80 and 85% | 87,000 and 70,000 |
 
-A lane does all of its shards' work in each round, and then takes a bounded number of new questions. That paces a node by itself, but
+A lane does all of its shards' work in each round, and then takes a bounded number of new requests. That paces a node by itself, but
 three quarters of a lane's work comes from all nodes' clients. So the floods that two quick nodes let in used up the third, which then
-turned away its own bystanders. Which node was slow changed every few seconds. Its profile was the same as the others', only longer.
+turned away its own background clients. Which node was slow changed every few seconds. Its profile was the same as the others', only longer.
 
 ## Options
 
 On paper we dropped three. *A window for floods, steered by latency,* needs a target, and a cluster with distant zones or slow disks would always
 miss it. *Refusing at the leader* wastes the signature checks and the payment's other claims. *Pacing every node to the slowest* lets one
-machine of a thousand hold back all. So a lane that keeps questions waiting says that it is *strained*, and validators turn away what floods ask of it.
-That leaves what "of it" means.
+machine of a thousand hold back all. So a lane that keeps requests waiting signals *backpressure*, and validators turn away what floods ask of it.
+The remaining choice is which of its shards to protect.
 
-| floods are kept off | accepted of capacity | bystanders' p99, ms | accepted, one node 25% slower | p99 then |
+| floods are kept off | accepted of capacity | background clients' p99, ms | accepted, one node 25% slower | p99 then |
 | --- | --- | --- | --- | --- |
 | nothing | 0.87, 0.96, 1.10 | 136, 157, 268 | 0.67, 0.80, 0.99 (35% slower) | 98, 254, 276 |
 | every shard with a replica there (87f6945) | 0.94, 1.02, 1.02 | 50, 69, 93 | 0.67, 0.82, 0.87, 0.89 | 63, 119, 193, 201 |
@@ -34,17 +45,17 @@ That leaves what "of it" means.
 
 These come from several successive builds, shortly before those commits. The last lets a flood go on wherever there is room, and is the simplest.
 
-It leaves the slow node its work as a follower, and we saw that alone swamp one. So we built a second level: a lane that holds questions twice as
+It leaves the slow node its work as a follower, and we saw that alone swamp one. So we built a second level: a lane that holds requests twice as
 long is spared as a follower too (7a052ba). It accepted 0.85 to 1.00 against 1.01 to 1.18, and with a slower node 0.86 to 1.06 against 0.96 to 1.18.
 Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
 
 ## What else it took
 
-- **The signal vanished when it was most needed.** At first only a modest stream's wait made a lane strained. But on a node that is far behind,
-  bystanders are refused too, and pass for floods. One run then collapsed to a p99 of 6.8 s. Now holding back anybody for 4 ms counts as well.
+- **The signal vanished when it was most needed.** At first only a modest stream's wait made a lane signal backpressure. But on a node that is far behind,
+  background clients are refused too, and pass for floods. One run then collapsed to a p99 of 6.8 s. Now holding back anybody for 4 ms counts as well.
 - **A flood was known too late, and then not for long.** It was a stream of which half had been refused, and that took a third of a second to show.
   A quick node that served just over half never saw it. Now it is one that has offered a third more than it was *served*.
-- **What is turned away was not served.** We left that out of the count, fearing that a bystander who once passed for a flood would never get clear.
+- **What is turned away was not served.** We left that out of the count, fearing that a background client who once passed for a flood would never get clear.
   But then real floods got clear within two seconds. With one node 50% slower and `--capacity 100000`, p99 was 60, 142, 222 and 243 ms without
   the correction, and 59, 70, 73 and 131 ms with it (c16c09a). It cost about 0.04 of capacity.
 - **These refusals come after the queue, so it must be short.** We first limited its length to 40 ms of what the stream is served. A limit like that
@@ -60,7 +71,7 @@ Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
 
 **On a steady machine it gains little.** An EPYC with 32 cores, the whole scenario with `--seconds 15`, three alternating runs:
 
-| | accepted of capacity | bystanders' p99, ms | the same beside a slow shard | p99 of a `retry`, ms |
+| | accepted of capacity | background clients' p99, ms | the same beside a slow shard | p99 of a `retry`, ms |
 | --- | --- | --- | --- | --- |
 | without (77c606d) | 0.94, 0.99, 0.95 | 65, 52, 57 | 117, 52, 73 | 11, 8, 8 |
 | with (c16c09a) | 0.93, 0.92, 0.93 | 51, 54, 51 | 70, 69, 65 | 58, 58, 58 |
@@ -68,20 +79,20 @@ Its p99 was no better, 57 to 147 ms against 51 to 86. We took it out (a7f393a).
 We keep it, because three hundredths of throughput in an overload are a fair price for not collapsing when one node is slow.
 
 The cluster accepts only what its slowest lane leaves room for, and capacity is the best that a search has seen. So the share varies from run to run.
-When a node cannot carry even the bystanders' half, nothing here helps. The simulator does not strain lanes.
+When a node cannot carry even the background clients' half, nothing here helps. The simulator has no backpressure.
 
-## Greed that is no flood
+## Greedy clients that do not count as floods
 
 A review by somebody else found what we had not thought of. A client that makes many single calls, or that asks again only when it is answered, is served nearly all
-that it offers. So it is no flood, yet can keep a lane strained. An honest burst beside it *is* a flood for a moment, and was promised no share at all.
+that it offers. So it is no flood, yet can keep a lane under backpressure. An honest burst beside it *is* a flood for a moment, and was promised no share at all.
 
 `overload` now has that case (7d70a5c): 8,192 status queries always open at each endpoint, and a burst of payments every second. We expected starvation and
 did not get it, since a retry tries another endpoint. But a quarter of each burst of 4,000 was turned away, and nothing of the greedy client's.
 Now a flood is kept off only once it has had a quarter of an equal share (48b716a).
 
-| | slowest payment of a burst, ms | bystanders' p99 in a surge, ms | the same, one node 40% slower |
+| | slowest payment of a burst, ms | background clients' p99 in a surge, ms | the same, one node 40% slower |
 | --- | --- | --- | --- |
-| no least share | 430, 435, 438 | 42, 44, 45 | 58, 60, 60, 119 |
+| no minimum share | 430, 435, 438 | 42, 44, 45 | 58, 60, 60, 119 |
 | **a quarter** | 232, 288 | 50, 52, 60 | 59, 61, 70, 119 |
 | a sixteenth | | | 63, 158, 164, 244 |
 
@@ -95,9 +106,9 @@ surge ended, and with a slow node the surge went on for up to five seconds more,
 ## Full batches after all
 
 The surge still accepted only 0.83 to 0.87 of capacity in three full runs of four. A profile showed no waste to speak of, but even the slowest lane was idle for
-several percent of the time, and its rounds were short. We had halved them before strain existed, so we tried again without.
+several percent of the time, and its rounds were short. We had halved them before backpressure existed, so we tried again without.
 
-| offered three times | halved: accepted of it | bystanders' p99, ms | **full** (c320691): accepted | p99 |
+| offered three times | halved: accepted of it | background clients' p99, ms | **full** (c320691): accepted | p99 |
 | --- | --- | --- | --- | --- |
 | 140,000, Xeon | 0.88, 0.91, 0.95, 0.99 | 53, 54, 55, 249 | 0.96, 1.05, 1.10, 1.13 | 62, 66, 74, 74 |
 | 130,000, Xeon, one node 30% slower | 0.94, 0.95, 0.96, 0.97, 1.17 | 46 to 107 | 0.99, 1.00, 1.15, 1.15, 1.22 | 59 to 106 |
@@ -108,4 +119,4 @@ several percent of the time, and its rounds were short. We had halved them befor
 **The last two rows flatter the change.** In all six pairs the search found a lower capacity with full batches, and on the EPYC the surge accepted no more payments (118,000 to 122,000 a second,
 against 117,000 to 130,000). So we looked for a loss of capacity, and found none. `bench --capacity` on the same three nodes gave 131, 165, 173 and 180 thousand against 131, 146, 180
 and 180. At 145,000 a second on the EPYC, p99 was 44, 46 and 50 ms against 57, 57 and 404. We cannot explain the six. By the first three rows the gain is 3 to 14%, for about
-10 ms of the bystanders' p99, and it is less code. Three quarters of a batch lay in between. Believing a strain for 8 ms instead of 20 changed nothing.
+10 ms of the background clients' p99, and it is less code. Three quarters of a batch lay in between. Honouring backpressure for 8 ms instead of 20 changed nothing.

@@ -1,5 +1,13 @@
 # Baseline
 
+- **Decision:** Later versions are measured against 0bcd02d, the first commit that works from end to end.
+- **Status:** The commit is still the baseline. [one-machine.md](one-machine.md#against-the-baseline) has better figures for it, from a
+  quiet machine.
+- **Key figure:** 40,164 payments a second at 70 µs of CPU each, on an overloaded machine.
+- **What lost:** Nothing. This entry records a measurement.
+
+## Background
+
 **0bcd02d** is the first commit that takes a signed payment to a durable answer on a real sharded cluster and
 runs `bench`. Later versions are measured against it.
 

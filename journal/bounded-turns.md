@@ -2,7 +2,7 @@
 
 - **Decision:** A leader screens about 8,000 inputs for a shard in one turn, and an early child resumes where it waited. A slot is
   divided into parts of at most 32,768 coins. A full shard has a ceiling on its coins. Only the range map says which shards a payment needs.
-- **Status:** In use. The parts will go with the coin table that they mend; `crates/core/ledger/tests/crowded_slot.rs` is meant to outlive both.
+- **Status:** In use. A redesign of the coin table may remove the parts, but must still pass `crates/core/ledger/tests/crowded_slot.rs`.
 - **Key figure:** 14 MiB of early children froze a node for 15 s. Now the slowest payment of another client takes 67 ms.
 - **What lost:** A deadline for each turn, a cap on the coins of a slot, and refusing every payment that adds a coin to a full shard.
 
@@ -24,14 +24,14 @@ did anything else. The attack parks 100 children with 2,048 parents each, and th
 | one turn, when 50 orphans of 2,048 inputs arrive | 102,450 | 12,288 |
 | two payments of 100 spent inputs | 202 | 4 |
 
-Two things were wrong, and mending either alone leaves an attack. So a child goes on from the input that it waited for, which makes the work
+Two things were wrong, and fixing either alone leaves an attack. So a child goes on from the input that it waited for, which makes the work
 linear, and a turn has an allowance, which spreads it out. What exceeds the allowance waits in a backlog that is fair between clients.
 
 | option | why not |
 | --- | --- |
 | A deadline for each turn | The ledger reads no clock, and the simulator could not repeat a run that depended on one. |
 | Wait for all of a child's parents at once | It takes an entry for each input, and the last parent still wakes all children in one step. |
-| Fewer inputs in a payment | It changes the protocol, and only shrinks the square. |
+| Fewer inputs in a payment | It changes the protocol, and the work would still be quadratic. |
 | One backlog in order of arrival | The node lives, but everybody on the shard waits behind the pile. |
 
 ## A crowded slot (879b0ea)
@@ -46,7 +46,7 @@ left of it for every piece: 36 s for 9 million coins, against 69 ms when they we
 | packing it while it empties | 254 MiB | 12 MiB |
 | growing its index | just over 12 MiB, at the first step that failed | 12 MiB |
 
-Mending only the second copy would have made the checkpoint linear, and left all four stalls. A cap on the coins of a slot would let one client lock
+Fixing only the second copy would have made the checkpoint linear, and left all four stalls. A cap on the coins of a slot would let one client lock
 others out of theirs. Dividing by a fixed number of further bits fails too, since a client can grind those. So a part that grows too large is halved at
 the median of its whole IDs. While 9 million coins went under one 32-bit prefix, and each node wrote a checkpoint of 375 MB,
 the slowest payment of the other client took 87 ms.
@@ -63,13 +63,13 @@ coins than the fewest that it has held since it became full. Outputs count from 
 ## The other half of a slot (c662ca6)
 
 To find the shards that a payment needs, we skipped inputs in the home's slot. That is wrong once a split lies inside a slot, and a hot slot is just
-where one does. A flood could reach the other half although it was strained, slow or silent. The payment's crate cannot know where
+where one does. A flood could reach the other half although it was under backpressure, slow or silent. The payment's crate cannot know where
 shards end, so the range map now answers.
 
 ## Why our own tests missed these
 
 - **Our loads were heavy, but never wide and early at once.** The children of `early-children` have two inputs, and a simulated payment has a dozen at most.
-  The square of two is small. The scenario for sweeps has wide payments, but never a pile of them that waits for many parents.
+  Quadratic work does not show with so few. The scenario for sweeps has wide payments, but never a pile of them that waits for many parents.
 - **The simulator cannot see a long step.** Its clock stands still while a lane works, so a turn of 15 s takes no time there. The new tests count
   look-ups and bytes allocated, which are the same on any machine.
 - **The table's tests checked what a checkpoint held, and not what it cost.** They used at most 256 coins. The benchmarks spread their

@@ -1,5 +1,11 @@
 # Bugs that the fault tests found
 
+- **Decision:** We record every bug that a fault test finds, and have every change to a fault test reviewed by somebody who did not make it.
+- **Status:** A running record of the first version. The bugs that its tests missed are listed in [the
+  guarantees](../docs/guarantees.md#what-the-first-version-got-wrong).
+- **Key figure:** 23 of the simulator's first 100 seeds failed. At 4b0d03b, one of 226,000 did.
+- **What lost:** Trusting 20,000 clean seeds, and several changes to tests that the review found too lenient.
+
 ## Storage: a purge and a replaced entry stopped the node
 
 - **What.** `raft-engine` panicked when a write replaced entries of a group whose old entries a purge was
@@ -18,6 +24,9 @@
   silently: see `history-store.md`.
 
 ## Found by the simulator
+
+In a simulated run, the *storm* is the period in which faults are injected. A replica's *tail* is the uncommitted end of its log, and a
+*tombstone* is the record that a removed replica leaves on its node.
 
 Any change to the code changes what a seed does, so a seed shows its bug only on the code from before the fix.
 The first seeds below are of b9829c1, the simulator's first commit, where 23 of the first 100 failed. None of
@@ -61,7 +70,7 @@ These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were
   bytes let in more than the log could take before validators gave up and asked again. The default sizes cannot
   do this, but a tuned one could. The queue is now also bounded by a number of entries.
 
-These are of 4b7aa6a, which added ambushes and runs without a directory.
+These are of 4b7aa6a, which added aimed rollback faults and runs without a directory.
 
 - **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
   learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
@@ -88,7 +97,7 @@ the failed run unchanged, and switched the fix on by itself: each was then cured
   told the removed member, so its tombstone knew the new members but not that the entry was committed, and the survivors still needed three
   votes of four. A membership now carries the term and index of its entry (d3a5c3b). Letting tombstones vote was the other idea, and is
   unsafe: enough of them could elect a stale member.
-- **One group's lost hellos starved another's** (52581). Hellos were paced for each node, and the cut-off directory always took the turn.
+- **One group's lost hello messages crowded out another's** (52581). Hellos were paced for each node, and the cut-off directory always took the turn.
   They are now paced for each group.
 - **Repairs still queued behind a leisurely checkpoint** (62028). The earlier fix left the pause after a piece at its old length, up to
   10 s for each shard. It is now cut short.
@@ -96,8 +105,8 @@ the failed run unchanged, and switched the fix on by itself: each was then cured
   not yet heard from the leaving voter took it for dead. That lowered the bar for removing it, and its own vote then committed the removal.
   The cut-off voter never learned of the move. The other two old members later came back on old disks, and all three agreed on the past. Now the voters
   that stay must be able to commit a removal alone (4da1f6a), which a truly dead voter made necessary anyway.
-- **Late messages kept a follower loyal to a leader that had stepped down** (60287 of d3a5c3b). Each renewed its refusal to vote, for 10 s. A request
-  for votes from that very leader now ends the loyalty (dc37fb0). We did not replay this one with the fix alone.
+- **Late messages made a follower keep supporting a leader that had stepped down** (60287 of d3a5c3b). Each renewed its refusal to vote, for 10 s. A request
+  for votes from that very leader now ends that refusal (dc37fb0). We did not replay this one with the fix alone.
 - **That fix was too narrow** (158734 of dc37fb0, the one failure when we went on to 200,000). A leader that has died asks for no votes, and its late messages
   held off the election for 8 s. Messages now carry their sender's clock, and one that a newer one overtook by 200 ms is dropped (2200640).
 
@@ -110,28 +119,28 @@ At 2200640, seeds 0 to 199,999 gave no wrong answer ([the runs](../results/simul
 alike, with a voter dead and the others vouched for again and again, and had different causes.
 
 - **Voters that were vouched for waited for a tail that nobody could bring** (131886). Of five, one was dead and the one with the longest log
-  was on an old disk, so it could not rejoin. The other three took its tail as their fence. It cost a failed election and a second inquiry,
-  2.4 s, to lower that, and then as much again for a child of the shard. A disk that is vouched for has forgotten nothing, so it is now fenced
+  was on an old disk, so it could not rejoin. The other three took its tail as their fence. It cost a failed election and a second round of recovery,
+  2.4 s, to lower that, and then as much again for a shard that had been split off it. A disk that is vouched for has forgotten nothing, so it is now fenced
   only by what is committed (c18e90f). With that switched on at the end of the storm, the same run ended its claims in 8.0 s. The attack
   `stranded-tail` fails in 100 seeds of 100 without it.
 - **The shard had no majority, and the simulator did not see it** (185017). A move had left it six voters. One was dead, and two waited for it
   on disks that could not be vouched for. One of those two was rolled back to before the shard was split off, so it had no replica of it, and
-  the check looked only at replicas of the shard. The majority came back 8.1 s after the storm. The check now looks at the parent there
+  the check looked only at replicas of the shard. The majority came back 8.1 s after the storm. The check now looks at the source shard there
   (5c6b498), and the old code then passes that seed, and still fails 131886.
 
 8.0 s is close. Failures of one in 100,000 are too rare to steer by, so for a while we printed how long every run took to end its claims, and
 read the traces of the slowest. We also drew harsher faults: more deaths, rollbacks and blackouts, and five replicas more often. That found five more delays,
 none of which had failed a seed yet:
 
-- **Each generation of children waited its own second for a dead voter.** A child can start only after its parent. A lane now waits for a
+- **Each generation of new shards waited its own second for a dead voter.** A new shard can start only after its source shard. A lane now waits for a
   silent node once (266ffbc).
 - **A claim that only an election committed got 3 s from then.** It now gets one (d5e897d), as later did any that a new leader inherits. With these two, of 6,000 harsh seeds those that took
   6 s or more fell from 94 to 25, and those that took 7 s or more from 27 to 1.
 - **A replica asked a dead leader for its snapshot for 5 s,** while the new leader could commit nothing without it (142 of 56d3ff5). It now
   turns to another that offers after one (fa1c3f1).
-- **A blank child cost two election timeouts,** one round of pre-votes to create it and the next to count it, for each generation (4076 of
+- **An uninitialized new shard cost two election timeouts,** one round of pre-votes to create it and the next to count it, for each generation (4076 of
   56d3ff5). A candidate now asks again every 200 ms (9a0914f). We replayed neither of these two with the fix alone.
-- **Resolving fed on itself** (10136, just before c977f77). Every look at the claims resolved again those whose Release was still queued, and queued
+- **Resolving claims created more work for the resolver** (10136, just before c977f77). Every look at the claims resolved again those whose Release was still queued, and queued
   another, and nothing bounds those. A slow log took seconds to work them off. They are now left out (c977f77): replayed so, 7.2 s became 5.0.
 
 The slowest runs now take 7 to 8 s. In those that we read, either snapshots were slow, or a claim was parked for up to 2 s, granted after its validator's
@@ -144,37 +153,37 @@ only the nodes in that view. Each run was cured by switching the fix on at the e
   and a move waited for ever. It now also asks the nodes that share its shards, as does the search for a silent shard.
 - **A validator could not find a shard that had left its own node** (61926: a claim outlived its 10 s, with the directory down). The tombstone there
   named the new members, but probes were answered from the map alone. Now from both.
-- **A wrong guess at a child's members was never corrected** (10825 of 9880d4f, with that fix in). A map guesses that a child has its parent's members,
-  at version zero. If the parent had moved since and the child never had, the truth was at version zero too, and the validator sent the child nothing.
+- **A wrong guess at a new shard's members was never corrected** (10825 of 9880d4f, with that fix in). A map guesses that a new shard has its source shard's members,
+  at version zero. If the source shard had moved since and the new shard never had, the truth was at version zero too, and the validator sent the new shard nothing.
   Members that include the leader now replace a guess that does not, which cured that run when switched on late.
 
-At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s. Neither has to do with what had changed, which only dealt the dice anew.
+At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s. Neither has to do with what had changed, which only gave each seed a different run.
 
 - **A leader forgot its own log** (11792). A node may come to greet itself, took the reply for a restart, and forgot what "that node" had acknowledged. The next
-  write usually mends that. But this leader had yet to commit its first entry, so there was no next write, and it needed itself for a majority. Fixed in 580ad4f.
+  write usually fixes that. But this leader had yet to commit its first entry, so there was no next write, and it needed itself for a majority. Fixed in 580ad4f.
   Without that, the attack `self-greeting` fails in 100 seeds of 100.
-- **A child waited for its parent's majority** (14979). One of its voters had not applied the split, and only a leader of the parent could bring it that far.
-  Such a child now [starts blank](overdue-children.md) (f3ecf82).
+- **A new shard waited for its source shard's majority** (14979). One of its voters had not applied the split, and only a leader of the source shard could bring it that far.
+  Such a new shard now [starts uninitialized](overdue-children.md) (f3ecf82).
 
 At c320691, 222,000 seeds failed twice, and a review found a third case.
 
-- **One lost disk could destroy a new shard,** in [two ways](overdue-children.md#one-lost-disk-could-destroy-a-child) (607470, and the review). Fixed in 3af94c1.
+- **One lost disk could destroy a new shard,** in [two ways](overdue-children.md#one-lost-disk-could-destroy-a-new-shard) (607470, and the review). Fixed in 3af94c1.
 - **Slow, not stuck** (803460). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
   run had over 500 payments of twelve inputs to make. They were accepted at a steady 15 a second or so, and 67 were left. No promise names that time. We left the limit alone.
   Later we found that [the resolver was filling the slow log](splits.md#two-seeds-that-we-had-left-failing), and the seed passes.
 
-At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix could deadlock](overdue-children.md#one-lost-disk-could-destroy-a-child).
+At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix could deadlock](overdue-children.md#one-lost-disk-could-destroy-a-new-shard).
 
 - **The directory was never repaired** (1003454). It had two voters, both in one zone. Each in turn led, handed over to the other before repairing anything, and so
   put a new planner in charge. A group that is short of voters is now repaired first (6e3daf3). That changes the seed's course, so its passing proves little.
 
-At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-child), fixed in 4b0d03b).
+At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-new-shard), fixed in 4b0d03b).
 
 At 4b0d03b, 226,000 seeds failed once. **A replica finished its own checkpoint before it fetched a snapshot** (3148029). Two voters of five were dead, so the shard needed it,
 and the checkpoint took over 9 s. An offer now [abandons that checkpoint](splits.md#two-seeds-that-we-had-left-failing).
 
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
-first fetch had been given up at 3 s. We think that the lender finished a newer checkpoint meanwhile. A slower run of that kind would fail.
+first fetch had been given up at 3 s. We think that the sender of the snapshot finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 
 ## Found by faults on real processes
 
@@ -200,10 +209,10 @@ first fetch had been given up at 3 s. We think that the lender finished a newer 
 ## Found by growing a real cluster under load
 
 - **Two splits at once left a shard without a leader for 3.7 s** (3 to 12 nodes, 8 million coins: 8,501 `no_majority`
-  answers). Letters for an unborn child wait for its birth. After each birth all of them were delivered, so a letter
-  for the second child found it neither in its parent nor in the host, and created it blank. Its followers then needed
-  a snapshot of a shard that they already held. No answer was wrong, and the simulator allows such a stall. Letters
-  now wait until all of a poll's children are born (e83e069). The same run then had no `no_majority`, and fetched
+  answers). Messages for a new shard wait until the split is applied. After each split all of them were delivered, so a message
+  for the second new shard found it neither in its source shard nor in the host, and created it uninitialized. Its followers then needed
+  a snapshot of a shard that they already held. No answer was wrong, and the simulator allows such a stall. Messages
+  now wait until all of a poll's new shards are initialized (e83e069). The same run then had no `no_majority`, and fetched
   exactly as many snapshots as it added learners.
 - **A node stayed full after its shards had left** (same run: 1.2 GiB resident, though three quarters of its coins had
   moved). Near its limit it would have gone on refusing growth until a restart. What departed coins took now counts as
@@ -249,9 +258,9 @@ We read it afresh, looking only for ways to lose a payment, spend a coin twice o
   a link drops any over 8 MiB: about a hundred of the widest mints, with everybody else's requests beside them. They
   fell due together, so the next try was lost too. Messages now end at 1 MiB
   (`a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry`, which failed before).
-- **A snapshot could be put together from two checkpoints.** Pieces are asked for by log index. A lender that was rolled
+- **A snapshot could be put together from two checkpoints.** Pieces are asked for by log index. A sending replica that was rolled
   back might write another checkpoint at that index with its coins in another order, and only a 5 s timeout stood in
-  the way. We did not reproduce it. A fetch now begins anew when its lender restarts.
+  the way. We did not reproduce it. A fetch now begins anew when the sending replica restarts.
 - **Former members could revive a shard even on a sound network.** We had written that they must be cut off. But if they had held the directory
   too, they revived that as well, and asked nobody else. And one whose saved view told of the move kept that to itself. Without the fix, a
   script for each fails in 100 seeds of 100: with "not found" for an acked payment, or two leaders in one term.
@@ -278,16 +287,16 @@ and the new with the promises, and where the new one asked less than it could, p
 | storage: kill | panicked on comparing with an older log than the disk's | As strict: it still needs one exact match with a log that has all that was done. |
 | mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
 | ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |
-| simulator: claims (5c6b498) | counted a voter as present though it had yet to split the shard off, and the parent there waited for the dead | Right, by promises 3 and 6: that node cannot vote for the shard. Otherwise stricter: only the two shards that a claim needs excuse it. |
+| simulator: claims (5c6b498) | counted a voter as present though it had yet to split the shard off, and the source shard there waited for the dead | Right, by promises 3 and 6: that node cannot vote for the shard. Otherwise stricter: only the two shards that a claim needs excuse it. |
 | checker: claims (9ee23f3) | let any outage excuse every claim | Stricter, but for one slip: `mixed` now records outages that hit no shard, and those excused a claim of unknown shards. They no longer do. |
-| attack: `stranded-tail` | missed its limit of 3.2 s for a leader | Eased too far: it forbade a second inquiry instead, and allowed 30 s. It now demands both, and seeds 0 to 2,999 pass. |
+| attack: `stranded-tail` | missed its limit of 3.2 s for a leader | Eased too far: it forbade a second round of recovery instead, and allowed 30 s. It now demands both, and seeds 0 to 2,999 pass. |
 | attacks: `pay` | left its retries to any node, also one that the script had stuck | As strict: it only sets the stage, such a node may refuse, and every call must still be answered in the end. |
 | `failed_sync` | only added coins, so that one fault never struck | Stricter: each fault must strike, and inputs must stay spent. It would have passed over a wrong rejection, and now fails on one. |
 | `overload`: the surge (62e15d8) | went on into the seconds that count as afterwards | Right, and offering too little is now a missed aim. The greedy client also stops on time, and has no such aim. |
 | hot scenarios: capacity (2861763) | came from trials too short to hold a checkpoint | Easier by the 0 to 6% measured, and right: the p99 is still held to 100 ms for only 2 s, so the rate errs high. A stall in the long trial would lower every load, so read the rate with the result. |
 | hot scenarios: finding the leader (fe6dffe) | failed if one look at the status fell in a hand-over | Right: nothing promises a leader at every instant, and the stale status itself was fixed. But 500 ms can hide the end of an election, and only `overload` counts lost leaders. |
-| `storm`, and the witness (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing has left the spread and the 500 ms, and the connections' queues have entered the spread. |
-| mesh: the quicker corner (5a4e160) | nothing: the rule that it tests was changed | As strict: it holds the threshold between 23 and 25 ms, where it was between 25 and 60. |
+| `storm`, and the recording client (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing has left the spread and the 500 ms, and the connections' queues have entered the spread. |
+| mesh: the quicker relay (5a4e160) | nothing: the rule that it tests was changed | As strict: it holds the threshold between 23 and 25 ms, where it was between 25 and 60. |
 | simulator: seeds and planted bugs | nothing | They only gained cases. An old seed takes another course on newer code, so it does not replay its bug. |
 
 For a while the simulator did not roll a node back while a partner was still behind in some other group. We put that back
@@ -308,13 +317,13 @@ slack. The other tests that changed since the review only gained cases.
 
 Both now excuse a claim only for the two shards that it needs (5c6b498, 9ee23f3), and in the simulator a shard or a directory that
 is lost for good no longer excuses the claims of the others. One thing was eased, for seed 185017 above: a voter also counts as away
-if it has yet to split the shard off, and the parent there waits for the dead and cannot be vouched for.
+if it has yet to split the shard off, and the source shard there waits for the dead and cannot be vouched for.
 
 In the scenarios of hot coins, a surge ran on after its end (62e15d8), capacity came from trials too short to hold a checkpoint
-(2861763), and the witness stalled the clients that it timed (fe6dffe). That last change also packs a storm before its release, and
+(2861763), and the recording client stalled the clients that it timed (fe6dffe). That last change also packs a storm before its release, and
 waits up to 500 ms for the status to name a leader. `hot-coins.md` and `admission.md` have the evidence.
 
-## A large cluster that was slow dialled itself to death
+## A large, slow cluster collapsed under its own connection attempts
 
 In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every
 other, and handshakes all timed out. See `thousand-nodes.md` for the fixes, and for what is left at 1,000 nodes.

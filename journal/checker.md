@@ -1,5 +1,13 @@
 # Judging what clients saw
 
+- **Decision:** The checker compares each answer with what was already known when its request was sent, and each run ends by trying to spend
+  the coins.
+- **Status:** In use. It now also [counts how long a payment is refused](starvation.md#why-our-tests-missed-it).
+- **Key figure:** Checking 39.7 million exchanges took 92 s and 4.2 GB.
+- **What lost:** A general linearizability checker (not built), and trusting the cluster's own `no_majority` answers.
+
+## Background
+
 **The problem.** Faults on real processes prove nothing unless something decides whether the answers were right, at
 hundreds of thousands of payments a second, from several machines whose clocks disagree, and without trusting the
 code under test.

@@ -1,5 +1,13 @@
 # Checkpoints, history, splits and snapshots
 
+- **Decision:** A checkpoint walks the slots while the shard runs, and undoes concurrent changes in the copy. History rows carry a serial
+  number. Followers pull snapshots.
+- **Status:** In use. [splits.md](splits.md) has the present design of splits.
+- **Key figure:** Stopping to copy a shard of 4 million coins (300 MB) would pause it for hundreds of milliseconds, by estimate.
+- **What lost:** Stop and copy, `fork`, copy on write, fuzzy checkpoints, and flushing history only with a checkpoint. None was built.
+
+## Background
+
 These four decide each other's shape, so they were designed together. The options that lost were ruled out by arithmetic
 and not built; the figures for them are estimates.
 
@@ -27,8 +35,8 @@ then look like a duplicate, and its outputs would vanish.
 The obvious cure is to flush history only with a checkpoint, atomically. That ties memory for recent IDs to the checkpoint interval,
 and needs a store for each shard, to be divided at a split.
 
-Instead each row holds the count of payments that its shard had accepted, and a shard ignores rows beyond its own count. A child
-carries on from its parent's count. Every replica derives the same row, so a row is a plain fact: it can be flushed at any time,
+Instead each row holds the count of payments that its shard had accepted, and a shard ignores rows beyond its own count. A new shard
+carries on from its source shard's count. Every replica derives the same row, so a row is a plain fact: it can be flushed at any time,
 written twice, or left over from an earlier replica. One store serves the whole node, and a split does nothing to it.
 
 The first idea was to store the log index. It fails for two copies of a payment in one entry: a row with the current index may come
@@ -36,10 +44,10 @@ from this pass or from the one before the crash.
 
 ## A split that writes nothing
 
-A split only hands over slots in memory. The child's state on disk is then its parent's old checkpoint and log, so the parent is
-pinned until the child has written a checkpoint. A founding shard is treated as a child of nothing, by the same code. [splits.md](splits.md) has the rest.
+A split only hands over slots in memory. The new shard's state on disk is then its source shard's old checkpoint and log, so the source shard is
+pinned until the new shard has written a checkpoint. A shard that the cluster starts with is created by the same code, from an empty state. [splits.md](splits.md) has the rest.
 
-The child stays on its parent's lane, which is why a group's name holds a lane key. Handing a live replica to another thread would
+The new shard stays on its source shard's lane, which is why a group's name holds a lane key. Handing a live replica to another thread would
 balance lanes better, at the cost of a second protocol inside the node.
 
 ## Snapshots are pulled

@@ -1,5 +1,10 @@
 # The claim protocol
 
+- **Decision:** Two-phase commit in which the payment's home shard records the decision, and each claim names the attempts that rely on it.
+- **Status:** In use. [starvation.md](starvation.md) changed who gets a contested coin.
+- **Key figure:** Two rounds of Raft before the answer, or one if every input is at home. OpenCBDC takes seven.
+- **What lost:** A replicated coordinator, marking inputs spent and undoing that, and claims that expire.
+
 ## The problem
 
 A payment's inputs can lie on different shards, and it must take all of them or none. Validators may die at any

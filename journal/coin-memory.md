@@ -1,5 +1,12 @@
 # Coins in memory: bytes and cache misses
 
+- **Decision:** Each slot keeps its coins in pages of 17, with one flat index.
+- **Status:** In use. A crowded slot is now [divided into parts](bounded-turns.md#a-crowded-slot-879b0ea).
+- **Key figure:** Memory for a coin fell from 185 to 130 bytes under load.
+- **What lost:** One growing slab for each slot, and one pool for the whole shard (not built).
+
+## Background
+
 The aim is 120 bytes of the process's memory for each coin, which is 74 bytes itself. On 20 million coins the first
 store took 162 at rest and 185 under load. It was also the largest item in the profile after signatures.
 

@@ -16,8 +16,8 @@ majority without the payment, and the coin was paid again, to Eve.
 
 ## Why our tests missed it
 
-We knew of the truncation, and [wrote it down](disk-io.md) as harmless: it gives an older log, and rejoining bears an older log.
-That is true until somebody vouches. Each test checked one half of the argument, and none the join.
+We knew of the truncation, and [wrote it down](disk-io.md) as harmless: it gives an older log, and rejoining tolerates an older log.
+That is true until somebody vouches. Each test checked one half of the argument, and none checked both together.
 
 - The storage test flipped bits in this very file, and accepted any *earlier* state of the log as a right answer. It
   described what the code did, not what the layer above needed.
@@ -51,7 +51,7 @@ but a disk that is detached and mounted again loses its cache within one boot, s
 
 - A missing checkpoint file was not noticed by storage, since a group may rightly have none. A list now says which groups have one.
 - The names of the log's first files were never synced.
-- If the engine's rewrite queue lost its end, an entry that had been replaced came back. Each group's outline now has its entries' terms.
+- If the engine's rewrite queue lost its end, an entry that had been replaced came back. Each group's summary now has its entries' terms.
 - A file's header has no checksum, and the engine tried to allocate as many bytes as a damaged one said.
 
 ## How it is tested now

@@ -1,5 +1,12 @@
 # The log and checkpoints on one disk
 
+- **Decision:** Large files are synced every 2 MiB and deleted gradually, and a busy log syncs at most every 2 to 5 ms.
+- **Status:** In use, except that treating damage in the newest log file as a torn write [was a mistake](damaged-logs.md).
+- **Key figure:** Beside a large write, the longest sync of the log fell from 172 ms to under 8 ms.
+- **What lost:** `O_DIRECT`, `sync_file_range`, recycling log files, and syncing as soon as any write waits.
+
+## Background
+
 Every ack waits for a sync of the log, and that sync queues behind whatever else the disk was given. All
 figures are from one virtual disk (ext4 without a journal, mounted with `discard`) on a shared, busy machine.
 
@@ -72,7 +79,7 @@ These come from reading its source (0.4.2), except the last.
   in each file instead, which needs its `internals` feature.
 - **Replacing entries during a purge** can make it panic (see [bugs.md](bugs.md)). Such a write waits for the purge.
 
-We let damage in the newest log file pass for a torn tail, since rejoining bears an older log. That was
+We let damage in the newest log file pass for a torn tail, since rejoining tolerates an older log. That was
 [a mistake](damaged-logs.md). Damage inside an entry is found when the entry is read.
 
 ## How it was tested

@@ -1,5 +1,10 @@
 # What really limits Fabric-X, and why it does not limit us
 
+- **Decision:** Tollgate has no global order of payments. Only a coin's own shard orders the payments that name it.
+- **Status:** Stands.
+- **Key figure:** Fabric-X's serial stages had ceilings of about 100,000, 200,000 and 300,000 transactions a second.
+- **What lost:** One ordered stream of blocks. Our first guess, that the orderer was the limit, was wrong.
+
 ## The question
 
 Fabric-X is the fastest well-known ledger for this job. Before building another we wanted to know what stops it, so as not

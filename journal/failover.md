@@ -1,5 +1,13 @@
 # The slowest payment when a machine fails
 
+- **Decision:** A claim that somebody waits for is resolved after 700 ms, rival candidates settle a split vote at once, and lost requests
+  are resent sooner.
+- **Status:** In use.
+- **Key figure:** The slowest payment in `leader-kill` fell from 3.38 s to 1.39 s.
+- **What lost:** Resolving every claim at 3 s, at 300 ms, or once the rival has waited 300 ms.
+
+## Background
+
 The aim is 2 s when one machine loses power, and 1 s in a rolling restart. `leader-kill` took 3.4 s or more, and a power cut on
 64 machines 5.3 s, though the worst second's p99 was 1.1 s. So a few payments met something that the rest did not.
 
@@ -26,7 +34,7 @@ stand together split the vote. Or the better one stands a tick before the other 
 which. Now a candidate that hears a rival withdraws if its log or ID is the lesser, and otherwise asks again at once (1f572a3). The timeouts are
 as they were, so a loaded cluster loses leaders no sooner.
 
-**A reply that died with its relay (2.5 s).** Each freeze lost about a thousand requests or replies in the 300 ms before their senders changed corners.
+**A reply that died with its relay (2.5 s).** Each freeze lost about a thousand requests or replies in the 300 ms before their senders changed relays.
 Those go again after a second. But a request that the leader had parked waited 2.5 s, which is meant for orphans. The leader now says which
 kind it is (5e6bbf5).
 
@@ -37,7 +45,7 @@ kind it is (5e6bbf5).
 - **A returned node did not know how far behind it was.** A follower counted only the entries that it held, so it could be "ready" on hearing its
   leader. It now counts up to the leader's commit index. While it has a backlog its node sends clients elsewhere, and the directory
   gives it no leaderships (3c497f8). A node that only waits for other nodes takes clients after a second.
-- **The SDK bore 4 s of silence,** where `bench` bears one. It must outlast a parked child, so instead it asks a quiet endpoint for a sign of
+- **The SDK tolerated 4 s of silence,** where `bench` tolerates one. It must outlast a parked child, so instead it asks a quiet endpoint for a sign of
   life, and leaves it after about a second (b5ef0d6).
 
 ## Where that leaves us (74d7beb)
@@ -51,10 +59,10 @@ kind it is (5e6bbf5).
 
 Runs on a starved machine are another matter. One `leader-kill` of 3c497f8, in which the generator itself stood still for 0.8 s, took 2.4 s.
 Later, builds took most of the processors from several runs in a row, and the tracing wrote up to 200 MB a run. Some took seconds
-before any fault. In one `leader-kill`, leaders lost their seats all over and a claim lasted 12.2 s; a `rolling-restart` took 59 s. No answer was wrong. The figures
+before any fault. In one `leader-kill`, many leaders were deposed and a claim lasted 12.2 s; a `rolling-restart` took 59 s. No answer was wrong. The figures
 above were taken afterwards, with the cluster's priority restored and no tracing.
 
-Still slower than the aim: a payment through the Python client, which bears 4 s of silence; a sweep, likewise; and an early child whose reply
+Still slower than the aim: a payment through the Python client, which tolerates 4 s of silence; a sweep, likewise; and an early child whose reply
 dies with a relay, 2.5 s. `bench --json` now has `max_ms` for each second.
 
 On 64 machines at 500,000 a second (da19d43, one run), the slowest payment took 1.8 s when one lost power, and 2.7 s when a zone did.

@@ -1,5 +1,12 @@
 # Signatures without IFMA
 
+- **Decision:** A processor without AVX-512 IFMA verifies signatures with `ed25519-zebra`.
+- **Status:** In use.
+- **Key figure:** Signatures cost 41 µs a payment in a loaded cluster, down from 50.
+- **What lost:** `ed25519-consensus`, which remains in the tests.
+
+## Background
+
 On an AMD EPYC without AVX-512, signature threads took half of the servers' CPU, nearly all of it in the scalar field
 arithmetic of `ed25519-consensus`. That library rests on an old fork of `curve25519-dalek`, with no choice of
 instructions at run time. `ed25519-zebra` has the same rules (ZIP-215) and nearly the same API, on the current one, which finds AVX2.

@@ -1,5 +1,13 @@
 # When to flush, and when to relay
 
+- **Decision:** A link sends at once until its node has used a budget of packets, and then batches. A large cluster sends requests through a
+  grid of relays.
+- **Status:** In use, with a budget of 3,000 packets a second.
+- **Key figure:** At 64 nodes the grid cut the CPU for a message from 15.5 to 6.4 µs.
+- **What lost:** Always flushing at once, a fixed flush interval, and direct links at every size.
+
+## Background
+
 All figures are from `cargo run --release -p tollgate-mesh --example cost`: N nodes in one process on
 loopback, each sending 128-byte requests to random others and echoing theirs. CPU is the whole process's,
 per message delivered. The 32-core machine was busy with builds throughout. Loopback packets are cheaper

@@ -1,5 +1,12 @@
 # Follow or scatter
 
+- **Decision:** Wallets place a payment in the slot of its first input, but scatter a payout of more than eight outputs.
+- **Status:** Stands.
+- **Key figure:** That accepts at least 8% more than always scattering, and the fullest shard stayed within 1.10 times the mean.
+- **What lost:** Always scattering, and always following, under which the fullest shard reached 1.39 times the mean.
+
+## Background
+
 A payment that follows lives in the slot of its first input, which saves that input's claim. The fear was that
 coins would then drift together: nothing ever pushes a family of coins apart. So wallets follow, but scatter a
 payout of more than eight outputs. We compared that rule with the two pure ones, by setting `placement` in a copy

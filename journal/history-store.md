@@ -1,5 +1,12 @@
 # The history store
 
+- **Decision:** Accepted payments are stored in sorted runs of our own, merged 32 at a time.
+- **Status:** In use.
+- **Key figure:** A row costs 1.4 µs and 74 bytes of writes, against 4.5 µs and 107 bytes with a tuned `fjall`.
+- **What lost:** `fjall`, which could also open damaged files without an error and without any rows.
+
+## Background
+
 Every accepted payment leaves a 40-byte row for good. At the target a node inserts 250,000 rows a second and
 looks up about 80,000, on the threads that apply the log. So a row must be cheap, a look-up must not wait, and
 rows must be rewritten seldom, because the log wants most of the disk.
@@ -44,7 +51,7 @@ checksummed file format as checkpoints.
 
 A miss costs one cache line for each run, so many runs are bearable. 32 at a time writes a row twice in a
 node's first 200 million rows and three times after that (once more if checkpoints cut its run very short).
-8 wrote 40% more for about the same CPU; 128 made look-ups dear. Merges are held to 40 MB/s.
+8 wrote 40% more for about the same CPU; 128 made look-ups expensive. Merges are held to 40 MB/s.
 
 We guessed that the work would be in sorting and merging. A profile put a quarter of it in probing filters, and
 about a tenth in sorting and merging. Inlining the probe (d037e9c) saved about 15%, in two runs side by side.

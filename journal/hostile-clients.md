@@ -4,7 +4,7 @@
   against a small allowance that all anonymous connections share. Rate limits go by cost and are on by default. Tokens have scopes.
 - **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` has yet to be measured on a quiet machine.
 - **Key figure:** With no token, 3 MB of requests held 4,254 MiB of a node. The same requests now hold 13 MiB, or 162 MiB with a token.
-- **What lost:** Mending only the OpenAPI route, limiting only the bytes of responses, and always displacing the oldest connection.
+- **What lost:** Fixing only the OpenAPI route, limiting only the bytes of responses, and always displacing the oldest connection.
 
 ## The problem
 
@@ -25,7 +25,7 @@ Trust the counts and the memory, and not the times. Another client paid ten time
 
 ## The port
 
-**Mending the route is not enough.** The description is now serialised once, and every response shares its bytes. But handshakes, pings,
+**Fixing the route is not enough.** The description is now serialised once, and every response shares its bytes. But handshakes, pings,
 resets, gRPC reflection and the console need no token either, and the next route would have the same fault. The third row shows what shared
 bytes and separate threads achieve alone, since a payer's connections are not rationed: replication goes on, and other clients are slowed.
 

@@ -1,15 +1,24 @@
 # Hot coins, chains and overload
 
-The desk, admission and the client's sweep chain were all written before they had met these loads. This is what
+- **Decision:** A leader parks rivals and early children outside the log, a validator sends a chain's Commits in order, and a sweeping
+  client adapts its window.
+- **Status:** In use. [bounded-turns.md](bounded-turns.md) and [starvation.md](starvation.md) cover hostile clients, which these runs
+  missed.
+- **Key figure:** 20,000 rivals for one coin were all answered in 52 ms, with one request in the log.
+- **What lost:** A fixed window for chains, sending Commits as they come, and counting parked requests as congestion.
+
+## Background
+
+The leader's screening (`Proposer`), admission and the client's sweep chain were all written before they had met these loads. This is what
 happened when they did. Each row is one run of `tollgate-chaos --scenario NAME`, with the cluster and its clients on one
 otherwise idle 32-core virtual machine. `results/chaos/hot.jsonl` has every run's commit, flags and figures.
 
-## First contact (d87b477, 6 s each)
+## The first runs (d87b477, 6 s each)
 
 The search found a capacity of 197,000 a second, with the clients' record being kept on the same machine. So
 `retail` ran beside each scenario at 98,000, with a quiet p99 of 27 to 29 ms. No run had a violation.
 
-| scenario | what it measured | bystanders' p99, all / on the hot shard |
+| scenario | what it measured | background clients' p99, all / on the hot shard |
 | --- | --- | --- |
 | `storm` | 20,000 rivals sent in 2.2 ms, all answered in 52 ms; 1 request in the log | 38 / 37 ms |
 | the same with coins of their own | all answered in 76 ms, their coins spent again by 123 ms; 2 requests | 40 / 25 ms |
@@ -28,7 +37,7 @@ in hand. The same 200 ms is the tail of the rings: a true ring stands until one 
 
 ## What we changed
 
-**A late `retry`.** Admission refused from the head of its queues. Refusing at the door (21c2239, see
+**A late `retry`.** Admission refused from the head of its queues. Refusing on arrival (21c2239, see
 [admission](admission.md)) took that p99 from 266 ms to 5 ms.
 
 **Parked requests looked like congestion.** A validator holds back from a shard whose writes are mostly slow, and
@@ -43,12 +52,12 @@ other writes are quick enough to hide the slow ones. The gain we could measure i
 | p99 amid orphans | before | after |
 | --- | --- | --- |
 | on the hot shard, beside 1,000 payments a second | 28 ms | 17 ms |
-| of all bystanders, beside 100,000 (other changes lie between) | 110 ms | 93 ms |
+| of all background clients, beside 100,000 (other changes lie between) | 110 ms | 93 ms |
 
 ## At full length (1e679c6, 30 s each)
 
 One run each, with seed 2 and `--capacity 250000`, so beside 125,000 payments a second (`results/chaos/6-1e679c6.txt`).
-No answer was wrong, but **`sweep-chain` failed, and every other run missed an aim for its bystanders**. That aim is 100 ms,
+No answer was wrong, but **`sweep-chain` failed, and every other run missed an aim for its background clients**. That aim is 100 ms,
 or twice the quiet p99 if that is more. Misses are in bold.
 
 | scenario | what it measured | p99 in ms, all / on the hot shard | the same when quiet |
@@ -77,21 +86,21 @@ We watched each thread's CPU time and its wait for a processor, second by second
 *shared* were on a Xeon that also ran builds and simulations, and stopped before the closing questions
 (`results/chaos/hot-shared.jsonl`). There the same setting could vary by a third, so only large differences count.
 
-**Bystanders had probably waited for the machine.** We could get the misses above only on a crowded one. With other work at equal priority, threads waited for a processor about half
+**Background clients had probably waited for the machine.** We could get the misses above only on a crowded one. With other work at equal priority, threads waited for a processor about half
 of the time, and `sweep-fan-in` on 8 cores had a p99 of 1,180 ms. With the cluster given priority on 32 cores, the *unchanged* code
 had 72 ms beside 176,000 payments a second. We had suspected checkpoints, splits and long rounds, and none stood out.
 
-**Some had waited for our witness.** Its list of acks doubled under a lock that all clients need: 17 to 36 ms each time. And when
+**Some had waited for our recording client.** Its list of acks doubled under a lock that all clients need: 17 to 36 ms each time. And when
 the slow reader read again, 32 threads fought for the record's lock, once for each of a million answers. The load fell 2.2 s
 behind, and that counted as a p99 of 3,195 ms. With pages, and one lock for a batch, it is 59 to 95 ms (fe6dffe).
 
-**"The hot shard has no leader" was a stale status.** After about 50 s of heat the planner splits the hot shard, and the slow
-chain had lasted that long. Asking for the status every 15 ms, we saw a child shown without a leader for 1.0 s while its
+**"The hot shard has no leader" was a stale status.** After about 50 s of high load the planner splits the hot shard, and the slow
+chain had lasted that long. Asking for the status every 15 ms, we saw a new shard shown without a leader for 1.0 s while its
 log said that it led. A lane reported at once when a route changed, but a route names the leader at its election, a moment
 before it serves. A report in between said "following", and the next came a second later. Now serving counts as a change
 (685946e), and the gaps that we saw were at most 35 ms. We have no logs of the failed run, so this fits it but is not proven of it.
 
-**The chain was slow for three reasons.** A lane rested 2 ms between rounds even with questions waiting outside, which capped it
+**The chain was slow for three reasons.** A lane rested 2 ms between rounds even with requests waiting outside, which capped it
 near 64,000 a second (7fb9410). A hot shard's replica and the validator of its payments shared one thread (03afe6a). And once
 behind, the client kept 8,192 links out, which is more than admission lets wait, and each refusal held up all later links for
 100 ms (57e56b2). Links a second when 100,000 are offered for 5 s at the leader's own node, beside 175,000 payments (shared, one
@@ -146,7 +155,7 @@ One run each with seed 1 and the defaults, alone on 32 cores. No violation. A qu
 The bad seconds had a p99 of about one `retry` of 200 ms, which is what a validator says when it takes a shard for congested. So we blamed that, wrongly.
 There were four causes. The surge's has [a page of its own](backpressure.md).
 
-**The storm's bystanders had waited for our witness again.** No node kept a question for over 45 ms, but in each storm the load's threads stood still
+**The storm's background clients had waited for our recording client again.** No node kept a request for over 45 ms, but in each storm the load's threads stood still
 for 82 to 95 ms. Thirty threads took one lock for each of 20,000 answers. With one lock for a batch (77c606d), and the same nodes, p99 was 45 and 84 ms, not 124 and 132.
 
 **A chain filled its leader's lane.** That was 79% busy, against 37% without the chain, and saturated whenever the machine slowed. Then the client's
@@ -154,7 +163,7 @@ for 82 to 95 ms. Thirty threads took one lock for each of 20,000 answers. With o
 before their parents', and were judged twice with three looks into the history. Now the validator sends them in order (e41d0fe), and that lane is 55 to 63% busy.
 Runs of 15 s beside 130,000 payments a second, alternated within each group:
 
-| Commits | the client's window | links a second | bystanders' p99, ms |
+| Commits | the client's window | links a second | background clients' p99, ms |
 | --- | --- | --- | --- |
 | as they come | 8,192 | 48,650, 49,866, 49,877 | 132, 230, 244 |
 | | 3,000 | 48,842, 49,243, 49,693 | 69, 97, 136 |
@@ -171,7 +180,7 @@ Neither was enough alone. We thought of a budget for each client in each round a
 
 The simulator's random runs have rivals, children and chains, but nothing showed that one was waiting when its leader went. Now `crowded-crash`,
 `crowded-step-down` and `crowded-split` hold up a shard's log until 7 rivals wait behind a screened one, 4 children are parked and 6 links are
-unacked, and then strike. They read that from the wire: a new `reached` mark would have dealt every random seed's dice anew.
+unacked, and then strike. They read that from the wire: a new `reached` mark would have changed the run of every random seed.
 Each passed seeds 0 to 19,999, so they found no bug. To see that they can fail, we broke the system:
 
 | what we broke | caught by, in 100 seeds | by 300 random seeds |
@@ -183,7 +192,7 @@ Each passed seeds 0 to 19,999, so they found no bug. To see that they can fail, 
 | rivals are not screened | each: 100 | no |
 | children are not parked | each: 100 | yes |
 | a parent does not wake its children | split: 91 | no |
-| no lineup | each: 100 | no |
+| Commits are not sent in order | each: 100 | no |
 | a validator never sends a parked request again | split: 58, crash: 100 | no |
 | it never learns of the next leader | crash, step-down: 100 | yes |
 
@@ -201,7 +210,7 @@ parked, and that those who waited through a crash or a split need not ask again.
   again and again, and one claim lasted 11.9 s (14 violations, no wrong answer). The promise allows for the time without
   a majority, but the record knows only of outages that a scenario causes. We did not prove that they account for it all.
 - **`--capacity` is taken on trust.** On the crowded machine, `overload --capacity 60000` could not even carry half of
-  that. It broke no promise and lost no leader, but its bystanders waited 20 s.
+  that. It broke no promise and lost no leader, but its background clients waited 20 s.
 
 ## How the scenarios measure
 
@@ -209,7 +218,7 @@ parked, and that those who waited through a crash or a split need not ask again.
 - A shard's log cannot tell rivals from the workload, so their requests are counted in a last storm with the load stopped.
 - In a surge every retry takes the place of a new payment. Otherwise three times capacity would snowball into thirty,
   and the clients' backlog, not the cluster, would decide when p99 is normal again.
-- A slow shard is a node that is stopped for 350 ms in every 500. Bystanders are those who need none of the shards it leads.
+- A slow shard is a node that is stopped for 350 ms in every 500. Background clients are those who need none of the shards it leads.
 - The capacity is the highest rate that holds for 2 s, or what the cluster accepts of it over 10 s if that is less (2861763).
   Held for 10 s, five of six such rates had a p99 of 126 to 2,376 ms; the correction was 0 to 6%.
 - To find the hot shard's leader, a scenario asks again for up to 500 ms. That covers a hand-over, or the end of an election, but not a whole one.

@@ -1,5 +1,12 @@
 # Libraries
 
+- **Decision:** We use `raft`, `raft-engine` and existing Ed25519 libraries, and keep coins in a table of our own.
+- **Status:** Stands, except that we later replaced [`fjall`](history-store.md) and [`ed25519-consensus`](fallback-verifier.md).
+- **Key figure:** Spending and creating a coin takes 0.95 µs in memory, and 9.6 to 37 µs in the stores on disk.
+- **What lost:** `openraft`, `ed25519-dalek` for verifying, and LMDB, RocksDB and `fjall` for coins.
+
+## Background
+
 We write the claim protocol, rejoining and the planner ourselves, and take the rest. These figures were measured
 before any code was written, on a shared 32-core AMD EPYC (Zen 5). Repeats varied by up to 1.6 times.
 

@@ -1,5 +1,13 @@
 # Links between nodes
 
+- **Decision:** Nodes use P-256 certificates, dial four peers at a time, probe relays from end to end, and accept both links when dials
+  cross.
+- **Status:** In use, except that a certificate is now [bound to its node's ID](node-certificates.md).
+- **Key figure:** With P-384 keys, 64 nodes on four cores had 12 to 27 of their 63 links after six seconds. With P-256 they had all.
+- **What lost:** The library's default key, pings to detect a dead link, and refusing one of two crossed dials.
+
+## Background
+
 Figures are from the mesh's `cost` example (see [flush-policy.md](flush-policy.md)), on a busy machine.
 Commits d2fc779 and e1571f0 build only with `crates/server/mesh/src/lifecycle.rs` from b9829c1: it was left out by mistake.
 
@@ -16,6 +24,8 @@ wasted work. So dials were rationed after all, four at a time (5fa48fe). Many no
 `routing = "grid"`.
 
 ## The grid that became a full mesh
+
+On the grid, two nodes have two possible relays, which we call *corners*. A relay is tested with a probe that the far end *echoes*.
 
 In the same test the grid ended with 58 to 74 links a node where it needs 14. Its first handshakes took
 longer than the wait for an echo, so both corners looked dead, and every node dialled every other, which

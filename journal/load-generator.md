@@ -1,5 +1,13 @@
 # The load generator
 
+- **Decision:** The generator signs as it sends, with nonces that advance by a fixed step. That is insecure, and only for keys that guard
+  nothing.
+- **Status:** In use.
+- **Key figure:** A signature takes about 2 µs instead of 10, and costs the servers the same to verify.
+- **What lost:** Signing whole payments ahead of time (not built), and preparing only the signatures ahead.
+
+## Background
+
 **The problem.** It must send 500,000 retail payments a second from the machine that also runs the servers, with
 200 million coins, and go on for half an hour. On separate machines its cost decides how many we need. And it must
 not make the workload easier than it says.

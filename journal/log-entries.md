@@ -1,5 +1,12 @@
 # Bytes in the log
 
+- **Decision:** Log entries use a packed encoding of our own.
+- **Status:** In use, though its lead over LZ4 is only 8%.
+- **Key figure:** 995 bytes a payment over three logs, against 1,497 with `borsh`.
+- **What lost:** Plain `borsh`, LZ4 and zstd.
+
+## Background
+
 Every byte of an entry goes to three disks and over two links, and brings the next checkpoint nearer. At 250,000
 `retail` payments a second, with checkpoints due, 21c2239 wrote 2,687 bytes a payment and kept the disk at 1.0 GB/s.
 

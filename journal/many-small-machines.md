@@ -1,5 +1,12 @@
 # Many small machines: packets, hops and the slowest percent
 
+- **Decision:** A node sends at most 3,000 packets a second, and uses the grid of relays as soon as direct links would need more.
+- **Status:** In use. The aim of a p99 within 100 ms at 500,000 a second is still missed.
+- **Key figure:** On 64 machines at 500,000 a second, p99 was 132 ms with the grid and 213 ms with direct links.
+- **What lost:** Shorter waits, longer batching in lanes, thread priorities, and five designs that we judged on paper.
+
+## Background
+
 All runs are `retail` on two-core virtual machines (AMD EPYC with IFMA) in three zones, with the load on machines of its own.
 Their network is a tunnel that runs on the machines' own cores, so a packet costs much more than on bare metal. Machines differed
 by a factor of two, and the same one changed from minute to minute. Each row is one run of 8 or 9 s unless it says otherwise, so
@@ -21,7 +28,7 @@ second. Inside the node, a quarter of the lane's time was cache misses in the co
 | 1,200 | direct, so 3,000 are sent anyway | | 47, 112 | 65, 169 |
 | 2,000 | grid | | 40, 95 | 50, 125 |
 | 1,200 | grid | | 41, 89 | 54, 129 |
-| 2,000 | grid | lanes gather mail for 2 ms | | 51, 139 |
+| 2,000 | grid | lanes gather messages for 2 ms | | 51, 139 |
 | 2,000 | grid | for 3 ms, and syncs 3 ms apart | | 66, 177 |
 | 1,600 | grid | for 4 ms, and syncs 4 ms apart | | 79, 214 |
 | 2,000 | grid | for 2 ms, syncs 5 ms apart, signature threads not niced | | 54, 116 |
@@ -56,7 +63,7 @@ Between 2,600 and 3,600 packets the curve is flat, so there was little more to g
 - A budget of 3,000 packets a second, and a wait that grows from 4 to 10 ms with the number of busy links.
 - Syncs further apart where they are slow: three times the last one's duration, from 2 to 5 ms.
 - A node with one lane gathers for 1 ms, not 2.
-- A relay's two corners are both timed, and the second is taken when it is clearly quicker (dd17304). Not measured alone.
+- Both possible relays to a node are timed, and the second is taken when it is clearly quicker (dd17304). Not measured alone.
 - `bench` sends each batch to the endpoint that owes the least, as a load balancer would (4e2651c). Not measured alone. It
   backfired once: a node that was still starting refused everything at once, owed nothing, and so was sent everything.
 - Checkpoints are spread out. The first run in which they fell due had a p99 of 132 ms, after 88 ms at a lower rate without
@@ -82,7 +89,7 @@ pay for a second hop. We could not get 256 machines, so the rule is untested the
 
 Three runs of five minutes at 500,000 a second on 200 million coins had a p99 of 137, 101 and 123 ms. The aim is 100. The first
 began right after its import; the second followed on the same cluster; the third had newer code and 63 machines, and that hour even
-300,000 a second had 111 ms. The weather on the machines' hosts moves p99 more than any setting does.
+300,000 a second had 111 ms. Other load on the machines' hosts moves p99 more than any setting does.
 
 Throughput grows nearly in step with machines: 16 carry 280,000 a second and 64 carry 800,000, each at its limit. **Capacity does not**,
 because a payment in a large cluster spends about 45 ms at the median on hops and their waits, however light the load, and p99 is twice that.

@@ -1,5 +1,12 @@
 # Six nodes on one machine
 
+- **Decision:** We use few lanes with large batches, and no special compiler or allocator settings.
+- **Status:** Stands. The aim of 500,000 a second on one machine is missed.
+- **Key figure:** At 200,000 a second a payment costs 78 µs of CPU with a p99 of 61 ms. The baseline had 114 µs and 198 ms.
+- **What lost:** Four lanes a node, link-time optimisation, a single network thread, and compiling for newer processors.
+
+## Background
+
 Unless it says otherwise: `retail`, 20 million coins, and a quiet virtual machine with 32 cores of an AMD EPYC **without IFMA**,
 which also runs the load generator. Raw figures are in `results/one-machine/`.
 
@@ -43,7 +50,7 @@ Fewer lanes make larger batches, so since 6956045 a node of five cores has two. 
 
 - **Link-time optimisation** (thin): 84 µs against 86, which is noise. We left it off.
 - **The allocator's options.** Returning memory in small steps saved 2 bytes a coin, and broke up a fifth of the huge pages.
-- **Profiles of an overloaded machine.** Queues grow until nothing is in the cache, and the wrong things look dear.
+- **Profiles of an overloaded machine.** Queues grow until nothing is in the cache, and the wrong things look expensive.
   They did show that tables keep the size of their worst burst, so these now shrink (cfbb9f1). That was not measured alone.
 
 ## Against the baseline

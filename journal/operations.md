@@ -1,5 +1,11 @@
 # The console, and following our own deployment guide
 
+- **Decision:** The console's figures travel in the reports that lanes already send to the directory. Each client shuffles its list of
+  endpoints.
+- **Status:** In use. Each node now also [reports its own alarms](twins.md#vouching-and-status).
+- **Key figure:** A report grows by 184 bytes, and the console needs one request instead of one for each node.
+- **What lost:** A browser that asks every node, and clients that all start at the first endpoint.
+
 ## Where the console's figures come from
 
 The console must show the throughput and latency of up to 1,000 nodes. We weighed two ways and built only the second.

@@ -1,5 +1,11 @@
 # Placement and balancing
 
+- **Decision:** The planner gives whole shards to teams of one node from each zone, and weighs a shard by its range and its median load.
+- **Status:** In use, except that vouches [no longer pass through the directory](twins.md#vouching-and-status).
+- **Key figure:** After growing from 64 to 256 nodes in a model, the busiest node had 1.02 times the mean load, and no node had over two
+  partners.
+- **What lost:** Placing each replica by itself, giving left-over nodes a full share, and following the latest sample of load.
+
 ## The problem
 
 After growing, the busiest node should have at most 1.2 times the mean load. A node should also have few
@@ -25,7 +31,7 @@ mean, then the most partners of any node, then the handovers that it took.
 | 900 to 1,000 | 1.13, 10, 927 | 1.13, 10, 386 | 1.11, 2, 348 |
 
 We expected teams to win everywhere, and at 256 nodes they lost. 64, 256 and 1,000 each leave one node over. We gave
-that node a full share as a short team, with its other seats borrowed. The lenders became the busiest nodes, the
+that node a full share as a short team, whose other replicas lay on nodes of other teams. Those nodes became the busiest nodes, the
 planner split shards to relieve them, and each new shard borrowed two more partners: 156 s and 358 shards. Left empty,
 that node costs 0.4% of the capacity, and the same growth takes 47 s and 252 shards. So left-over nodes stay spare
 while they are at most one in sixteen. Below that a short team is worth its cost: 4 nodes reach 1.00, and 13 reach 1.08.
@@ -44,9 +50,8 @@ corrects that, as a factor that we call heat.
 | that, ignoring changes under 15% | 74 | 0 | 1.00 |
 
 (The first two were one-line changes to f1d7bd2, not committed.) The median alone looks good enough here, but it was
-not: tests that wait five minutes still saw a stray handover or two, whenever a gain lay near the margin. We first
-tried margins. A wide one left 3 to 6 nodes at 1.06 where 1.00 was possible, and with a narrow one more tests saw
-strays. Taking the noise out at its source ended both. The median also means that a storm of 30 s moves nothing.
+not: tests that wait five minutes still saw a needless handover or two, whenever a gain lay near the margin. We first
+tried margins. A wide one left 3 to 6 nodes at 1.06 where 1.00 was possible, and with a narrow one more tests saw such handovers. Taking the noise out at its source ended both. The median also means that a storm of 30 s moves nothing.
 
 A slot that stays hot cannot be split without breaking its chains, so other shards move away from it. Equal team
 weights were not enough for that, since its leader carries it twice. A team now counts as heavy as its busiest
@@ -54,7 +59,7 @@ possible leader. With 29% of all load in one slot on six nodes, the busiest goes
 
 ## Lanes
 
-A lane is a thread, and a child keeps its parent's lane. Our first version (67ba505) evened out nodes and only
+A lane is a thread, and a new shard keeps its source shard's lane. Our first version (67ba505) evened out nodes and only
 preferred even lanes. At 6 to 24 and at 12 to 6 it reached 1.00 by node and **1.50** by lane. Now a choice weighs the
 shard's lane twice as much as the whole node, so equally busy nodes will trade leaderships: 1.00 by both. With three
 replicas on a node, as in clusters of hundreds, two lanes cannot be even (1.5 to 1.7). Such clusters should have one
@@ -68,6 +73,8 @@ leader starts every clock again. A replica goes only when [its successor is whol
 replaced or removed.
 
 ## Vouches are not replicated
+
+This design [was later removed](twins.md), because a vouch could still reach a later start.
 
 We meant to keep them in the directory's log. But a vouch lasts for a time, and a new leader could only learn how much
 is left from a wall clock, or start it again. Either could vouch for a start that the operator never saw. So the

@@ -1,13 +1,21 @@
 # What the public API costs
 
+- **Decision:** Requests travel in batches of parallel arrays, and a busy stream pauses for 1 ms between writes so that its responses form
+  batches too.
+- **Status:** In use. [hostile-clients.md](hostile-clients.md) adds limits that this entry missed.
+- **Key figure:** A round trip costs a node about 45 µs, and each payment in it only 0.12 µs more.
+- **What lost:** One message for each request (not built), and writing each response at once.
+
+## Background
+
 The aim was well under 1 µs of a node's CPU for each payment. Every figure here was taken on a 32-core machine that
 was very busy (load average 50 to 220), so trust the ratios more than the values.
 
-## A batch is dear, and a payment in it is not
+## A batch is expensive, and a payment in it is cheap
 
-Questions travel as parallel arrays, with all payments end to end in one field that the node slices without copying.
+Requests travel as parallel arrays, with all payments end to end in one field that the node slices without copying.
 A batch of answers names each distinct answer once, with the tags of all who get it. We did not build the usual
-form, a message for each question, so we have no figure for what this saves.
+form, a message for each request, so we have no figure for what this saves.
 
 `cargo run --release -p tollgate-api --example door_cost` (b16159c) puts the server in front of a service that accepts
 everything, and sends one batch at a time of 308-byte payments. Server CPU a payment, over three runs:
@@ -26,7 +34,7 @@ batches hold about a hundred, in both directions.
 
 Our guess was that writing whatever is ready would make batches grow with the load. On a real node it did not: lanes
 hand over a few answers at a time, and an idle network thread wakes for each lot. We tried a pause of 1 ms after each
-write, only while 32 or more of the stream's questions are unanswered.
+write, only while 32 or more of the stream's requests are unanswered.
 
 A first comparison, of whole-server CPU on three nodes at 30,000 a second, showed nothing: runs ranged from 74 to
 124 µs a payment whichever way the switch was set. So we ran one node, whose network threads do little but the API,
@@ -49,7 +57,7 @@ and clients that send larger batches, are what is left to try.
 One state machine reads and writes a stream, and HTTP/2 runs it only while the client takes its output. So a client that
 does not read is not read either, with no extra task or queue.
 
-Slicing has a trap: one parked payment keeps its whole batch in memory, so counting unanswered questions does not bound
+Slicing has a trap: one parked payment keeps its whole batch in memory, so counting unanswered requests does not bound
 bytes. A batch's bytes therefore count against its stream until the last slice is dropped.
 
 A body that is too large can be refused unread, and over HTTP/1.1 it is. Over HTTP/2 that resets the stream just after the

@@ -1,5 +1,10 @@
 # Rejoining, and the holes in it
 
+- **Decision:** After every start, a replica asks every other voter what it may have forgotten before it takes part in Raft.
+- **Status:** In use. It was not enough against [a hung node that wakes](twins.md), or [a damaged log that is vouched for](damaged-logs.md).
+- **Key figure:** Waiting for only a majority of the voters fails at seed 9 of [the simulator](simulator.md#can-it-fail).
+- **What lost:** Waiting for the directory at every start, asking every node, and fencing at a learner's uncommitted entries.
+
 ## The problem
 
 An old disk passes its own checksums. A replica that returns on one has forgotten votes and acknowledgements, and
@@ -8,7 +13,7 @@ forgotten, takes the highest term, and helps to elect nobody whose log is behind
 *fence*. The rules are in `crates/core/multiraft/src/replica/rejoin.rs`.
 
 Scripted `raft` 0.7 groups broke our first draft in five ways, and each gave a rule: a disk from before a move asked
-only the old members; a replayed split made a blank voter; a delayed acknowledgement from before the rollback was
+only the old members; a replayed split made an uninitialized voter; a delayed acknowledgement from before the rollback was
 counted; copies of an old read let a deposed leader answer; and a fence at a tail that was then lost blocked every
 election. The rules for moves, splits and starts had been checked by nothing when the simulator first ran.
 
@@ -23,7 +28,7 @@ seen. Seeds are in [bugs.md](bugs.md).
 2. **Only the removed may know of a removal.** `raft` changes members when it learns of the commit, and a crash can
    lose that knowledge. So questions and answers now carry the committed position, tombstones answer votes with it,
    and a change of members syncs it (9557209, cbad5bb).
-3. **A fence needs a candidate.** It is lifted only by a leader that has the tail, so the tail of a replica that
+3. **A fence can be lifted only by a replica that is able to lead.** It takes a leader that has the log's uncommitted end, or *tail*. So the tail of a replica that
    cannot stand blocks the group for good. That can be a learner with a pending promotion.
 
    Ignoring a learner's tail is safe with three voters: it can have counted only in a majority of three out of four,
@@ -39,10 +44,10 @@ seen. Seeds are in [bugs.md](bugs.md).
    A voter that cannot rejoin cannot stand either. So a replica that is vouched for is fenced only by what is known
    to be committed. At first it tried the full fence, in case the operator was wrong, and lowered it once an election
    had been blocked. That guarded a wrong vouch for 2.4 s at most, and cost as much of a claim's 10 s (c18e90f).
-4. **A tombstone can be rolled back too.** We found this one by reading, while working out which disks the simulator
+4. **A tombstone, the record that a replica was removed, can be rolled back too.** We found this one by reading, while working out which disks the simulator
    may roll back; no seed has shown a wrong answer from it. Say a shard has left A, B and C. B and C, one after the
    other, return on disks from before they held it. Later A returns on a disk from when it did. A would ask B and C,
-   who would create blank replicas and elect it, and the shard would exist twice. A lane now refuses to create a
+   who would create uninitialized replicas and elect it, and the shard would exist twice. A lane now refuses to create a
    replica that its view shows to be removed (1c897ca). That check fired 24 times in 3,000 seeds.
 
 ## A shard that has moved
@@ -59,7 +64,7 @@ We thought of three remedies, and built the last (b1b9c59):
 - **Ask every node.** At a thousand nodes, everybody dialling everybody is what once brought the cluster down.
 - **Ask six, spread over the cluster, and wait a second for them.** Nearly every node knows of a move within a second, so
   any one that was not rolled back will do. They are asked only once the voters have answered, or a replica that began
-  while cut off would have used up its second. Whatever anybody hears of a group's members now counts in its inquiry
+  while cut off would have used up its second. Whatever anybody hears of a group's members now counts in its round of recovery
   and goes into its answers.
 
 It costs a start one round trip, or a second if one of the six is down. Each attack now passes 1,000 seeds, and fails

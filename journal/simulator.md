@@ -1,5 +1,11 @@
 # The simulator
 
+- **Decision:** One thread runs the real code of a whole cluster on simulated time, networks and disks, and checks each answer against the
+  true state.
+- **Status:** In use. Its own assumptions hid two double spends: see [twins.md](twins.md) and [damaged-logs.md](damaged-logs.md).
+- **Key figure:** A seed costs about 0.2 s of CPU, and each of the first nine planted bugs was caught within twelve seeds.
+- **What lost:** Searching for a linearization, and relying on random faults alone. We built no rival design.
+
 ## The problem
 
 Our first draft of the replication had five bugs that each took a scripted `raft` group to show (see
@@ -8,21 +14,21 @@ never the same way twice. We wanted the shipping code under millions of faults, 
 
 ## What we built, and why
 
-One thread runs the real `Lane`s of a whole cluster from an agenda of events. The lanes have no I/O of their own, so
+One thread runs the real `Lane`s of a whole cluster from a queue of events. The lanes have no I/O of their own, so
 it took no framework: a heap, one random generator, and a disk that keeps the `Disk` contract and nothing more. We
 built no rival design. The choices that mattered:
 
-- **Judge by the truth, not by a search.** A linearizability checker searches for an order that explains the
-  answers. Here the order is known: a payment enters the `Books` when any replica first writes its history row.
+- **Check against the true state, and do not search for an order.** A linearizability checker searches for an order that explains the
+  answers. Here the order is known: a payment enters the `LedgerChecker` when any replica first writes its history row.
   Every answer is checked against that as it is given, so a failure stops at the event that shows it. It is
   also stricter, since it needs no second client to notice.
-- **Watch the disks.** The `Chronicle` sees every synced entry, and fails a replica that applies one before a
+- **Watch the disks.** The `RaftChecker` sees every synced entry, and fails a replica that applies one before a
   majority has it. `ack-before-sync` is caught so without any crash.
 - **End by spending.** Every coin that ever existed is spent again, because answers alone miss a coin that came back.
 - **Tiny sizes, real timeouts.** Three hundred payments then cause checkpoints, snapshots, splits and full queues.
 - **Each seed leaves out some faults** and repeats others, so that runs differ in kind and not only in timing.
-- **Aim at rare steps.** A fault may lie in wait and strike whichever node takes some step, with a chance of one
-  quarter over the times that step has been taken. Every disk job, kind of request and `reached` mark is a step,
+- **Aim at rare steps.** A fault can be armed to strike the next node that takes some step. Its chance is 1/(4n) for a step that has
+  been taken n times, so rare steps are hit most. Every disk job, kind of request and `reached` mark is a step,
   so a new mark is a new target and there is no list to keep.
 
 ## What it covers, and what it does not
@@ -51,27 +57,27 @@ It leaves out signatures, admission, the API, TLS, the mesh's pacing and the rea
 | `skip-rejoin` | 5 | an existing coin reported not found |
 
 Those bugs are coarse. So in a scratch copy we also took out single rules, and counted the seeds until a failure.
-Chance alone was poor at the worst rollback, which led to `ambush.rs`: first for whole nodes (b82536b), then for one
+Chance alone was poor at the worst rollback, which led to `rollback_fault.rs`: first for whole nodes (b82536b), then for one
 group's traffic and around splits and moves (0ac5be3).
 
 | rule taken out | first failing seed, b82536b | 4b7aa6a |
 | --- | --- | --- |
 | forget what an earlier start acknowledged | 2 | 1 |
-| drop letters of another start | 6 | 15 |
+| drop messages of another start | 6 | 15 |
 | the fence | 25 | 8 |
 | take the highest term | 77 | 94 |
 | ask the voters that answers name | 17 (a stall) | 2 (a stall) |
 | wait for every voter, not a majority | not run | 9 |
-| a blank replica rejoins unless it is new | 567 | 103 |
-| the child of a replayed split rejoins | none in 1,500 | 489 |
+| an uninitialized replica rejoins unless it is new | 567 | 103 |
+| the new shard of a replayed split rejoins | none in 1,500 | 489 |
 | abort records go with a split | not run | 55 |
 | cast no vote in the highest term | none in 1,500 | not run to the end |
 | ask a learner whose promotion is pending | none in 1,500 | none in 1,000 |
 | never use a read's context twice | not run | none in 1,000 |
 
 A clean run of that size says nothing about the last three rules. Working out by hand why each is needed showed why chance
-misses them, and gave a script for each (`src/attacks`, 56d3ff5). They are planted bugs now, with a fourth for the bystanders
-of [rejoining.md](rejoining.md), which makes thirteen.
+misses them, and gave a script for each (`src/attacks`, 56d3ff5). They are planted bugs now, with a fourth for the query to non-members
+in [rejoining.md](rejoining.md), which makes thirteen.
 
 | bug | attack | what it takes | caught in 100 seeds |
 | --- | --- | --- | --- |
@@ -85,14 +91,14 @@ With three voters we could find no way to use the first, and with three that bec
 
 ## The exhaustive check
 
-`crates/testing/sim/tests/claims` gives the real `Book` and `Attempt` to stateright: five cases of two or three attempts,
+`crates/testing/sim/tests/claims` gives the real `ShardState` and `Attempt` to stateright: five cases of two or three attempts,
 376,541 states in all, with no violation. With `no-tickets`, `trust-busy`, `no-floor` or `recreate` planted, it
 fails. At first it missed `recreate`: we kept a shard as a *set* of checkpoint pieces, which merged the two copies
 of a coin. We found that only because we planted the bug.
 
 ## Wrong guesses
 
-- We expected the first run to be full of wrong answers. It gave none, and none has come since without a planted
+- We expected the first run to be full of wrong answers. It gave none, and when we wrote this none had come without a planted
   bug. Every find has been a stall ([bugs.md](bugs.md)), so the checks on progress earned more than those on safety.
 - Our first checks on progress demanded more than is promised, in five ways: full repair with no operator after a
   third of the nodes died; an end to claims that a late message had only just made; one particular reason for an

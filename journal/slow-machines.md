@@ -1,5 +1,12 @@
 # The slowest percent belongs to the slowest machine
 
+- **Decision:** A node whose syncs are slow hands over its leaderships, and relays and the load generator avoid slow nodes.
+- **Status:** In use. Over five minutes p99 is still 115 ms, against an aim of 100.
+- **Key figure:** On 64 machines at 500,000 a second, p99 fell from 135 ms to 101 ms in short runs.
+- **What lost:** Another congestion control, spinning idle cores, and fewer packets or syncs.
+
+## Background
+
 64 two-core machines carried 500,000 payments a second with a p99 of 101 to 137 ms, and the aim is 100.
 [No timer had helped](many-small-machines.md). The runs here are `retail` at that rate, one each, of 8 to 16 s on 8 or 20 million coins.
 They were built from fe9be44 and its successors, with the constants made settable. `results/machines/64-experiments.csv` has them all.
@@ -30,8 +37,8 @@ So we took a slow machine out of each of those three roles. Runs of 16 s, in thi
 | | p99 ms |
 | --- | --- |
 | none of it | 135 |
-| **a slow node hands its leaderships to its mates** (1be1198) | 108 |
-| and a relay's other corner is taken when a tenth quicker, not a half (5a4e160) | 112 |
+| **a slow node hands its leaderships to the other nodes of its team** (1be1198) | 108 |
+| and the other of two relays is taken when a tenth quicker, not a half (5a4e160) | 112 |
 | and the load prefers endpoints that answer quickly (bc99231) | 101 |
 | none of it, again | 127 |
 | all of it, and slow from 1.2 times the median | 106 |
@@ -39,7 +46,7 @@ So we took a slow machine out of each of those three roles. Runs of 16 s, in thi
 A node is slow if its syncs take 1.5 times the cluster's median and a millisecond more. They show a starved processor as well as a poor disk,
 and unlike a lane's delay they hardly depend on what the node leads, so a hot shard is not chased round its team. It then counts as slow for 15 s.
 
-The corner showed no gain of its own; we kept it because both corners use the same links. The endpoints' part is in the load generator, as it
+The choice of relay showed no gain of its own; we kept it because both relays use the same links. The endpoints' part is in the load generator, as it
 would be in a load balancer. The Rust and Python clients do not do it. Without it, and with answers 1 ms apart, the later 80 ms were 93.
 
 **We were part of the tail ourselves.** The same seconds were bad in every run: those in which our probes started on the servers. Without them p99 was
@@ -54,7 +61,7 @@ Within the hour we had another 64, on busier hosts. With 200 million coins:
 | 0d70978 | 169 ms | 63 shards had become 132. |
 | da19d43 | 115 ms | About 100 in its last two minutes. We do not know why every run starts worse after its import. |
 
-**The first was our own bug.** The mates of a slow node were too busy for the planner's taste, and no handover could mend that, so it split their
+**The first was our own bug.** The planner found the teammates of a slow node too busy, and no handover could fix that, so it split their
 shards. Each split forced checkpoints, which made more nodes slow. It now leaves such teams alone.
 
 So the aim is met in short runs on good hosts, and still missed over five minutes. Measured from outside, the median machine was 86% busy, though the

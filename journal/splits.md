@@ -1,24 +1,24 @@
 # A split that waits only for the local disk
 
-- **Decision:** A child's replica always starts blank, and the split fills it. The split stays open in the parent's log until the child has committed an
+- **Decision:** A new shard's replica always starts uninitialized, and the split fills it. The split stays open in the source shard's log until the new shard has committed an
   entry, and a checkpoint names it, so that a follower applies it before it installs a snapshot.
-- **Status:** In use. It supersedes [overdue-children.md](overdue-children.md).
+- **Status:** In use. It supersedes [overdue-new shards.md](overdue-children.md).
 - **Key figure:** The attack `leapt-child` failed in 100 seeds of 100, and now in none.
-- **What lost:** Four rules, each of which had been added to mend the one before.
+- **What lost:** Four rules, each of which had been added to fix the one before.
 
 ## The problem
 
 | rule | added because | what it broke |
 | --- | --- | --- |
-| Hold a child's letters, and start it blank after 2.5 s (f3ecf82) | A child waited for its parent's majority. | A blank child dropped its own state when the split came. |
-| Pin the parent until the child has committed an entry (3af94c1) | A snapshot of the parent could replace the child's state on a majority. | A pin now waited for other nodes. |
-| Exempt pinned parents from the limit on fetches (6e3daf3) | Two of them could take both places, and wait for children that needed one. | |
+| Hold a new shard's messages, and start it uninitialized after 2.5 s (f3ecf82) | A new shard waited for its source shard's majority. | An uninitialized new shard dropped its own state when the split came. |
+| Pin the source shard until the new shard has committed an entry (3af94c1) | A snapshot of the source shard could replace the new shard's state on a majority. | A pin now waited for other nodes. |
+| Exempt pinned source shards from the limit on fetches (6e3daf3) | Two of them could take both places, and wait for new shards that needed one. | |
 | `skip_committed`: believe the commit index in a heartbeat's reply (4b0d03b) | A pinned leader waited for a snapshot that it could not make. | |
 
-The last two have one cause: a local resource, the parent's log, was held until something happened on other nodes.
+The last two have one cause: a local resource, the source shard's log, was held until something happened on other nodes.
 
-And a stall remained. A follower that got past a split by a snapshot of the parent never saw the split's entry, so it could not tell that the child was new.
-It waited to hear from every voter of the child, as after a restart. If one disk was lost meanwhile, the child had no leader until an operator vouched, although
+And a stall remained. A follower that got past a split by a snapshot of the source shard never saw the split's entry, so it could not tell that the shard had only just been created.
+It waited to hear from every voter of the new shard, as after a restart. If one disk was lost meanwhile, the new shard had no leader until an operator vouched, although
 no process had restarted.
 
 ## Options
@@ -26,21 +26,21 @@ no process had restarted.
 | | |
 | --- | --- |
 | Add a fifth rule for that follower | It would end the stall, and leave the pin that waits for other nodes. Not built on its own. |
-| Have a follower refuse a snapshot from beyond a split | It could wait for a child that has removed it. Not built. |
+| Have a follower refuse a snapshot from beyond a split | It could wait for a new shard that has removed it. Not built. |
 | **Keep the split open in the log, and name it in checkpoints** | Chosen. |
 
-The pin protected one thing: a follower that has stored `Split` must not discard it before a majority holds the child. Now the snapshot tells the follower that
-the entry is committed, and the follower applies it first. So the leader may cut its log at once, and a pin lasts only until the child's first local checkpoint.
+The pin protected one thing: a follower that has stored `Split` must not discard it before a majority holds the new shard. Now the snapshot tells the follower that
+the entry is committed, and the follower applies it first. So the leader may cut its log at once, and a pin lasts only until the new shard's first local checkpoint.
 Only one split is open at a time, and the members stay as they are meanwhile, so a checkpoint has at most one to name, and those who stored it are still members.
 
 For the stall, a node notes each shard's range once it has applied all that an earlier start could have known. A shard that begins inside such a range was
 split off during this start, and has no promise to forget. That one test replaces two, and does not care how the node got past the split.
 
-We deleted the timer, the queue of early letters, the remote half of the pin, the exemption, `skip_committed`, and splits that were void when applied. The crate did not
-shrink: it has about 70 lines more, with the subject now in one file, `replica/split.rs`. The price is one more entry for each split, and a parent that is not repaired
+We deleted the timer, the queue of early messages, the remote half of the pin, the exemption, `skip_committed`, and splits that were void when applied. The crate did not
+shrink: it has about 70 lines more, with the subject now in one file, `replica/split.rs`. The price is one more entry for each split, and a source shard that is not repaired
 while its split is open.
 
-**One job of `skip_committed` had to be kept.** A blank child refuses entries, so its leader prepares a snapshot. A child that is filled now acknowledges its first
+**One job of `skip_committed` had to be kept.** An uninitialized new shard refuses entries, so its leader prepares a snapshot. A new shard that is filled now acknowledges its first
 position, as it would after installing one. If that message is lost, the leader's offer of a snapshot draws the same answer.
 
 ## How we know
@@ -51,7 +51,7 @@ Seeds 0 to 99 of each attack (`tollgate-sim --attack NAME --seeds 0..100`). All 
 | --- | --- | --- |
 | `leapt-child` | the new design | 100 |
 | `only-child` | applying the open split before a snapshot | 48 |
-| `late-birth` | the acknowledgement from a filled child | 100 |
+| `late-birth` | the acknowledgement from a filled new shard | 100 |
 | `slow-checkpoint` | abandoning a checkpoint for a snapshot | 37 |
 | `slow-log` | one Abort for a ticket, and one Settle for a coin | 100 |
 
@@ -73,6 +73,6 @@ so each has an attack.
 - **The simulator's operator vouches.** In a random run, it vouches for any current disk whose replica waits for a lost node. So it could not tell a wait that safety needs from one that it
   does not. `leapt-child` restarts nothing and vouches for nobody.
 - **We had written the stall down as a limitation,** in the guarantees and at the end of the older entry, and so no test called it a failure.
-- **Each rule was tested against the case that had prompted it.** The next failure took a review or about 200,000 seeds to find, and we mended that instance too, without asking why
+- **Each rule was tested against the case that had prompted it.** The next failure took a review or about 200,000 seeds to find, and we fixed that instance too, without asking why
   the pin kept coming up.
 - **No test counted the writes that a payment costs when a log is slow.** The extra ones changed no answer.

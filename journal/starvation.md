@@ -74,7 +74,7 @@ Then both members of a ring took themselves for the senior, and waited until the
 A request now tells the shard how long it may wait, so `parent_unseen` or `input_held` comes back before the deadline. At the deadline the validator says
 `no_majority` only if the shard has been silent for half a second, probes included.
 
-For the order of rejections we changed the document. To check the signatures of every rival for a spent coin would make a storm as dear as valid
+For the order of rejections we changed the document. To check the signatures of every rival for a spent coin would make a storm as expensive as valid
 payments, and either code is final for those bytes.
 
 ## What is still open

@@ -1,5 +1,12 @@
 # A thousand nodes on one machine, and growing under load
 
+- **Decision:** Recovery from a silent peer must not add load: probes may be relayed, timeouts adapt, and dials are rationed.
+- **Status:** In use. 1,000 nodes pass on 63 machines, and still overload a single one.
+- **Key figure:** 1,000 nodes accepted 220,765 payments through faults with no violation, at a p99 of 66 ms.
+- **What lost:** Dialling at once, and falling back to a direct link after a fixed 200 ms.
+
+## Background
+
 Unless it says otherwise, each figure is from one run on a quiet machine of 32 cores (AMD EPYC, no IFMA), 125 GB and
 one disk. Raw results are in `results/chaos/`.
 
@@ -14,7 +21,7 @@ tollgate-chaos --scenario scale-out --coins 20000000 --rate 52500
 
 At half of that (bd62a44), no payment of 5.2 million failed, p99 was **65 ms**, and afterwards the busiest node had
 **1.007** times the mean load. Rebalancing took 86 s and 54 copies. One second of the 98 had a p99 over 100 ms: 277 ms,
-just after the nine nodes started. The slowest payment took 3.1 s; we did not find out why. Nothing needed mending.
+just after the nine nodes started. The slowest payment took 3.1 s; we did not find out why. Nothing needed fixing.
 An earlier run was cut off by our own limit of 150 s, just after it had settled.
 
 ## A thousand nodes at rest
@@ -43,7 +50,7 @@ At 9d2e682 neither 300 nor 1,000 nodes finished. The grid needs 10,000 and 62,00
 713,000, and the larger run was killed for want of memory. Its logs held 660,000 failed dials and 30,000 that worked.
 The burst of first mints made the cluster slow, and every remedy for a broken peer then made it slower:
 
-| the remedy | why it fed itself | now |
+| the remedy | why it made things worse | now |
 | --- | --- | --- |
 | ask a silent shard's members who leads | these probes never took the grid, so each was a new link | they may be relayed (19c5d3e) |
 | go direct after 200 ms without an echo | when all is slow, that is every pair | wait four times as long as echoes usually take (5fa48fe) |

@@ -1,5 +1,12 @@
 # A node's threads
 
+- **Decision:** Each lane has one thread, signatures are verified in batches of 64 to 127, and a busy thread gathers work for up to 2 ms.
+- **Status:** In use, except that the public port now has [threads of its own](hostile-clients.md#the-port).
+- **Key figure:** With one forgery in 1,000, a signature costs 8.0 µs in batches of 64 and 10.7 µs in batches of 256.
+- **What lost:** Larger batches, waking a lane for every message, and choosing the lane by stream.
+
+## Background
+
 Every figure here was taken on a 32-core machine that other work kept busy; its load average is given
 where we noted it. Treat small differences as noise.
 
@@ -8,7 +15,7 @@ where we noted it. Treat small differences as noise.
 Tokio's threads serve the API and the mesh. Signature threads decode and verify. Each lane has a thread.
 Between them pass only batches, under one lock each. We built no other shape.
 
-A question goes to the lane that has its home shard's key, not to a lane chosen by its stream. We had first
+A request goes to the lane that has its home shard's key, not to a lane chosen by its stream. We had first
 meant to do the latter, to keep a stream in order. But then a client with one stream uses one lane, and every
 lane makes small batches for every shard. By home, a chain of `follow` payments still stays in one lane.
 This was reasoned, not measured.
@@ -41,7 +48,7 @@ marks a stream that forges, and its payments are checked alone.
 
 ## Wake-ups cost as much as payments
 
-The first version (ca6ab0a) woke a lane for every piece of mail. Six nodes, `retail`, load about 40:
+The first version (ca6ab0a) woke a lane for every message. Six nodes, `retail`, load about 40:
 
 | payments a second | server CPU a payment | in all | p50 |
 | --- | --- | --- | --- |
@@ -53,7 +60,7 @@ Tripling the load added a fifth to the CPU, so most of it was not the payments. 
 spent 40 µs for each time that they were scheduled. And in a run that was starved of CPU, and so batched whether
 it meant to or not, a payment cost 57 µs.
 
-Since b359741 a busy thread sleeps until 2 ms after its last round began, and mail does not wake it. Six
+Since b359741 a busy thread sleeps until 2 ms after its last round began, and messages do not wake it. Six
 nodes at 100,000 a second, the same binary with the gap set to zero and not, alternately:
 
 | | load | lane wake-ups a second, a node | CPU a payment | p99 |
@@ -67,7 +74,7 @@ Wake-ups fall clearly. The saving in CPU is small, and a crowded machine hides m
 since it forces the same batching. At a load of 190 the comparison showed nothing at all. It should be
 repeated on a quiet machine.
 
-What counts as busy is bytes of mail a second, which does not depend on the processor's speed. Our first
+What counts as busy is bytes of messages a second, which does not depend on the processor's speed. Our first
 threshold was too low: three one-lane nodes at 1,000 payments a second went from a p50 of 2.8 and 6.3 ms to 5.9
 and 5.4. We raised it fivefold, to 2 MB a second.
 

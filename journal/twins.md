@@ -1,6 +1,6 @@
 # Two starts of one node
 
-- **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every letter. A vouch
+- **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every message. A vouch
   names the process that it is for. Neither a vouch nor a node's own alarms need the directory.
 - **Status:** In use since aef098a.
 - **Key figure:** Each of five twin attacks gives a wrong answer in 50 seeds of 50 with the rule taken out, and in none with it.
@@ -35,7 +35,7 @@ it only *after* its time was up. For the third fault we had a test, but it asked
 | Never return to a start that we have left, in memory | A partner that restarts forgets it, and a new member never knew (`twin-after-blackout`, `twin-among-strangers`). It may also meet the two in the wrong order (`twin-after-rollback`). |
 
 A start already has to hear from every other voter, so we let it register a generation with them in the same round. That is the crash vector of
-Michael et al. (2017); `crates/core/multiraft/src/starts.rs` has the rules. It costs 24 bytes a member in each letter between replicas, which is 76
+Michael et al. (2017); `crates/core/multiraft/src/starts.rs` has the rules. It costs 24 bytes a member in each message between replicas, which is 76
 bytes with three, and a sync before each question and answer of a rejoin. It adds no sync or round trip to a payment.
 
 A replica that hears, while it rejoins, of a start that its disk does not know also drops any vouch. The operator cannot have known what that
@@ -43,8 +43,8 @@ start promised (`vouched-twin`).
 
 ## What went wrong on the way
 
-- **Healthy nodes exited,** in 3 of the first 3,000 random runs. A child inherited its parent's whole table. A lagging parent had already heard of a member
-  added after the split, and the child later gave the same replica ID to a new replica on the same node. It now inherits only its own members. The
+- **Healthy nodes exited,** in 3 of the first 3,000 random runs. A new shard inherited its source shard's whole table. A lagging source shard had already heard of a member
+  added after the split, and the new shard later gave the same replica ID to a new replica on the same node. It now inherits only its own members. The
   simulator found this because it fails any run in which a node whose disk was never copied is superseded.
 - **A stand-in was never answered,** in the test with real processes. A partner that had only just dialled the hung process preferred that link to the
   stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
