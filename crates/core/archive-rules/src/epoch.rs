@@ -1,0 +1,78 @@
+//! Epochs. A restore or a forced recovery opens a new one, so that no position recurs with other contents.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tollgate_topology::IdRange;
+
+use crate::{BrokenRule, require};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: u32,
+    /// `None` for epoch 0 only.
+    pub parent: Option<Parent>,
+    /// The shards that the epoch starts with, in order. Every other stream is named by a split.
+    pub roots: Vec<Root>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub range: IdRange,
+    /// The shard's count of accepted payments. Its first payment in this epoch has the next serial.
+    pub serial: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub epoch: u32,
+    pub cut: EpochCut,
+    /// The parent's sealed files answer for expiries below this, and the new epoch's for the rest.
+    /// No payment that the cut drops may expire below it. It is a multiple of the archive's period.
+    pub ids_from: u32,
+}
+
+/// How much of the parent epoch is part of the new one's past.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EpochCut {
+    /// The payments with a timestamp at or below this, as after a restore.
+    Time(u64),
+    /// For each shard the last serial that is kept, as after a forced recovery. Other shards keep nothing.
+    Serials(BTreeMap<u32, u64>),
+}
+
+impl EpochCut {
+    pub fn keeps(&self, shard: u32, serial: u64, timestamp: u64) -> bool {
+        match self {
+            Self::Time(time) => timestamp <= *time,
+            Self::Serials(last) => last.get(&shard).is_some_and(|last| serial <= *last),
+        }
+    }
+}
+
+impl Epoch {
+    /// The epoch of a new ledger that starts with these shards.
+    pub fn first(ranges: impl IntoIterator<Item = IdRange>) -> Self {
+        let roots = ranges.into_iter().map(|range| Root { range, serial: 0 }).collect();
+        Self { number: 0, parent: None, roots }
+    }
+
+    pub fn check(&self, period_seconds: u32) -> Result<(), BrokenRule> {
+        require(period_seconds > 0, "the period must be at least a second")?;
+        let descends = self.parent.as_ref().map_or(self.number == 0, |parent| parent.epoch < self.number);
+        require(descends, "every epoch but 0 must name an earlier one as its parent")?;
+        let aligned =
+            self.parent.as_ref().is_none_or(|parent| parent.ids_from.is_multiple_of(period_seconds));
+        require(aligned, "an epoch must take over the sealed IDs at a multiple of the period")?;
+        let end = self.roots.iter().try_fold(0, |next, Root { range, .. }| {
+            (u64::from(range.first) == next && range.first <= range.last).then(|| u64::from(range.last) + 1)
+        });
+        require(end == Some(1 << 32), "an epoch's shards must cover every ID once, in order")
+    }
+
+    /// The first expiry for which this epoch's own sealed files answer.
+    pub fn ids_from(&self) -> u32 {
+        self.parent.as_ref().map_or(0, |parent| parent.ids_from)
+    }
+}

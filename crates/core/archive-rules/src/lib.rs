@@ -1,0 +1,26 @@
+//! The rules of the archive, with no I/O and no Parquet.
+//!
+//! `tollgate-archive` applies these rules to an object store. The ledger core uses the same types for its
+//! spool, and a simulator can apply the same rules to a map from [`names`] to [`Segment`]s:
+//! [`Segment::cut`], insert if absent, and otherwise [`Segment::overlap`]. `docs/archive.md` has the format.
+
+mod coverage;
+mod epoch;
+pub mod names;
+mod stream;
+
+pub use coverage::{AcceptedId, Coverage, Span, expiry};
+pub use epoch::{Epoch, EpochCut, Parent, Root};
+pub use stream::{
+    Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Overlap, Record, Segment, SegmentHeader, Split,
+    StreamCursor,
+};
+
+/// What was offered breaks a rule of the format. It is the caller's bug, and trying again will not help.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BrokenRule(pub &'static str);
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), BrokenRule> {
+    if holds { Ok(()) } else { Err(BrokenRule(otherwise)) }
+}

@@ -1,0 +1,76 @@
+//! The name of every object. Numbers have a fixed width, so names sort as the numbers do.
+
+use tollgate_topology::IdRange;
+
+use crate::{Coverage, MAX_SEGMENT_PAYMENTS, Span, StreamCursor};
+
+pub const MANIFEST: &str = "archive.json";
+pub const EPOCHS: &str = "epochs";
+
+/// Segments are filed by their first serial, so that finding one takes a few short listings at any age.
+const SERIALS_PER_FOLDER: u64 = 8192;
+
+pub fn epoch(epoch: u32) -> String {
+    format!("{EPOCHS}/{epoch:06}/epoch.json")
+}
+
+pub fn streams(epoch: u32) -> String {
+    format!("{EPOCHS}/{epoch:06}/streams")
+}
+
+pub fn stream(epoch: u32, shard: u32) -> String {
+    format!("{}/{shard:08x}", streams(epoch))
+}
+
+pub fn origin(epoch: u32, shard: u32) -> String {
+    format!("{}/origin", stream(epoch, shard))
+}
+
+pub fn idle_mark(epoch: u32, shard: u32) -> String {
+    format!("{}/watermark", stream(epoch, shard))
+}
+
+/// The segment that starts at `start`. Its end is not in the name, so two uploads from one start collide.
+pub fn segment(start: &StreamCursor) -> String {
+    let folder = segment_folder(start.epoch, start.shard(), start.serial / SERIALS_PER_FOLDER);
+    format!("{folder}/{:020}-{:020}.parquet", start.position, start.serial)
+}
+
+/// The position and the serial at which the segment of this name starts.
+pub fn parse_segment(name: &str) -> Option<(u64, u64)> {
+    let (position, serial) = parquet_stem(name)?.split_once('-')?;
+    Some((position.parse().ok()?, serial.parse().ok()?))
+}
+
+/// The folders that may have the segment with payment number `serial`, likeliest first. At most nine.
+pub fn segment_folders(epoch: u32, shard: u32, serial: u64) -> impl Iterator<Item = String> {
+    let folder = |back| serial.saturating_sub(back) / SERIALS_PER_FOLDER;
+    (folder(MAX_SEGMENT_PAYMENTS as u64)..=folder(1)).rev().map(move |n| segment_folder(epoch, shard, n))
+}
+
+fn segment_folder(epoch: u32, shard: u32, number: u64) -> String {
+    format!("{}/{number:016}", stream(epoch, shard))
+}
+
+pub fn sealed_folder(epoch: u32, span: Span) -> String {
+    format!("{EPOCHS}/{epoch:06}/ids/{:010}/{:010}", span.seconds, span.start)
+}
+
+pub fn sealed(coverage: &Coverage) -> String {
+    let IdRange { first, last } = coverage.range;
+    format!("{}/{first:08x}-{last:08x}.parquet", sealed_folder(coverage.epoch, coverage.span))
+}
+
+/// The range of IDs that the sealed file of this name claims to cover.
+pub fn parse_sealed(name: &str) -> Option<IdRange> {
+    let (first, last) = parquet_stem(name)?.split_once('-')?;
+    Some(IdRange { first: u32::from_str_radix(first, 16).ok()?, last: u32::from_str_radix(last, 16).ok()? })
+}
+
+pub fn probe(name: &str) -> String {
+    format!("probes/{name}")
+}
+
+fn parquet_stem(name: &str) -> Option<&str> {
+    name.rsplit('/').next()?.strip_suffix(".parquet")
+}

@@ -1,0 +1,219 @@
+//! Creating and opening an archive, its epochs, and the checked reads that the other modules share.
+
+use borsh::BorshDeserialize;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
+use tollgate_archive_rules::{BrokenRule, Coverage, Epoch, SegmentHeader, StreamCursor, names};
+use tollgate_payment::LedgerId;
+use tollgate_topology::{IdRange, NodeId};
+
+use crate::{
+    Error, Result, Store,
+    cache::Cache,
+    frame::{self, FORMAT_VERSION},
+    table::{self, INDEX_OFFSET, Index, Row},
+};
+
+/// Enough for the index of the largest segment, so that one read usually fetches it.
+const FIRST_READ_BYTES: u64 = 16 << 10;
+/// A longer index is a damaged length. The largest sealed file needs under 600 KiB.
+const MAX_INDEX_BYTES: usize = 4 << 20;
+
+/// What is fixed for the life of an archive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveManifest {
+    pub ledger: LedgerId,
+    /// IDs are sealed in whole periods of expiry time, so a node's groups of history must align with them.
+    pub period_seconds: u32,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct ArchiveLimits {
+    /// Look-ups and fetches under way. One more fails at once as [`Error::Busy`]. Uploads are not counted.
+    pub lookups: usize,
+    /// For indexes and listings. Rows are not cached.
+    pub cache_bytes: usize,
+}
+
+impl Default for ArchiveLimits {
+    fn default() -> Self {
+        Self { lookups: 32, cache_bytes: 32 << 20 }
+    }
+}
+
+/// Evidence that a node has written to its archive, to be sent to another node.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, borsh::BorshSerialize, BorshDeserialize,
+)]
+pub struct Probe {
+    node: NodeId,
+    nonce: u64,
+}
+
+/// One epoch of one ledger's archive. A process should share one, in an `Arc`.
+pub struct Archive {
+    pub(crate) store: Store,
+    pub(crate) manifest: ArchiveManifest,
+    /// This epoch, then its parent, and so on back to epoch 0.
+    pub(crate) lineage: Vec<Epoch>,
+    pub(crate) lookups: Semaphore,
+    pub(crate) segment_indexes: Cache<Index<SegmentHeader>>,
+    pub(crate) sealed_indexes: Cache<Index<Coverage>>,
+    pub(crate) sealed_ranges: Cache<Vec<IdRange>>,
+    pub(crate) origins: Cache<Vec<StreamCursor>>,
+}
+
+impl Archive {
+    /// Founds the archive of a new ledger that starts with `shards`. It may be repeated with the same
+    /// arguments. Call it only when founding: at any other time an absent archive is a fault.
+    pub async fn create(store: &Store, manifest: ArchiveManifest, shards: &[IdRange]) -> Result<()> {
+        let epoch = Epoch::first(shards.iter().copied());
+        epoch.check(manifest.period_seconds)?;
+        create_json(store, names::MANIFEST, manifest.ledger, &manifest).await?;
+        let twice = names::probe("create-only");
+        if store.create(&twice, "1".into()).await? & store.create(&twice, "2".into()).await? {
+            return Err(Error::Unsuitable("it overwrites an object that it was told only to create".into()));
+        }
+        create_json(store, &names::epoch(0), manifest.ledger, &epoch).await
+    }
+
+    /// Says whose archive this is and which epochs it has, for a tool that runs with no cluster.
+    pub async fn describe(store: &Store) -> Result<(ArchiveManifest, Vec<Epoch>)> {
+        let manifest: ArchiveManifest = read_json(store, names::MANIFEST, None).await?;
+        let mut epochs = Vec::new();
+        for number in store.numbered_folders(names::EPOCHS, 10).await? {
+            epochs.push(read_json(store, &names::epoch(number), Some(manifest.ledger)).await?);
+        }
+        Ok((manifest, epochs))
+    }
+
+    /// Opens an epoch that exists. It writes nothing.
+    pub async fn open(store: Store, ledger: LedgerId, epoch: u32, limits: ArchiveLimits) -> Result<Self> {
+        let manifest: ArchiveManifest = read_json(&store, names::MANIFEST, Some(ledger)).await?;
+        let (mut lineage, mut next) = (Vec::new(), Some(epoch));
+        while let Some(number) = next {
+            let name = names::epoch(number);
+            let epoch: Epoch = read_json(&store, &name, Some(ledger)).await?;
+            epoch.check(manifest.period_seconds).map_err(|rule| Error::damaged(&name, rule))?;
+            if epoch.number != number {
+                return Err(Error::damaged(&name, "it describes another epoch"));
+            }
+            next = epoch.parent.as_ref().map(|parent| parent.epoch);
+            lineage.push(epoch);
+        }
+        let eighth = limits.cache_bytes / 8;
+        Ok(Self {
+            store,
+            manifest,
+            lineage,
+            lookups: Semaphore::new(limits.lookups),
+            segment_indexes: Cache::new(eighth),
+            sealed_indexes: Cache::new(5 * eighth),
+            sealed_ranges: Cache::new(eighth),
+            origins: Cache::new(eighth),
+        })
+    }
+
+    /// Records an epoch whose parent is this one, to be opened next. It may be repeated. If the number is
+    /// taken by a different epoch, the error is [`Error::Mismatch`].
+    pub async fn begin_epoch(&self, epoch: &Epoch) -> Result<()> {
+        epoch.check(self.manifest.period_seconds)?;
+        if epoch.parent.as_ref().is_none_or(|parent| parent.epoch != self.epoch().number) {
+            return Err(BrokenRule("an epoch must be begun from its parent").into());
+        }
+        self.check_present().await?;
+        create_json(&self.store, &names::epoch(epoch.number), self.ledger(), epoch).await
+    }
+
+    pub fn manifest(&self) -> ArchiveManifest {
+        self.manifest
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.manifest.ledger
+    }
+
+    pub fn epoch(&self) -> &Epoch {
+        &self.lineage[0]
+    }
+
+    /// Checks that the archive is still there and still ours. Every write does this first, or it would
+    /// quietly fill an empty mount point.
+    pub async fn check_present(&self) -> Result<()> {
+        read_json::<ArchiveManifest>(&self.store, names::MANIFEST, Some(self.ledger())).await.map(drop)
+    }
+
+    /// Writes a fresh random number, which replaces this node's last. It also shows that writing works.
+    pub async fn leave_probe(&self, node: NodeId) -> Result<Probe> {
+        self.check_present().await?;
+        let probe = Probe { node, nonce: rand::random() };
+        let bytes = frame::encode(self.ledger(), &probe).into();
+        self.store.replace(&names::probe(&node.to_string()), bytes).await.map(|()| probe)
+    }
+
+    /// Fails as [`Error::NotShared`] unless another node's latest probe can be seen from here. Unlike
+    /// opening, this also tells a copy of the directory from the directory itself.
+    pub async fn check_probe(&self, probe: Probe) -> Result<()> {
+        let node = probe.node.to_string();
+        let seen = self.read_small(&names::probe(&node)).await?;
+        if seen == Some(probe) { Ok(()) } else { Err(Error::NotShared { node }) }
+    }
+
+    pub(crate) async fn read_small<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
+        self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger(), &bytes)).transpose()
+    }
+
+    /// Takes one ranged read, or two for a long index.
+    pub(crate) async fn read_index<R: Row>(&self, name: &str) -> Result<Option<Index<R::Header>>> {
+        let Some(mut head) = self.store.get_range(name, 0..FIRST_READ_BYTES).await? else { return Ok(None) };
+        let end = INDEX_OFFSET + head.get(INDEX_OFFSET..).and_then(frame::length).unwrap_or(0);
+        if head.len() < end && end <= MAX_INDEX_BYTES {
+            head = self.store.get_range(name, 0..end as u64).await?.ok_or_else(|| Error::missing(name))?;
+        }
+        table::decode_index::<R>(name, self.ledger(), &head).map(Some)
+    }
+}
+
+/// Runs encoding or hashing where it does not hold up the runtime's other tasks.
+pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// The form of the files that people read too. The checksum is of the exact text of `body`.
+#[derive(Serialize, Deserialize)]
+struct Json {
+    version: u32,
+    ledger: LedgerId,
+    crc32: u32,
+    body: Box<RawValue>,
+}
+
+async fn create_json<T>(store: &Store, name: &str, ledger: LedgerId, value: &T) -> Result<()>
+where
+    T: Serialize + DeserializeOwned + PartialEq,
+{
+    let body = serde_json::value::to_raw_value(value).expect("plain data");
+    let json = Json { version: FORMAT_VERSION, ledger, crc32: crc32fast::hash(body.get().as_bytes()), body };
+    let created = store.create(name, serde_json::to_vec(&json).expect("plain data").into()).await?;
+    if created || read_json::<T>(store, name, Some(ledger)).await? == *value {
+        Ok(())
+    } else {
+        Err(Error::Mismatch { name: name.into() })
+    }
+}
+
+async fn read_json<T: DeserializeOwned>(store: &Store, name: &str, ledger: Option<LedgerId>) -> Result<T> {
+    let bytes = store.get(name).await?.ok_or_else(|| Error::missing(name))?;
+    let json: Json = serde_json::from_slice(&bytes).map_err(|error| Error::damaged(name, error))?;
+    frame::check_identity(name, json.version, json.ledger, ledger.unwrap_or(json.ledger))?;
+    if crc32fast::hash(json.body.get().as_bytes()) != json.crc32 {
+        return Err(Error::damaged(name, "it fails its checksum"));
+    }
+    serde_json::from_str(json.body.get()).map_err(|error| Error::damaged(name, error))
+}

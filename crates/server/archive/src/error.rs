@@ -1,0 +1,56 @@
+//! Every way in which the archive can fail. None of them is an answer about a payment.
+
+use std::time::Duration;
+
+use tollgate_archive_rules::BrokenRule;
+use tollgate_payment::LedgerId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the archive is missing, or a part of it: {name} is not there")]
+    Missing { name: String },
+    #[error("the archive cannot be written: {source}")]
+    Unwritable { source: object_store::Error },
+    #[error("the archive cannot be read: {source}")]
+    Unreadable { source: object_store::Error },
+    #[error("the archive is slow: no answer about {name} in {limit:?}")]
+    Slow { name: String, limit: Duration },
+    #[error("too many look-ups in the archive are under way")]
+    Busy,
+    #[error("the archive is damaged: {name}: {why}")]
+    Damaged { name: String, why: String },
+    #[error("the archive is another ledger's: {name} belongs to {found}, not {expected}")]
+    OtherLedger { name: String, found: LedgerId, expected: LedgerId },
+    #[error("{name} is in archive format {version}, which this build cannot read")]
+    OtherVersion { name: String, version: u32 },
+    /// Two histories have diverged. The caller must drop nothing, and raise an alarm.
+    #[error("the archive's {name} disagrees with this node's records")]
+    Mismatch { name: String },
+    #[error("this node does not see what {node} wrote to the archive, so they do not share it")]
+    NotShared { node: String },
+    #[error("this store cannot hold the archive: {0}")]
+    Unsuitable(String),
+    #[error("the archive refuses this: {0}")]
+    Refused(#[from] BrokenRule),
+}
+
+impl Error {
+    /// Whether the same call may succeed later with nobody's help.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unwritable { .. } | Self::Unreadable { .. } | Self::Slow { .. } | Self::Busy)
+    }
+
+    pub(crate) fn damaged(name: &str, why: impl ToString) -> Self {
+        Self::Damaged { name: name.into(), why: why.to_string() }
+    }
+
+    pub(crate) fn unwritable(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Self {
+        Self::Unwritable { source: object_store::Error::Generic { store: "archive", source: why.into() } }
+    }
+
+    pub(crate) fn missing(name: &str) -> Self {
+        Self::Missing { name: name.into() }
+    }
+}

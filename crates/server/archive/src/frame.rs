@@ -1,0 +1,42 @@
+//! The checksummed frame around all that the archive says of itself in binary.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::LedgerId;
+
+use crate::{Error, Result};
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The length and the checksum of the rest.
+const PREFIX_BYTES: usize = 8;
+
+pub(crate) fn encode(ledger: LedgerId, value: &impl BorshSerialize) -> Vec<u8> {
+    let body = borsh::to_vec(&(FORMAT_VERSION, ledger, value)).expect("writing to memory");
+    let length = u32::try_from(body.len()).expect("an index is far below 4 GiB");
+    [&length.to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+}
+
+/// The whole length of the frame that `bytes` begins with, which is not yet checked.
+pub(crate) fn length(bytes: &[u8]) -> Option<usize> {
+    Some(PREFIX_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
+}
+
+pub(crate) fn decode<T: BorshDeserialize>(name: &str, ledger: LedgerId, bytes: &[u8]) -> Result<T> {
+    let body = length(bytes).and_then(|end| bytes.get(PREFIX_BYTES..end));
+    let mut body = body.ok_or_else(|| Error::damaged(name, "it is cut short"))?;
+    if crc32fast::hash(body).to_le_bytes() != bytes[4..PREFIX_BYTES] {
+        return Err(Error::damaged(name, "its header fails its checksum"));
+    }
+    let (version, found) = BorshDeserialize::deserialize(&mut body).map_err(|e| Error::damaged(name, e))?;
+    check_identity(name, version, found, ledger)?;
+    borsh::from_slice(body).map_err(|error| Error::damaged(name, error))
+}
+
+pub(crate) fn check_identity(name: &str, version: u32, found: LedgerId, expected: LedgerId) -> Result<()> {
+    if version != FORMAT_VERSION {
+        Err(Error::OtherVersion { name: name.into(), version })
+    } else if found != expected {
+        Err(Error::OtherLedger { name: name.into(), found, expected })
+    } else {
+        Ok(())
+    }
+}

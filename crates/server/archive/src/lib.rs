@@ -1,0 +1,38 @@
+//! The archive: every accepted payment, for ever, as immutable Parquet files in an object store.
+//!
+//! Each shard has a *stream* of payments and splits, stored in hash-chained *segments*. Once a period of
+//! expiry times is over, each shard *seals* the IDs that it accepted for it, after which the archive can
+//! say of any ID in that period whether it was accepted. `docs/archive.md` gives the format and the duties
+//! of a caller, and `tollgate-archive-rules` holds the part that needs no I/O.
+//!
+//! | who | calls |
+//! | --- | --- |
+//! | a founder | [`Archive::create`] |
+//! | every node | [`Archive::open`], [`Archive::leave_probe`], [`Archive::check_probe`] |
+//! | a shard's uploader | [`Archive::append`], [`Archive::seal`] |
+//! | a query | [`Archive::lookup`], [`Archive::fetch`] |
+//! | the feed | [`Archive::segment_at`], [`Archive::idle_mark`] |
+//! | export and audit | [`Archive::describe`], [`Archive::survey`], [`Archive::payments_until`] |
+//! | restore and recovery | [`Archive::begin_epoch`] |
+//!
+//! Every call needs a Tokio runtime and may take seconds, so no lane may wait for one. This crate starts no
+//! task and has no schedule: when to upload, to retry and to raise an alarm is the caller's business.
+
+mod archive;
+mod cache;
+mod error;
+mod frame;
+mod lookup;
+mod rows;
+mod scan;
+mod store;
+mod table;
+mod upload;
+
+pub use archive::{Archive, ArchiveLimits, ArchiveManifest, Probe};
+pub use error::{Error, Result};
+pub use lookup::Lookup;
+pub use scan::{Depth, StreamSurvey, Survey};
+pub use store::Store;
+pub use tollgate_archive_rules::*;
+pub use upload::{Appended, IdleMark, MAX_SEALED_IDS};

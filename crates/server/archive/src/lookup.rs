@@ -1,0 +1,164 @@
+//! Answering for one payment, in a number of requests that does not grow with the archive's age.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, Span, StreamCursor, expiry, names};
+use tollgate_payment::PaymentId;
+use tollgate_topology::IdRange;
+
+use crate::{
+    Archive, Error, Result,
+    cache::Cache,
+    rows::serial_key,
+    table::{Group, Index, Key, Row},
+};
+
+const ORIGIN_READS_AT_ONCE: usize = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lookup {
+    /// [`Archive::fetch`] gives the payment and its timestamp.
+    Accepted(AcceptedId),
+    /// A sealed file covers this ID and does not list it. This is final.
+    NeverAccepted,
+    /// No sealed file covers this ID, which proves nothing.
+    Unknown,
+}
+
+impl Archive {
+    /// Asks the sealed files. With warm caches it takes one ranged read; with cold ones, at most eight
+    /// listings and three reads.
+    pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
+        let _permit = self.lookups.try_acquire().map_err(|_| Error::Busy)?;
+        let Some(coverage) = self.coverage_of(id).await? else {
+            return self.check_present().await.map(|()| Lookup::Unknown);
+        };
+        // The name was made from the coverage, and a file is refused unless its header gives that name.
+        assert!(coverage.covers(id));
+        let row = self.find_row(&self.sealed_indexes, &names::sealed(&coverage), &id.0).await?;
+        Ok(row.map_or(Lookup::NeverAccepted, Lookup::Accepted))
+    }
+
+    async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
+        let epoch = self.lineage.iter().find(|epoch| epoch.ids_from() <= expiry(id));
+        let epoch = epoch.expect("epoch 0 answers from time 0").number;
+        let spans = || Span::containing(expiry(id), self.manifest.period_seconds);
+        let covering = |span, ranges: &[IdRange]| {
+            ranges.iter().find(|range| range.contains(id)).map(|&range| Coverage { epoch, range, span })
+        };
+        // A cached listing may be out of date, so it can only show that a file is there.
+        let cached = |span| covering(span, &self.sealed_ranges.get(&names::sealed_folder(epoch, span))?);
+        if let Some(coverage) = spans().find_map(cached) {
+            return Ok(Some(coverage));
+        }
+        for span in spans() {
+            if let Some(coverage) = covering(span, &self.list_sealed(epoch, span).await?) {
+                return Ok(Some(coverage));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn list_sealed(&self, epoch: u32, span: Span) -> Result<Arc<Vec<IdRange>>> {
+        let folder = names::sealed_folder(epoch, span);
+        let names = self.store.list(&folder).await?;
+        let ranges: Arc<Vec<_>> =
+            Arc::new(names.iter().filter_map(|name| names::parse_sealed(name)).collect());
+        if !ranges.is_empty() {
+            self.sealed_ranges.insert(&folder, ranges.clone(), size_of_val(&ranges[..]));
+        }
+        Ok(ranges)
+    }
+
+    /// The payment that a node's history, or [`Archive::lookup`], lists with this serial. It is sought in
+    /// the stream that accepted it, in this epoch and then in the kept part of each earlier one.
+    ///
+    /// `None` means that the archive does not have it, as while it is still in a spool. It never means that
+    /// the payment was not accepted.
+    pub async fn fetch(&self, id: &PaymentId, serial: u64) -> Result<Option<Accepted>> {
+        let _permit = self.lookups.try_acquire().map_err(|_| Error::Busy)?;
+        let mut cut = None;
+        for epoch in &self.lineage {
+            if let Some((shard, payment)) = self.fetch_in(epoch.number, id, serial).await?
+                && cut.is_none_or(|cut: &crate::EpochCut| cut.keeps(shard, serial, payment.timestamp))
+            {
+                return Ok(Some(payment));
+            }
+            cut = epoch.parent.as_ref().map(|parent| &parent.cut);
+        }
+        self.check_present().await.map(|()| None)
+    }
+
+    async fn fetch_in(&self, epoch: u32, id: &PaymentId, serial: u64) -> Result<Option<(u32, Accepted)>> {
+        // The streams that have held this ID are a line of descent, in which names and serials ascend.
+        let home = |origins: &[StreamCursor]| {
+            let held = origins.iter().filter(|origin| origin.range.contains(id) && origin.serial < serial);
+            held.map(StreamCursor::shard).max()
+        };
+        let known = self.origins.get(&names::streams(epoch)).unwrap_or_default();
+        let mut shard = home(&known);
+        let mut found = self.fetch_from(epoch, shard, id, serial).await?;
+        if found.is_none() {
+            // The shard may have split since the streams were last listed.
+            let fresh = home(&self.list_origins(epoch, &known).await?);
+            if fresh != shard {
+                shard = fresh;
+                found = self.fetch_from(epoch, shard, id, serial).await?;
+            }
+        }
+        Ok(shard.zip(found))
+    }
+
+    async fn fetch_from(
+        &self,
+        epoch: u32,
+        shard: Option<u32>,
+        id: &PaymentId,
+        serial: u64,
+    ) -> Result<Option<Accepted>> {
+        let Some(shard) = shard else { return Ok(None) };
+        for folder in names::segment_folders(epoch, shard, serial) {
+            let listed = self.store.list(&folder).await?;
+            let starts = listed.iter().filter_map(|name| Some((names::parse_segment(name)?, name)));
+            if let Some((_, name)) = starts.filter(|((_, before), _)| *before < serial).max() {
+                let row = self.find_row(&self.segment_indexes, name, &serial_key(serial)).await?;
+                return Ok(row.filter(|payment: &Accepted| payment.id == *id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The origin of every stream of an epoch. Only those not `known` are read.
+    async fn list_origins(&self, epoch: u32, known: &[StreamCursor]) -> Result<Arc<Vec<StreamCursor>>> {
+        let folder = names::streams(epoch);
+        let mut shards = self.store.numbered_folders(&folder, 16).await?;
+        shards.retain(|shard| known.iter().all(|origin| origin.shard() != *shard));
+        let read = |shard| async move { self.read_small::<StreamCursor>(&names::origin(epoch, shard)).await };
+        let new: Vec<_> = stream::iter(shards).map(read).buffered(ORIGIN_READS_AT_ONCE).try_collect().await?;
+        let origins: Arc<Vec<_>> = Arc::new(known.iter().copied().chain(new.into_iter().flatten()).collect());
+        self.origins.insert(&folder, origins.clone(), size_of_val(&origins[..]));
+        Ok(origins)
+    }
+
+    async fn find_row<R: Row>(
+        &self,
+        cache: &Cache<Index<R::Header>>,
+        name: &str,
+        key: &Key,
+    ) -> Result<Option<R>> {
+        let index = match cache.get(name) {
+            Some(index) => index,
+            None => {
+                let index = Arc::new(self.read_index::<R>(name).await?.ok_or_else(|| Error::missing(name))?);
+                // Each group also has its column lengths on the heap.
+                let bytes = size_of_val(&*index) + index.groups.capacity() * (size_of::<Group>() + 32);
+                cache.insert(name, index.clone(), bytes);
+                index
+            }
+        };
+        let Some(group) = index.group_for(key) else { return Ok(None) };
+        let bytes = self.store.get_range(name, group.range()).await?.ok_or_else(|| Error::missing(name))?;
+        Ok(group.decode::<R>(name, bytes)?.into_iter().find(|row| row.key() == *key))
+    }
+}

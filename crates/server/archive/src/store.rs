@@ -1,0 +1,143 @@
+//! The object store, behind the few calls that the archive needs. Each has a time limit.
+
+use std::{fs::File, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::{
+    ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
+    path::Path, prefix::PrefixStore,
+};
+
+use crate::{Error, Result, archive::compute};
+
+/// Where an archive lives. Cloning it is cheap.
+#[derive(Debug, Clone)]
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    limit: Duration,
+    directory: Option<PathBuf>,
+}
+
+impl Store {
+    /// Any store that honours create-only puts, and whose listings show every finished put.
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        Self { objects, limit: Duration::from_secs(30), directory: None }
+    }
+
+    /// A directory, which must exist. A file and its name are synced before a write returns.
+    pub fn directory(path: &std::path::Path) -> Result<Self> {
+        if path.try_exists().is_ok_and(|exists| !exists) {
+            return Err(Error::missing(&path.display().to_string()));
+        }
+        let files = LocalFileSystem::new_with_prefix(path).map_err(|source| Error::Unreadable { source })?;
+        Ok(Self { directory: Some(path.into()), ..Self::new(Arc::new(files.with_fsync(true))) })
+    }
+
+    /// `s3://bucket/prefix`, configured by the usual `AWS_*` variables and then by `options`, whose keys are
+    /// `object_store`'s: `endpoint`, `region`, `access_key_id`, `secret_access_key`, `allow_http`...
+    pub fn s3<'a>(url: &str, options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
+        let unsuitable = |error: object_store::Error| Error::Unsuitable(error.to_string());
+        let place =
+            url.strip_prefix("s3://").ok_or(Error::Unsuitable(format!("{url} is not an s3:// URL")))?;
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        // This fails only if the process has chosen a provider already, which will do as well.
+        #[expect(deprecated, reason = "all our TLS uses ring")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        // Callers retry and raise alarms, so they should hear of an outage soon.
+        let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        for (key, value) in options {
+            builder = builder.with_config(key.parse().map_err(unsuitable)?, value);
+        }
+        Ok(Self::new(Arc::new(PrefixStore::new(builder.build().map_err(unsuitable)?, prefix))))
+    }
+
+    /// How long one request may take before it fails as [`Error::Slow`]. The default is 30 s.
+    pub fn with_time_limit(self, limit: Duration) -> Self {
+        Self { limit, ..self }
+    }
+
+    /// Returns false if the name is taken.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.put(name, bytes, PutMode::Create).await
+    }
+
+    /// Makes the name of somebody else's file durable. Its writer may have died just before doing so.
+    pub(crate) async fn sync_name(&self, name: &str) -> Result<()> {
+        let Some(root) = &self.directory else { return Ok(()) };
+        let folders: Vec<_> =
+            std::path::Path::new(name).ancestors().skip(1).map(|up| root.join(up)).collect();
+        let sync = compute(move || folders.iter().try_for_each(|folder| File::open(folder)?.sync_all()));
+        self.timed(name, sync).await?.map_err(Error::unwritable)
+    }
+
+    pub(crate) async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.put(name, bytes, PutMode::Overwrite).await.map(drop)
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
+        let create = mode == PutMode::Create;
+        match self.timed(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into())).await? {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) if create => {
+                self.sync_name(name).await.map(|()| false)
+            }
+            Err(source) => Err(Error::Unwritable { source }),
+        }
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        self.read(name, async { self.objects.get(&name.into()).await?.bytes().await }).await
+    }
+
+    /// Returns fewer bytes if the object ends within the range.
+    pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let path = name.into();
+        let result = self.read(name, self.objects.get_range(&path, range.clone())).await;
+        // Stores refuse a range that starts past the end in the same way as they report an outage.
+        if let Err(Error::Unreadable { .. }) = result
+            && let Ok(Some(object)) = self.read(name, self.objects.head(&path)).await
+            && object.size <= range.start
+        {
+            return Err(Error::damaged(name, "it is cut short"));
+        }
+        result
+    }
+
+    /// The names of all objects below `folder`, in no order.
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let (mut objects, mut names) = (self.objects.list(Some(&Path::from(folder))), Vec::new());
+        while let Some(object) = self.read(folder, objects.try_next()).await?.flatten() {
+            names.push(object.location.into());
+        }
+        Ok(names)
+    }
+
+    /// The folders directly in `folder` whose names are numbers, in order.
+    pub(crate) async fn numbered_folders(&self, folder: &str, radix: u32) -> Result<Vec<u32>> {
+        let listing = self.read(folder, self.objects.list_with_delimiter(Some(&folder.into()))).await?;
+        let folders = listing.iter().flat_map(|listing| &listing.common_prefixes);
+        let mut numbers: Vec<_> =
+            folders.filter_map(|path| u32::from_str_radix(path.filename()?, radix).ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    async fn read<T>(
+        &self,
+        name: &str,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>> {
+        match self.timed(name, call).await? {
+            Ok(value) => Ok(Some(value)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(source) => Err(Error::Unreadable { source }),
+        }
+    }
+
+    async fn timed<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
+        let slow = |_| Error::Slow { name: name.into(), limit: self.limit };
+        tokio::time::timeout(self.limit, call).await.map_err(slow)
+    }
+}

@@ -1,0 +1,225 @@
+//! Parquet files that can also be read one checked row group at a time.
+//!
+//! Parquet's own checksums leave out the footer and the page headers, on which a ranged read relies. So
+//! each file starts with an index of ours, in a gap that Parquet readers never visit. It says what the
+//! file is, and gives each row group's place, first key and checksum.
+
+use std::{io::Write, ops::Range, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parquet::{
+    column::reader::ColumnReaderImpl,
+    data_type::{ByteArray, DataType, FixedLenByteArrayType},
+    errors::{ParquetError, Result as ParquetResult},
+    file::{
+        metadata::{ColumnChunkMetaData, RowGroupMetaData},
+        properties::{EnabledStatistics, WriterProperties},
+        serialized_reader::SerializedPageReader,
+        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+    },
+    schema::types::SchemaDescriptor,
+};
+use tollgate_payment::{LedgerId, PaymentId};
+
+use crate::{Error, Result, frame};
+
+/// The index follows Parquet's magic number.
+pub(crate) const INDEX_OFFSET: usize = 4;
+
+/// A kind of row, and so a kind of file.
+pub(crate) trait Row: Sized {
+    /// What the file says of itself.
+    type Header: BorshSerialize + BorshDeserialize + Copy;
+
+    fn schema() -> &'static SchemaDescriptor;
+    /// The only name under which a file with this header may be found.
+    fn name(header: &Self::Header) -> String;
+    /// Rows are sorted by this, and found by it.
+    fn key(&self) -> Key;
+    /// How many of these rows go into the next row group. At least one.
+    fn group_length(rows: &[Self]) -> usize;
+    fn write(rows: &[Self], group: &mut GroupWriter) -> ParquetResult<()>;
+    fn read(group: &mut GroupReader) -> ParquetResult<Vec<Self>>;
+}
+
+pub(crate) type Key = [u8; 32];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Index<H> {
+    pub header: H,
+    pub groups: Vec<Group>,
+    /// Parquet's footer, which only other readers use, runs from here to the end.
+    footer_offset: u64,
+    footer_checksum: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Group {
+    first_key: Key,
+    rows: u32,
+    offset: u64,
+    column_bytes: Vec<u32>,
+    checksum: u32,
+}
+
+impl<H> Index<H> {
+    /// The only row group that can have `key`.
+    pub fn group_for(&self, key: &Key) -> Option<&Group> {
+        self.groups[..self.groups.partition_point(|group| group.first_key <= *key)].last()
+    }
+}
+
+impl Group {
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.column_bytes.iter().copied().map(u64::from).sum::<u64>()
+    }
+
+    fn slice(&self, file: &Bytes) -> Option<Bytes> {
+        let Range { start, end } = self.range();
+        (end <= file.len() as u64).then(|| file.slice(start as usize..end as usize))
+    }
+
+    pub fn decode<R: Row>(&self, name: &str, bytes: Bytes) -> Result<Vec<R>> {
+        if self.offset + bytes.len() as u64 != self.range().end || crc32fast::hash(&bytes) != self.checksum {
+            return Err(Error::damaged(
+                name,
+                format!("the rows at byte {} fail their checksum", self.offset),
+            ));
+        }
+        let mut reader = GroupReader { schema: R::schema(), group: self, rest: bytes, column: 0 };
+        R::read(&mut reader).map_err(|error| Error::damaged(name, error))
+    }
+}
+
+pub(crate) fn encode<R: Row>(ledger: LedgerId, header: R::Header, rows: &[R]) -> Bytes {
+    try_encode(ledger, header, rows).expect("rows that fit their schema are being written to memory")
+}
+
+fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> ParquetResult<Bytes> {
+    let mut index = Index { header, groups: Vec::new(), footer_offset: 0, footer_checksum: 0 };
+    let mut parts = Vec::new();
+    while let Some(first) = rows.first() {
+        let part = rows.split_off(..R::group_length(rows)).expect("a group is no longer than the rows");
+        let (first_key, column_bytes) = (first.key(), vec![0; R::schema().num_columns()]);
+        index.groups.push(Group { first_key, rows: part.len() as u32, offset: 0, column_bytes, checksum: 0 });
+        parts.push(part);
+    }
+
+    let mut file = Vec::new();
+    let mut writer = SerializedFileWriter::new(&mut file, R::schema().root_schema_ptr(), properties())?;
+    // The index has its final length already, and is filled in below.
+    writer.write_all(&frame::encode(ledger, &index))?;
+    for (part, group) in parts.into_iter().zip(&mut index.groups) {
+        group.offset = writer.bytes_written() as u64;
+        let mut columns = GroupWriter(writer.next_row_group()?);
+        R::write(part, &mut columns)?;
+        group.column_bytes = columns.close()?.columns().iter().map(|c| c.compressed_size() as u32).collect();
+        assert_eq!(group.range().end, writer.bytes_written() as u64, "a group's columns are adjacent");
+    }
+    index.footer_offset = writer.bytes_written() as u64;
+    writer.close()?;
+
+    for group in &mut index.groups {
+        group.checksum = crc32fast::hash(&file[group.offset as usize..group.range().end as usize]);
+    }
+    index.footer_checksum = crc32fast::hash(&file[index.footer_offset as usize..]);
+    (&mut file[INDEX_OFFSET..]).write_all(&frame::encode(ledger, &index))?;
+    Ok(file.into())
+}
+
+/// Keys and signatures are random, so neither compression nor a dictionary is used.
+fn properties() -> Arc<WriterProperties> {
+    let builder = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_offset_index_disabled(true)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_column_statistics_enabled("serial".into(), EnabledStatistics::Chunk)
+        .set_column_statistics_enabled("timestamp".into(), EnabledStatistics::Chunk);
+    Arc::new(builder.build())
+}
+
+/// Reads the index from the first bytes of the file `name`.
+pub(crate) fn decode_index<R: Row>(name: &str, ledger: LedgerId, head: &[u8]) -> Result<Index<R::Header>> {
+    let framed = head.strip_prefix(b"PAR1").ok_or_else(|| Error::damaged(name, "it is not Parquet"))?;
+    let index: Index<R::Header> = frame::decode(name, ledger, framed)?;
+    match R::name(&index.header) {
+        own if own == name => Ok(index),
+        own => Err(Error::damaged(name, format!("it has the contents of {own}"))),
+    }
+}
+
+/// Reads a whole file, and checks every byte.
+pub(crate) fn decode<R: Row>(name: &str, ledger: LedgerId, file: &Bytes) -> Result<(R::Header, Vec<R>)> {
+    let index = decode_index::<R>(name, ledger, file)?;
+    if file.get(index.footer_offset as usize..).map(crc32fast::hash) != Some(index.footer_checksum) {
+        return Err(Error::damaged(name, "its footer fails its checksum"));
+    }
+    let mut rows = Vec::new();
+    for group in &index.groups {
+        rows.append(&mut group.decode(name, group.slice(file).unwrap_or_default())?);
+    }
+    Ok((index.header, rows))
+}
+
+/// Takes a row group's columns in the schema's order.
+pub(crate) struct GroupWriter<'a, 'b>(SerializedRowGroupWriter<'a, &'b mut Vec<u8>>);
+
+impl GroupWriter<'_, '_> {
+    pub fn column<T: DataType>(&mut self, values: impl Iterator<Item = T::T>) -> ParquetResult<()> {
+        let mut column = self.0.next_column()?.expect("the schema has this column");
+        column.typed::<T>().write_batch(&values.collect::<Vec<_>>(), None, None)?;
+        column.close()
+    }
+
+    fn close(self) -> ParquetResult<Arc<RowGroupMetaData>> {
+        self.0.close()
+    }
+
+    pub fn ids(&mut self, ids: impl Iterator<Item = PaymentId>) -> ParquetResult<()> {
+        // One allocation for all, since Parquet wants each value as `Bytes`.
+        let all = Bytes::from(ids.map(|id| id.0).collect::<Vec<_>>().into_flattened());
+        let values = all.chunks(32).map(|id| ByteArray::from(all.slice_ref(id)).into());
+        self.column::<FixedLenByteArrayType>(values)
+    }
+}
+
+/// Gives a row group's columns in the schema's order.
+pub(crate) struct GroupReader<'a> {
+    schema: &'static SchemaDescriptor,
+    group: &'a Group,
+    rest: Bytes,
+    column: usize,
+}
+
+impl GroupReader<'_> {
+    /// One value for each row.
+    pub fn column<T: DataType>(&mut self) -> ParquetResult<Vec<T::T>> {
+        let short = || ParquetError::General("a column is short of values".into());
+        let (descriptor, rows) = (self.schema.column(self.column), self.group.rows as usize);
+        let length = *self.group.column_bytes.get(self.column).ok_or_else(short)?;
+        self.column += 1;
+        let chunk = ColumnChunkMetaData::builder(descriptor.clone())
+            .set_data_page_offset(0)
+            .set_total_compressed_size(length.into())
+            .build()?;
+        let pages =
+            SerializedPageReader::new(Arc::new(self.rest.split_to(length as usize)), &chunk, rows, None)?;
+        let mut values = Vec::new();
+        ColumnReaderImpl::<T>::new(descriptor, Box::new(pages)).read_records(
+            rows,
+            None,
+            None,
+            &mut values,
+        )?;
+        if values.len() == rows { Ok(values) } else { Err(short()) }
+    }
+
+    pub fn ids(&mut self) -> ParquetResult<Vec<PaymentId>> {
+        let ids = self.column::<FixedLenByteArrayType>()?;
+        Ok(ids
+            .iter()
+            .map(|id| PaymentId(id.data().try_into().expect("the schema fixes the width")))
+            .collect())
+    }
+}

@@ -1,0 +1,159 @@
+//! Writing: appending to a shard's stream, and sealing its old IDs.
+//!
+//! Every call may be repeated, dropped half way, or raced by another leader. Whatever is found in place of
+//! a new file is read whole and compared, because the caller is about to drop its own copy.
+
+use std::{ops::Range, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::{
+    AcceptedId, BrokenRule, Coverage, Overlap, Record, Segment, Span, StreamCursor, expiry, names,
+};
+use tollgate_topology::IdRange;
+
+use crate::{Archive, Error, Result, archive::compute, frame, table};
+
+/// The most IDs in one call of [`Archive::seal`]. To seal more, divide the range of IDs.
+pub const MAX_SEALED_IDS: usize = 1 << 24;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub enum Appended {
+    /// The records before this cursor are durable. Trim the spool exactly to it, and append from it next,
+    /// at once if records are left. It may fall short of what was offered.
+    TrimTo(StreamCursor),
+    /// Another leader has stored a longer segment, which agrees so far. Trim nothing, and call again with
+    /// at least the records before this position.
+    OfferUpTo { position: u64 },
+    /// There were no records, and the watermark is stored.
+    Idle,
+}
+
+/// The latest watermark of a stream that has nothing to upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdleMark {
+    pub at: StreamCursor,
+    pub watermark: u64,
+}
+
+impl Archive {
+    /// Stores at most one segment from the front of `records`.
+    ///
+    /// - `from` is the cursor of the first record: the stream's [`StreamCursor::origin`], or a
+    ///   [`Appended::TrimTo`] that any replica was given. It must never be computed in another way.
+    /// - `records` and `watermark` must come from committed state.
+    /// - `watermark` must hold after the last of `records`. If they are not the whole spool, lower it to the
+    ///   least [`Record::highest_watermark_before`] of the rest, or pass 0, which promises nothing.
+    ///
+    /// With no records it replaces the stream's one [`IdleMark`], so an idle shard adds no files.
+    pub async fn append(&self, from: StreamCursor, records: Vec<Record>, watermark: u64) -> Result<Appended> {
+        let ledger = self.ledger();
+        if from.epoch != self.epoch().number {
+            return Err(BrokenRule("the cursor is of another epoch").into());
+        }
+        self.check_present().await?;
+        if from.position == 0 {
+            self.record_origin(from).await?;
+        }
+        if records.is_empty() {
+            let mark = frame::encode(ledger, &IdleMark { at: from, watermark });
+            self.store.replace(&names::idle_mark(from.epoch, from.shard()), mark.into()).await?;
+            return Ok(Appended::Idle);
+        }
+
+        let (end, file, records) = compute(move || {
+            let Segment { header, payments } = Segment::cut(from, &records, watermark)?;
+            Ok::<_, BrokenRule>((header.end, table::encode(ledger, header, &payments), records))
+        })
+        .await?;
+        let name = names::segment(&from);
+        if self.store.create(&name, file).await? {
+            return Ok(Appended::TrimTo(end));
+        }
+        let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
+        match compute(move || stored.overlap(&from, &records)).await {
+            Overlap::Contained(end) => Ok(Appended::TrimTo(end)),
+            Overlap::Longer { position } => Ok(Appended::OfferUpTo { position }),
+            Overlap::Mismatch => Err(Error::Mismatch { name }),
+        }
+    }
+
+    async fn record_origin(&self, origin: StreamCursor) -> Result<()> {
+        if origin != StreamCursor::origin(self.ledger(), origin.epoch, origin.range, origin.serial) {
+            return Err(BrokenRule("the cursor is not an origin in this ledger").into());
+        }
+        let name = names::origin(origin.epoch, origin.shard());
+        if self.store.create(&name, frame::encode(self.ledger(), &origin).into()).await? {
+            return Ok(());
+        }
+        let stored: StreamCursor =
+            self.read_small(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
+        if stored == origin { Ok(()) } else { Err(Error::Mismatch { name }) }
+    }
+
+    /// Declares that `ids`, in any order, are all the accepted IDs in `range` that expire in `expiries`.
+    /// When it returns, history may drop them.
+    ///
+    /// `expiries` must be whole periods that the shard's committed ledger time has passed, and the payments
+    /// should be in the stream already. Start the first call at [`crate::Epoch::ids_from`], so that there is
+    /// an answer for every past expiry. After a split each shard seals its own range, and what the parent
+    /// may have sealed of the same span is compared with it.
+    pub async fn seal(&self, range: IdRange, expiries: Range<u32>, mut ids: Vec<AcceptedId>) -> Result<()> {
+        let spans = Span::tiling(expiries.clone(), self.manifest.period_seconds)?;
+        if expiries.start < self.epoch().ids_from() {
+            return Err(BrokenRule("those expiries belong to an earlier epoch").into());
+        }
+        if ids.len() > MAX_SEALED_IDS {
+            return Err(BrokenRule("too many IDs to seal at once").into());
+        }
+        let ids = compute(move || {
+            ids.sort_unstable();
+            let inside = ids.iter().all(|row| range.contains(&row.id) && expiries.contains(&expiry(&row.id)));
+            let valid = inside && ids.is_sorted_by(|a, b| a.id < b.id);
+            valid.then(|| Arc::new(ids)).ok_or(BrokenRule("sealed IDs must be distinct, and covered"))
+        })
+        .await?;
+        self.check_present().await?;
+        for span in spans {
+            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
+        }
+        Ok(())
+    }
+
+    async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {
+        let (ledger, name) = (self.ledger(), names::sealed(&coverage));
+        let (file, ids) = compute(move || {
+            let ids: Vec<_> = ids.iter().filter(|row| coverage.covers(&row.id)).copied().collect();
+            (table::encode(ledger, coverage, &ids), Arc::new(ids))
+        })
+        .await;
+        // Compare first, so that a list which is known to be disputed is not published.
+        let stored = self.list_sealed(coverage.epoch, coverage.span).await?;
+        for &range in stored.iter().filter(|range| range.overlaps(&coverage.range)) {
+            self.compare_sealed(coverage, &ids, range).await?;
+        }
+        if stored.contains(&coverage.range) {
+            return self.store.sync_name(&name).await;
+        }
+        if self.store.create(&name, file).await? {
+            return Ok(());
+        }
+        self.compare_sealed(coverage, &ids, coverage.range).await
+    }
+
+    async fn compare_sealed(&self, ours: Coverage, ids: &Arc<Vec<AcceptedId>>, range: IdRange) -> Result<()> {
+        let (theirs, ids) = (Coverage { range, ..ours }, ids.clone());
+        let name = names::sealed(&theirs);
+        let stored = self.read_sealed(&theirs).await?.ok_or_else(|| collision_in_progress(&name))?;
+        if compute(move || ours.agrees(&ids, &theirs, &stored)).await {
+            Ok(())
+        } else {
+            Err(Error::Mismatch { name })
+        }
+    }
+}
+
+/// S3 refuses a create that races another, even if that one then fails.
+fn collision_in_progress(name: &str) -> Error {
+    Error::unwritable(format!("{name} is taken but cannot be read yet"))
+}

@@ -1,0 +1,133 @@
+//! An archive that is missing, unwritable, slow, damaged or another's says so, and never answers wrongly.
+
+use std::{fs, time::Duration};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tollgate_archive::*;
+use tollgate_payment::LedgerId;
+use tollgate_topology::{IdRange, NodeId};
+
+use crate::support::*;
+
+on_both_stores!(a_missing_archive_is_not_refilled, another_ledger_is_refused, misplaced_files_are_damage);
+
+const COVERAGE: Coverage =
+    Coverage { epoch: 0, range: IdRange::ALL, span: Span { start: EXPIRY, seconds: PERIOD } };
+
+async fn one_payment(archive: &Archive) -> AcceptedId {
+    upload(archive, origin(), &payments(1, 1..=1), 1).await;
+    let row = AcceptedId { id: id(1, 1, EXPIRY), serial: 1, outputs: 2 };
+    archive.seal(IdRange::ALL, EXPIRY..EXPIRY + PERIOD, vec![row]).await.unwrap();
+    row
+}
+
+async fn a_missing_archive_is_not_refilled(site: &Site) {
+    let archive = site.open().await;
+    let row = one_payment(&archive).await;
+    fs::remove_dir_all(&site.root).unwrap();
+    assert!(matches!(archive.append(origin(), payments(1, 1..=1), 0).await, Err(Error::Missing { .. })));
+    assert!(matches!(archive.lookup(&row.id).await, Err(Error::Missing { .. })));
+    assert!(matches!(archive.fetch(&row.id, 1).await, Err(Error::Missing { .. })));
+    assert!(matches!(Archive::describe(&site.store).await, Err(Error::Missing { .. })));
+    assert!(matches!(Store::directory(&site.root), Err(Error::Missing { .. })));
+}
+
+async fn another_ledger_is_refused(site: &Site) {
+    let other = ArchiveManifest { ledger: LedgerId([8; 16]), period_seconds: PERIOD };
+    let opened = Archive::open(site.store.clone(), other.ledger, 0, ArchiveLimits::default()).await;
+    assert!(matches!(opened, Err(Error::OtherLedger { .. })));
+    let created = Archive::create(&site.store, other, &[IdRange::ALL]).await;
+    assert!(matches!(created, Err(Error::OtherLedger { .. })));
+
+    // One file of theirs, which says that nothing was accepted, strays into ours.
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::directory(folder.path()).unwrap();
+    Archive::create(&store, other, &[IdRange::ALL]).await.unwrap();
+    let theirs = Archive::open(store, other.ledger, 0, ArchiveLimits::default()).await.unwrap();
+    theirs.seal(IdRange::ALL, EXPIRY..EXPIRY + PERIOD, Vec::new()).await.unwrap();
+    let (row, name) = (one_payment(&site.open().await).await, names::sealed(&COVERAGE));
+    fs::copy(folder.path().join(&name), site.root.join(&name)).unwrap();
+    assert!(matches!(site.open().await.lookup(&row.id).await, Err(Error::OtherLedger { .. })));
+}
+
+async fn misplaced_files_are_damage(site: &Site) {
+    let archive = site.open().await;
+    let row = one_payment(&archive).await;
+    archive.seal(IdRange::ALL, EXPIRY - PERIOD..EXPIRY, Vec::new()).await.unwrap();
+    let earlier = Coverage { span: Span { start: EXPIRY - PERIOD, seconds: PERIOD }, ..COVERAGE };
+    let path = site.root.join(names::sealed(&COVERAGE));
+    for contents in [fs::read(site.root.join(names::sealed(&earlier))).unwrap(), Vec::new()] {
+        fs::write(&path, contents).unwrap();
+        let answer = archive.lookup(&row.id).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_changed_byte_and_no_truncation_changes_an_answer() {
+    let site = Site::directory().await;
+    let row = one_payment(&site.open().await).await;
+    for name in [names::sealed(&COVERAGE), names::segment(&origin())] {
+        let path = site.root.join(name);
+        let sound = fs::read(&path).unwrap();
+        for at in 0..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[at] ^= 1 << (at % 8);
+            for damaged in [&flipped[..], &sound[..at]] {
+                fs::write(&path, damaged).unwrap();
+                let archive = site.open().await;
+                match archive.lookup(&row.id).await {
+                    Err(Error::Damaged { .. }) => {}
+                    answer => assert_eq!(answer.unwrap(), Lookup::Accepted(row)),
+                }
+                match archive.fetch(&row.id, 1).await {
+                    Err(Error::Damaged { .. }) => {}
+                    answer => assert_eq!(answer.unwrap(), Some(payment(1, 1, 1))),
+                }
+                // Uploading again reads the whole file, so it must notice before anything is dropped.
+                let sealed = archive.seal(IdRange::ALL, EXPIRY..EXPIRY + PERIOD, vec![row]).await.err();
+                let appended = archive.append(origin(), payments(1, 1..=1), 1).await.err();
+                assert!(matches!(sealed.xor(appended), Some(Error::Damaged { .. })), "byte {at} of {path:?}");
+            }
+        }
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_directory_that_takes_no_files_is_unwritable() {
+    let site = Site::directory().await;
+    // Permissions would not stop root.
+    fs::write(site.root.join(names::streams(0)), "in the way").unwrap();
+    let result = site.open().await.append(origin(), payments(1, 1..=1), 0).await;
+    assert!(matches!(result, Err(Error::Unwritable { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_paused_server_is_slow_and_a_dead_one_is_unreadable() {
+    let mut site = Site::s3().await;
+    let (patient, limit) = (site.open().await, Duration::from_secs(3));
+    let row = one_payment(&patient).await;
+    let limits = ArchiveLimits { lookups: 1, ..ArchiveLimits::default() };
+    let hasty = Archive::open(site.store.clone().with_time_limit(limit), LEDGER, 0, limits).await.unwrap();
+
+    let server = Pid::from_child(&site.server.as_ref().unwrap().0);
+    kill_process(server, Signal::STOP).unwrap();
+    let (first, second) = futures::join!(hasty.lookup(&row.id), hasty.lookup(&row.id));
+    assert!(matches!((first, second), (Err(Error::Slow { .. }), Err(Error::Busy))));
+    kill_process(server, Signal::CONT).unwrap();
+    assert_eq!(patient.lookup(&row.id).await.unwrap(), Lookup::Accepted(row));
+
+    site.server = None;
+    assert!(matches!(patient.lookup(&row.id).await, Err(Error::Unreadable { .. })));
+}
+
+#[tokio::test]
+async fn a_look_alike_directory_is_not_shared() {
+    let (site, look_alike) = (Site::directory().await, Site::directory().await);
+    let stranger = look_alike.open().await;
+    stranger.leave_probe(NodeId(1)).await.unwrap();
+    let probe = site.open().await.leave_probe(NodeId(1)).await.unwrap();
+    site.open().await.check_probe(probe).await.unwrap();
+    assert!(matches!(stranger.check_probe(probe).await, Err(Error::NotShared { .. })));
+}

@@ -1,0 +1,7 @@
+//! The archive against a directory and against a real S3 server.
+
+mod duckdb;
+mod faults;
+mod ids;
+mod streams;
+mod support;
