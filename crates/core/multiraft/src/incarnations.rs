@@ -5,12 +5,12 @@
 //! the one that we then believed in. Belief therefore never returns to a start that has ended, however late
 //! messages are. It can return to one that was only asleep, which [`crate::starts`] deals with.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use rand::{Rng, rngs::StdRng};
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
 
-const HELLO_INTERVAL: Duration = Duration::from_millis(40);
+use crate::timeouts::HELLO_INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct Incarnations(BTreeMap<NodeId, PeerIncarnation>);

@@ -18,8 +18,10 @@ mod io;
 mod log;
 mod machine;
 mod message;
+mod raft_node;
 mod replica;
 mod starts;
+mod timeouts;
 mod tuning;
 mod vouch;
 

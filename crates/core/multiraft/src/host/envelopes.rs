@@ -80,9 +80,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let io = &mut self.io;
         let is_offer = matches!(&envelope.payload, Payload::Raft(RaftMessage(it)) if it.has_snapshot());
         let has_room =
-            is_offer && self.replicas.values().filter(|it| it.fetch.is_some()).count() < MAX_FETCHES;
+            is_offer && self.replicas.values().filter(|it| it.job.fetch().is_some()).count() < MAX_FETCHES;
         let Some(replica) =
-            self.replicas.get_mut(&group).filter(|it| it.id == envelope.to && it.removed.is_none())
+            self.replicas.get_mut(&group).filter(|it| it.id == envelope.to && !it.is_removed())
         else {
             return self.answer_for_the_removed(group, &envelope);
         };

@@ -61,7 +61,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             }
             DiskDone::CheckpointFinished { group, token } => {
                 let Some(replica) = self.replicas.get_mut(&group) else { return };
-                let is_snapshot = replica.fetch.is_some();
+                let is_snapshot = replica.job.fetch().is_some();
                 replica.checkpoint_finished(io, token);
                 if is_snapshot {
                     // It may have leapt over a split, leaving the child's history here without the child.
@@ -184,15 +184,15 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     pub fn machine_mut(&mut self, group: GroupId) -> Option<&mut M> {
-        Some(&mut self.replicas.get_mut(&group)?.state.as_mut()?.machine)
+        self.replicas.get_mut(&group)?.machine_mut()
     }
 
     pub fn machines_mut(&mut self) -> impl Iterator<Item = (GroupId, &mut M)> {
-        self.replicas.iter_mut().filter_map(|(group, it)| Some((*group, &mut it.state.as_mut()?.machine)))
+        self.replicas.iter_mut().filter_map(|(group, it)| Some((*group, it.machine_mut()?)))
     }
 
     pub fn machine(&self, group: GroupId) -> Option<&M> {
-        Some(&self.replicas.get(&group)?.state.as_ref()?.machine)
+        Some(&self.replicas.get(&group)?.state()?.machine)
     }
 
     /// What the replica here knows of its group.
@@ -203,14 +203,13 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// The shard here that starts closest below `prefix` and has not split it off.
     pub fn shard_covering(&self, prefix: u32) -> Option<GroupId> {
         let below = self.replicas.range(..=GroupId::shard(prefix, u8::MAX)).rev();
-        let mut with_state = below
-            .filter(|(_, it)| it.removed.is_none())
-            .filter_map(|(group, it)| Some((group, it.state.as_ref()?)));
+        let mut with_state =
+            below.filter(|(_, it)| !it.is_removed()).filter_map(|(group, it)| Some((group, it.state()?)));
         with_state.find(|(_, state)| state.range.contains_prefix(prefix)).map(|(group, _)| *group)
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
-        self.replicas.values().filter(|replica| replica.removed.is_none()).map(Replica::status)
+        self.replicas.values().filter(|replica| !replica.is_removed()).map(Replica::status)
     }
 
     pub fn leads(&self, group: GroupId) -> bool {
@@ -257,7 +256,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
         self.io.checkpoint_awaited = most_urgent.is_some_and(|(_, urgency)| urgency == f64::MAX);
         if let Some((group, _)) = most_urgent
-            && self.replicas.values().all(|replica| replica.capture.is_none())
+            && self.replicas.values().all(|replica| replica.job.capture().is_none())
         {
             self.replicas.get_mut(&group).expect("it was just listed").begin_capture(&mut self.io);
         }
@@ -287,7 +286,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 return false;
             };
             let new_shard = source.group.new_shard_at(split.at);
-            let state = self.replicas.get(&new_shard).and_then(|it| it.state.as_ref());
+            let state = self.replicas.get(&new_shard).and_then(|it| it.state());
             state.is_some_and(|state| state.applied.index > split.position.index)
                 || self.membership(new_shard).version > members.version
         };
@@ -302,11 +301,16 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if let Some(membership) = self.membership_hints.get(&replica.group) {
             replica.learn_membership(&mut self.io, membership);
         }
-        self.replicas.insert(replica.group, replica);
+        assert!(
+            !self.tombstones.contains_key(&replica.group),
+            "a group has a replica or a tombstone, not both"
+        );
+        let earlier = self.replicas.insert(replica.group, replica);
+        assert!(earlier.is_none(), "a lane holds one replica of a group");
     }
 
     fn destroy_removed(&mut self) {
-        let due = |replica: &&Replica<M, D>| replica.removed.is_some() && !self.is_pinned(replica.group);
+        let due = |replica: &&Replica<M, D>| replica.is_removed() && !self.is_pinned(replica.group);
         let Some(replica) = self.replicas.values().find(due) else { return };
         let (group, tombstone) =
             (replica.group, Tombstone { id: replica.id, recovery_state: replica.recovery_state() });
@@ -320,6 +324,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Deletes an unpinned replica. The caller saves what takes its place, in the same log job.
     fn delete(&mut self, group: GroupId) {
         let Some(mut replica) = self.replicas.remove(&group) else { return };
+        assert!(!self.is_pinned(group), "a pinned replica is not deleted");
         replica.retire(&mut self.io);
         self.io.writes.push(LogWrite::Clear(group));
         self.pending_destroys.push_back((self.io.sequence, group));
@@ -339,14 +344,17 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             return;
         }
         let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
-        let held = shards().filter_map(|replica| Some(replica.state.as_ref()?.range));
-        let incoming = shards().filter_map(|replica| Some(replica.fetch.as_ref()?.header.range));
+        let held = shards().filter_map(|replica| Some(replica.state()?.range));
+        let incoming = shards().filter_map(|replica| Some(replica.job.fetch()?.header.range));
         for needed in held.chain(incoming) {
             self.unneeded = self.unneeded.iter().flat_map(|range| range.without(&needed)).collect();
         }
-        let replayed: Vec<IdRange> =
-            shards().filter_map(|it| Some(it.state.as_ref()?.restart_range)).collect();
+        let replayed: Vec<IdRange> = shards().filter_map(|it| Some(it.state()?.restart_range)).collect();
         for range in self.unneeded.extract_if(.., |range| !replayed.iter().any(|it| it.overlaps(range))) {
+            assert!(
+                shards().filter_map(Replica::state).all(|state| !state.range.overlaps(&range)),
+                "history stays while a replica needs it"
+            );
             reached("move: history forgotten");
             self.io.disk.submit(DiskJob::ForgetHistory(range));
         }

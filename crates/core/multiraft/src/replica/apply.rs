@@ -1,7 +1,7 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use raft::eraftpb::{ConfChange, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
 use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
 
@@ -41,27 +41,23 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Raft takes each for a change of members, and so lets only one be under way.
     pub(super) fn propose_change(&mut self, change: GroupEntry) {
         tracing::info!(group = %self.group, ?change, "proposing");
-        let is_joint = self.membership().is_some_and(Membership::is_joint);
+        let leaves_joint =
+            matches!(change, GroupEntry::Remove(_)) && self.membership().is_some_and(Membership::is_joint);
         // A refusal is like a lost order: the planner or the next tick tries again.
-        let _ = match change {
-            // The context says what changes. `raft` checks only that a change is empty just when it ends a joint one.
-            GroupEntry::Remove(_) if is_joint => {
-                self.raft.propose_conf_change(encode(&change), ConfChangeV2::default())
-            }
-            _ => self.raft.propose_conf_change(encode(&change), ConfChange::default()),
-        };
+        let _ = self.raft.propose_conf_change(encode(&change), leaves_joint);
     }
 
     pub(super) fn apply(&mut self, io: &mut HostContext<D>, entries: &[Entry]) {
         for entry in entries {
-            if self.removed.is_some() {
+            if self.is_removed() {
                 return;
             }
             let change = GroupEntry::of(entry);
             if let Some(GroupEntry::Split { .. }) = change {
                 self.note_unsplit_range(io);
             }
-            let state = self.state.as_mut().expect("an uninitialized replica commits nothing");
+            let is_ours = self.is_serving();
+            let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
             assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
             state.applied = Position { term: entry.term, index: entry.index };
             state.log_bytes += entry.data.len() as u64;
@@ -71,18 +67,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
                 None if entry.data.is_empty() => {}
-                None => state.machine.apply(io.now, &entry.data, self.serving.is_some()),
+                None => state.machine.apply(io.now, &entry.data, is_ours),
             }
             self.raft.advance_apply_to(entry.index);
         }
-        let applied = self.raft.raft.raft_log.applied;
+        let applied = self.raft.applied_index();
         let copied = self.slowest_live_follower(io).unwrap_or(applied);
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }
 
     /// Applies all that the disk knows to be committed, so that children are born before anything else happens.
     pub fn replay(&mut self, io: &mut HostContext<D>) {
-        while self.removed.is_none() && self.raft.has_ready() {
+        while !self.is_removed() && self.raft.has_ready() {
             let mut ready = self.raft.ready();
             let (committed, number) = (ready.take_committed_entries(), ready.number());
             self.raft.advance_append_async(ready);
@@ -92,7 +88,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn change_membership(&mut self, io: &mut HostContext<D>, change: GroupEntry) {
-        let state = self.state.as_mut().expect("it applies entries");
+        let state = self.lifecycle.state_mut().expect("it applies entries");
         let conf_change = changed(&mut state.membership, change, state.applied);
         match change {
             GroupEntry::AddLearner { .. } => reached("move: a learner added"),
@@ -101,8 +97,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let membership = state.membership.clone();
         self.learn_membership(io, &membership);
-        if self.removed.is_none() {
-            self.raft.apply_conf_change(&conf_change).expect("the leader checked the change");
+        if !self.is_removed() {
+            self.raft.apply_conf_change(&conf_change);
             // Otherwise a restart would bring back the old members, who may no longer have a majority.
             self.save(io);
         }

@@ -6,7 +6,7 @@ use rand::RngExt;
 use tollgate_probe::reached;
 use tollgate_topology::Now;
 
-use super::Replica;
+use super::{CheckpointJob, Replica};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::HostContext;
@@ -45,9 +45,8 @@ pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// How badly a checkpoint is needed: 1 or more means that it is due.
     pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
-        let idle = self.removed.is_none() && self.fetch.is_none() && self.created <= io.logged;
-        let Some(state) = self.state.as_ref().filter(|_| idle && io.now >= self.retain_checkpoint_until)
-        else {
+        let idle = !self.is_removed() && self.job.fetch().is_none() && self.created <= io.logged;
+        let Some(state) = self.state().filter(|_| idle && io.now >= self.retain_checkpoint_until) else {
             return 0.0;
         };
         let log = self.raft.store();
@@ -59,18 +58,19 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
-        let state = self.state.as_mut().expect("an uninitialized replica needs no checkpoint");
+        let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
         let header = state.header();
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
         // A random head start keeps replicas that grow alike from all writing at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
-        self.capture = Some(Capture {
+        let stage = CaptureStage::Resting(io.now);
+        self.job.begin(CheckpointJob::Capturing(Capture {
             header,
             token: io.token(),
-            stage: CaptureStage::Resting(io.now),
+            stage,
             soonest: io.now,
-        });
+        }));
     }
 
     /// A burst of writing slows every payment on a small machine. So unless somebody waits for it, a
@@ -85,7 +85,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn poll_capture(&mut self, io: &mut HostContext<D>) {
         let bytes_per_s = self.checkpoint_bytes_per_s(io);
-        let (Some(capture), Some(state)) = (&mut self.capture, &mut self.state) else { return };
+        let (Some(capture), Some(state)) = (self.job.capture_mut(), self.lifecycle.state_mut()) else {
+            return;
+        };
         let most = io.tuning.checkpoint_bytes_per_s;
         let Some(due) = capture.deadline() else { return };
         if io.now < if bytes_per_s == most { capture.soonest } else { due } {
@@ -106,7 +108,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn piece_written(&mut self, io: &mut HostContext<D>, token: u64) {
-        if let Some(capture) = self.capture.as_mut().filter(|capture| capture.token == token)
+        if let Some(capture) = self.job.capture_mut().filter(|capture| capture.token == token)
             && let CaptureStage::Writing(due) = capture.stage
         {
             capture.stage = CaptureStage::Resting(due);
@@ -115,11 +117,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn checkpoint_finished(&mut self, io: &mut HostContext<D>, token: u64) {
-        let Some(Capture { header, .. }) = self.capture.take_if(|capture| capture.token == token) else {
+        let Some(Capture { header, .. }) = self.job.end_capture_if(|capture| capture.token == token) else {
             return self.install(io, token);
         };
         reached("checkpoint: finished");
-        let state = self.state.as_mut().expect("it was captured");
+        let state = self.lifecycle.state_mut().expect("it was captured");
         state.restart_range = header.range;
         let outdated = header.range != state.range;
 
@@ -137,9 +139,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Gives up a capture, unless the disk is already putting it in place.
     pub(super) fn abandon_capture(&mut self, io: &HostContext<D>) {
-        if self.capture.take_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
+        if self.job.end_capture_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
             reached("checkpoint: abandoned");
-            self.state.as_mut().expect("it was captured").machine.abandon_capture();
+            self.lifecycle.state_mut().expect("it was captured").machine.abandon_capture();
             io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
     }

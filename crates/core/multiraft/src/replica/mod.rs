@@ -5,6 +5,7 @@
 
 mod apply;
 mod checkpoint;
+mod lifecycle;
 mod moves;
 mod rejoin;
 mod saved;
@@ -13,39 +14,44 @@ mod snapshot;
 mod split;
 mod supersede;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use raft::eraftpb::{self, HardState, MessageType};
-use raft::{RawNode, SnapshotStatus, StateRole};
+use raft::{SnapshotStatus, StateRole};
 use rand::RngExt;
 use tollgate_probe::reached;
-use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
 
+use self::lifecycle::{CheckpointJob, Lifecycle};
 pub(crate) use self::saved::{SavedGroup, SavedReplica, Tombstone};
 pub(crate) use self::split::NewGroup;
-use self::{checkpoint::Capture, rejoin::Recovery, serve::Serving, snapshot::Fetch};
+use self::{checkpoint::Capture, rejoin::Recovery, snapshot::Fetch};
 use crate::disk::{CheckpointHeader, Disk, LogWrite, OpenSplit, Position};
 use crate::io::{HostContext, decode, encode};
 use crate::log::RaftLog;
 use crate::message::{Envelope, Payload, RaftMessage};
+use crate::raft_node::RaftNode;
 use crate::starts::Starts;
+use crate::timeouts::EAGER_FOR;
 use crate::{ReplicaTuning, StateMachine};
 
-/// How long the replica that is meant to lead a new group keeps standing without waiting for a timeout.
-const EAGER_FOR: Duration = Duration::from_secs(2);
-
+/// One node's member of one Raft group.
+///
+/// Invariants, which [`Replica::poll`] asserts:
+/// 1. The state reflects exactly the entries that Raft counts as applied.
+/// 2. Only a replica that has rejoined serves, and not while it installs a snapshot.
+/// 3. A removed replica fetches no snapshot.
+/// 4. Only a replica with a state captures it.
 pub(crate) struct Replica<M, D: Disk> {
     pub group: GroupId,
     pub id: ReplicaId,
-    raft: RawNode<RaftLog<D>>,
-    /// `None` while the replica is blank: it can vote, but needs a snapshot before it can follow.
-    pub state: Option<AppliedState<M>>,
+    raft: RaftNode<D>,
+    lifecycle: Lifecycle<M>,
     recovery: Recovery,
+    pub job: CheckpointJob<M>,
     pub starts: Starts,
     /// The newest members that it has heard of, which its log may not have reached. At first empty.
     heard: Membership,
-    /// Proof that this replica was removed. It does nothing more, and the host will bury it.
-    pub removed: Option<Membership>,
     /// The shard here whose log holds this one's birth.
     pub source: Option<GroupId>,
     /// Children that the host has yet to take in.
@@ -60,11 +66,6 @@ pub(crate) struct Replica<M, D: Disk> {
     leaders_commit: u64,
     /// Stands at once for this many more ticks.
     eager_ticks: u32,
-    serving: Option<Serving>,
-    /// A move that waits for its receiver to say hello, and since when.
-    order: Option<(GroupChange, Now)>,
-    pub capture: Option<Capture>,
-    pub fetch: Option<Fetch<M>>,
     /// Another replica is fetching the checkpoint, so it must stay.
     retain_checkpoint_until: Now,
 }
@@ -145,11 +146,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             group,
             id: saved.id,
             raft: start_raft(&io.tuning, saved, log, state.as_ref()),
-            state,
+            lifecycle: state.map_or(Lifecycle::Uninitialized, Lifecycle::Following),
             recovery: Recovery::starting(io),
+            job: CheckpointJob::Idle,
             starts: saved.starts.clone(),
             heard: Membership::default(),
-            removed: None,
             source: None,
             new_groups: Vec::new(),
             created: io.sequence,
@@ -158,10 +159,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             last_led: (0, 0),
             leaders_commit: 0,
             eager_ticks: 0,
-            serving: None,
-            order: None,
-            capture: None,
-            fetch: None,
             retain_checkpoint_until: Now::ZERO,
         };
         let own = replica.starts.of(replica.id);
@@ -172,13 +169,34 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         replica
     }
 
+    fn assert_invariants(&self) {
+        let applied = self.state().map_or(0, |state| state.applied.index);
+        assert_eq!(applied, self.raft.applied_index(), "the state and Raft agree on what is applied");
+        assert!(!self.is_serving() || self.is_active(), "only an active replica serves");
+        assert!(!self.is_removed() || self.job.fetch().is_none(), "a removed replica fetches nothing");
+        assert!(self.state().is_some() || self.job.capture().is_none(), "a capture needs a state");
+    }
+
+    /// `None` while the replica is uninitialized.
+    pub fn state(&self) -> Option<&AppliedState<M>> {
+        self.lifecycle.state()
+    }
+
+    pub fn machine_mut(&mut self) -> Option<&mut M> {
+        Some(&mut self.lifecycle.state_mut()?.machine)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::Removed { .. })
+    }
+
     fn campaign_eagerly(&mut self, io: &HostContext<D>) {
         self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
     }
 
     /// Whether it takes part in Raft just now.
     fn is_active(&self) -> bool {
-        self.recovery.has_joined() && self.removed.is_none() && !self.is_installing()
+        self.recovery.has_joined() && !self.is_removed() && !self.is_installing()
     }
 
     /// Every message from the leader puts off an election, so a trickle of old ones would hide its death.
@@ -201,7 +219,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         let from = ReplicaId::from_raft(message.from);
-        if let Some(serving) = &mut self.serving {
+        if let Some(serving) = self.lifecycle.serving_mut() {
             serving.heard.insert(from, io.now);
         }
         match message.msg_type {
@@ -210,11 +228,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // Our leader has stepped down. Its last messages were not overtaken, and each that comes late would keep
             // us loyal to it, and deaf to every candidate, for another timeout.
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if message.from == self.raft.raft.leader_id && message.term > self.raft.raft.term =>
+                if Some(from) == self.raft.leader() && message.term > self.raft.term() =>
             {
-                self.raft.raft.leader_id = raft::INVALID_ID;
+                self.raft.forget_leader();
             }
-            MessageType::MsgRequestPreVote if self.raft.raft.state == StateRole::PreCandidate => {
+            MessageType::MsgRequestPreVote if self.raft.role() == StateRole::PreCandidate => {
                 self.break_pre_vote_tie(&message)
             }
             MessageType::MsgSnapshot => {
@@ -226,28 +244,26 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             _ => {}
         }
-        // The only errors are for messages that Raft has no use for, which is the same as losing them.
-        let _ = self.raft.step(message);
+        self.raft.step(message);
     }
 
     /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
     /// second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again at once.
     fn break_pre_vote_tie(&mut self, rival: &eraftpb::Message) {
-        let raft = &mut self.raft.raft;
-        if rival.term <= raft.term {
+        if rival.term <= self.raft.term() {
             return;
         }
-        let own = (raft.raft_log.last_term(), raft.raft_log.last_index(), raft.id);
-        if own < (rival.log_term, rival.index, rival.from) {
+        let own = (self.raft.last_position(), self.id.to_raft());
+        if own < (Position { term: rival.log_term, index: rival.index }, rival.from) {
             reached("election: withdrew for a rival");
-            raft.become_follower(raft.term, raft::INVALID_ID);
+            self.raft.step_down(self.raft.term());
         } else {
-            let _ = self.raft.campaign();
+            self.raft.campaign();
         }
     }
 
     pub fn tick(&mut self, io: &mut HostContext<D>) {
-        if self.removed.is_some() {
+        if self.is_removed() {
             return;
         }
         self.skip_rejoin_if_new(io);
@@ -257,21 +273,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !self.is_active() {
             return;
         }
-        let raft = &mut self.raft.raft;
-        if raft.state != StateRole::Leader && (self.recovery.is_fenced() || io.stopping) {
+        if self.raft.role() != StateRole::Leader && (self.recovery.is_fenced() || io.stopping) {
             // It may not stand, but must still notice that its leader has gone, or it would refuse to vote.
-            raft.election_elapsed += 1;
+            self.raft.tick_without_campaigning();
             return;
         }
-        // `raft` draws its timeout from the thread's generator. Ours replaces it before it is used.
-        raft.set_randomized_election_timeout(self.election_ticks);
-        if self.raft.tick() {
+        if self.raft.tick(self.election_ticks) {
             self.election_ticks = draw_election_ticks(io);
-        } else if self.raft.raft.state == StateRole::PreCandidate
-            && self.raft.raft.election_elapsed.is_multiple_of(2 * io.tuning.heartbeat_ticks)
+        } else if self.raft.role() == StateRole::PreCandidate
+            && self.raft.election_elapsed().is_multiple_of(2 * io.tuning.heartbeat_ticks)
         {
             // Asking disturbs nobody, and a voter that has only just rejoined need not cost another timeout.
-            let _ = self.raft.campaign();
+            self.raft.campaign();
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
         self.campaign_if_eager();
@@ -279,11 +292,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn campaign_if_eager(&mut self) {
-        let raft = &self.raft.raft;
-        if raft.leader_id != raft::INVALID_ID {
+        if self.raft.leader().is_some() {
             self.eager_ticks = 0;
-        } else if self.eager_ticks > 0 && raft.state != StateRole::Candidate && raft.promotable() {
-            let _ = self.raft.campaign();
+        } else if self.eager_ticks > 0 && self.raft.role() != StateRole::Candidate && self.raft.is_voter() {
+            self.raft.campaign();
         }
     }
 
@@ -298,13 +310,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         self.poll_capture(io);
         self.poll_fetch(io);
+        self.assert_invariants();
     }
 
     /// When `poll` next has work, ticks aside.
     pub fn deadline(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let ready = (self.is_active() && self.raft.has_ready()).then_some(Now::ZERO);
-        let capture = self.capture.as_ref().and_then(Capture::deadline);
-        let fetch = self.fetch.as_ref().and_then(Fetch::deadline);
+        let capture = self.job.capture().and_then(Capture::deadline);
+        let fetch = self.job.fetch().and_then(Fetch::deadline);
         [ready, self.proposal_due(tuning), capture, fetch].into_iter().flatten().min()
     }
 
@@ -337,7 +350,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         early.into_iter().for_each(|message| self.send_raft(io, message, false));
         late.into_iter().for_each(|message| self.send_raft(io, message, true));
 
-        if let Some(serving) = &mut self.serving {
+        if let Some(serving) = self.lifecycle.serving_mut() {
             reads.iter().for_each(|read| serving.confirm(read));
         }
         self.apply(io, &committed);
@@ -381,7 +394,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Releases what waited for the log jobs that are now synced.
     pub fn logged(&mut self, io: &mut HostContext<D>) {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.sequence <= io.logged) {
-            if self.removed.is_none() {
+            if !self.is_removed() {
                 self.raft.on_persist_ready(write.ready);
             }
             write.envelopes.into_iter().for_each(|envelope| io.post(self.group, envelope));
@@ -389,14 +402,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn saved(&self) -> SavedReplica {
-        let HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
-        // Commit can run ahead of the entries handed to the disk, and a restart must find all that it covers.
-        let stored = self.raft.raft.raft_log.unstable.offset - 1;
+        let HardState { term, vote, commit, .. } = self.raft.hard_state();
         SavedReplica {
             id: self.id,
             term,
             vote,
-            commit: commit.min(stored),
+            commit,
             base: self.raft.store().base(),
             starts: self.starts.clone(),
         }
@@ -412,9 +423,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.heard = membership.clone();
         }
         self.learn_commit(membership.made_by);
-        if self.removed.is_none() && membership.has_removed(self.id) {
+        if !self.is_removed() && membership.has_removed(self.id) {
             self.retire(io);
-            self.removed = Some(membership.clone());
+            self.lifecycle.transition(|it| it.remove(membership.clone()));
         }
     }
 
@@ -425,49 +436,39 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn membership(&self) -> Option<&Membership> {
-        self.state.as_ref().map(|state| &state.membership)
+        self.state().map(|state| &state.membership)
     }
 
     pub fn route(&self) -> Option<Route> {
-        let (state, raft) = (self.state.as_ref()?, &self.raft.raft);
+        let state = self.state()?;
+        let membership =
+            if let Lifecycle::Removed { by, .. } = &self.lifecycle { by } else { &state.membership };
         Some(Route {
             group: self.group,
             range: state.range,
-            membership: self.removed.as_ref().unwrap_or(&state.membership).clone(),
-            term: raft.term,
-            leader: (raft.leader_id != raft::INVALID_ID).then(|| ReplicaId::from_raft(raft.leader_id).node),
+            membership: membership.clone(),
+            term: self.raft.term(),
+            leader: self.raft.leader().map(|leader| leader.node),
         })
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let log = &self.raft.raft.raft_log;
-        let phase = match (self.waiting_for(), &self.fetch) {
+        let (applied, last_index) = (self.raft.applied_index(), self.raft.last_index());
+        let phase = match (self.waiting_for(), self.job.fetch()) {
             (Some(waiting_for), _) => Phase::Rejoining { waiting_for },
             (_, Some(fetch)) => Phase::Receiving { bytes: fetch.bytes },
-            _ if self.state.is_none() => Phase::Receiving { bytes: 0 },
-            _ if self.serving.is_some() => Phase::Leading,
+            _ if self.state().is_none() => Phase::Receiving { bytes: 0 },
+            _ if self.is_serving() => Phase::Leading,
             _ => Phase::Following,
         };
         let voters = self.membership().into_iter().flat_map(Membership::voters);
-        let (known, reached) = match self.serving {
-            Some(_) => (log.last_index(), voters.map(|voter| self.matched(voter)).min().unwrap_or(0)),
-            None => (log.last_index().max(self.leaders_commit).max(self.recovery.fence_index()), log.applied),
+        let (known, reached) = match self.lifecycle.serving() {
+            Some(_) => (last_index, voters.map(|voter| self.raft.matched(voter)).min().unwrap_or(0)),
+            None => (last_index.max(self.leaders_commit).max(self.recovery.fence_index()), applied),
         };
         let lag = known.saturating_sub(reached);
-        let has_caught_up = self.recovery.has_caught_up(log.applied, log.last_index());
-        ReplicaStatus {
-            group: self.group,
-            route: self.route(),
-            phase,
-            applied: log.applied,
-            lag,
-            has_caught_up,
-        }
-    }
-
-    /// How much of the log a leader believes that `member` has stored.
-    fn matched(&self, member: ReplicaId) -> u64 {
-        self.raft.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
+        let has_caught_up = self.recovery.has_caught_up(applied, last_index);
+        ReplicaStatus { group: self.group, route: self.route(), phase, applied, lag, has_caught_up }
     }
 }
 
@@ -484,26 +485,9 @@ fn start_raft<M, D: Disk>(
     saved: &SavedReplica,
     log: RaftLog<D>,
     state: Option<&AppliedState<M>>,
-) -> RawNode<RaftLog<D>> {
-    let applied = state.map_or(Position::default(), |state| state.applied);
-    let config = raft::Config {
-        id: saved.id.to_raft(),
-        applied: applied.index,
-        election_tick: tuning.election_ticks,
-        heartbeat_tick: tuning.heartbeat_ticks,
-        pre_vote: true,
-        check_quorum: true,
-        // Followers learn of a commit with the next entry or heartbeat, which halves the packets.
-        skip_bcast_commit: true,
-        max_size_per_msg: 256 << 10,
-        max_inflight_msgs: 64,
-        max_committed_size_per_ready: 2 << 20,
-        ..raft::Config::default()
-    };
-    // A checkpoint can be ahead of the saved vitals, since the two are written apart.
-    let (term, vote) = if applied.term > saved.term { (applied.term, 0) } else { (saved.term, saved.vote) };
-    let hard_state =
-        HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
-    let log = log.starting_with(hard_state, state.map_or(&Membership::default(), |state| &state.membership));
-    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the tuning is valid")
+) -> RaftNode<D> {
+    match state {
+        Some(state) => RaftNode::start(tuning, saved, log, state.applied, &state.membership),
+        None => RaftNode::start(tuning, saved, log, Position::default(), &Membership::default()),
+    }
 }

@@ -10,41 +10,42 @@ use std::time::Duration;
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, Member, Membership, Now, ReplicaId};
 
-use super::Replica;
 use super::apply::GroupEntry;
-use super::serve::ALIVE_FOR;
+use super::{Lifecycle, Replica};
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
+use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
 
-/// A learner that is silent for this long is removed.
-const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A member this few entries behind the commit index counts as caught up.
 const CAUGHT_UP_ENTRIES: u64 = 64;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
         self.stop_serving_if_deposed(io);
-        self.order = Some((order, io.now));
+        self.keep_order(order, io.now);
         self.tick_moves(io);
+    }
+
+    fn keep_order(&mut self, order: GroupChange, since: Now) {
+        if let Some(serving) = self.lifecycle.serving_mut() {
+            serving.order = Some((order, since));
+        }
     }
 
     pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
         self.stop_serving_if_deposed(io);
-        let (Some(_), Some(state), raft) = (&self.serving, &self.state, &self.raft.raft) else {
-            self.order = None;
-            return;
-        };
-        if raft.has_pending_conf() || raft.lead_transferee.is_some() {
+        let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
+        if self.raft.is_changing() {
             return;
         }
         let (range, membership) = (state.range, state.membership.clone());
         let current = |order: &GroupChange| order.range == range && order.version == membership.version;
         if io.stopping {
             self.hand_over(io, &membership);
-        } else if let Some((order, since)) = self.order.take().filter(|(order, _)| current(order)) {
+        } else if let Some((order, since)) = serving.order.take().filter(|(order, _)| current(order)) {
             if !self.carry_out(io, (order.step, since), &membership) && io.now < since + ALIVE_FOR {
-                self.order = Some((order, since));
+                self.keep_order(order, since);
             }
         } else if let Some(learner) = membership.learner() {
             self.advance_learner(io, learner, &membership);
@@ -65,8 +66,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         membership: &Membership,
     ) -> bool {
         let replica_on = |node| membership.on(node).map(|member| member.id);
-        let (range, is_splitting) =
-            (self.state.as_ref().expect("it leads").range, self.open_split().is_some());
+        let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
         let silent_voter_on =
             |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
         match step {
@@ -105,7 +105,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             ChangeKind::Lead(node) => {
                 if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
-                    self.raft.transfer_leader(successor.to_raft());
+                    self.raft.transfer_leader(successor);
                 }
             }
             ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
@@ -117,7 +117,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn advance_learner(&mut self, io: &HostContext<D>, learner: &Member, membership: &Membership) {
-        let Some(serving) = &mut self.serving else { return };
+        let Some(serving) = self.lifecycle.serving_mut() else { return };
         serving.heard.entry(learner.id).or_insert(io.now);
         // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
         let restarted =
@@ -143,7 +143,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         membership: &Membership,
         lately: Duration,
     ) -> bool {
-        let is_heard = |id| self.serving.as_ref().is_some_and(|it| it.heard_within(id, io.now, lately));
+        let is_heard = |id| self.lifecycle.serving().is_some_and(|it| it.heard_within(id, io.now, lately));
         let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
         let ready = staying
             .iter()
@@ -158,21 +158,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     fn hand_over(&mut self, io: &HostContext<D>, membership: &Membership) {
         let successors =
             membership.voters().filter(|&id| self.is_caught_up(io, id) && Some(id) != membership.leaving);
-        if let Some(successor) = successors.max_by_key(|&id| self.matched(id)) {
+        if let Some(successor) = successors.max_by_key(|&id| self.raft.matched(id)) {
             reached("move: leadership handed over");
-            self.raft.transfer_leader(successor.to_raft());
+            self.raft.transfer_leader(successor);
         }
     }
 
     fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
-        self.serving.as_ref().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
+        self.lifecycle.serving().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
     }
 
     /// Whether another member is alive, is not blank, has the last membership change, and is close behind.
     fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
-        let matched = self.matched(member);
+        let matched = self.raft.matched(member);
         self.is_alive(io, member)
             && self.membership().is_some_and(|membership| matched >= membership.made_by.index.max(1))
-            && matched + CAUGHT_UP_ENTRIES >= self.raft.raft.raft_log.committed
+            && matched + CAUGHT_UP_ENTRIES >= self.raft.commit_index()
     }
 }

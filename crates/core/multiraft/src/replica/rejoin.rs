@@ -14,9 +14,7 @@
 //! or no group could start without the rest of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use raft::GetEntriesContext;
 use raft::eraftpb::{self, MessageType};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
@@ -27,25 +25,30 @@ use crate::StateMachine;
 use crate::disk::{Disk, Position};
 use crate::io::HostContext;
 use crate::message::{MessageBody, Payload, RecoveryState};
+use crate::timeouts::OPTIONAL_REPLY_TIMEOUT;
 
-/// How long a replica listens for those that it can do without: bystanders, and voters if it is vouched for.
-const OPTIONAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) struct Recovery {
-    /// Set on joining: no earlier start of this node saw an entry beyond this index committed.
-    horizon: Option<u64>,
-    fence: Option<Position>,
-    recovery_round: Option<RecoveryRound>,
-    /// Its disk holds all that any earlier start promised, and the log has said so.
-    is_current: bool,
+/// How far a replica has got in rejoining. It only moves down this list, and may skip states.
+///
+/// No earlier start of this node saw an entry beyond the index `horizon` committed.
+pub(super) enum Recovery {
+    /// It takes no part in Raft until the round is complete.
+    Rejoining(RecoveryRound),
+    /// It follows, but does not campaign, or vote for a log that ends before `fence`. It runs another round if it has
+    /// had no leader for a while.
+    Fenced { horizon: u64, fence: Position, round: Option<RecoveryRound> },
+    /// It is a full member, but may have yet to apply and sync the entries up to the horizon.
+    Joined { horizon: u64 },
+    /// Its disk holds all that any earlier start promised, and it has logged a line to say so.
+    Current { horizon: u64 },
 }
 
-struct RecoveryRound {
-    round: u64,
+/// One attempt to hear from every other voter.
+pub(super) struct RecoveryRound {
+    number: u64,
     /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
     answers: BTreeMap<ReplicaId, Option<RecoveryState>>,
     /// Begins once the voters have answered, or the disk is vouched for.
-    membership_query: Option<MembershipQuery>,
+    query: Option<MembershipQuery>,
 }
 
 /// The bystanders that have yet to answer, and when they were first asked.
@@ -56,7 +59,7 @@ struct MembershipQuery {
 
 impl RecoveryRound {
     fn new<D>(io: &mut HostContext<D>) -> Self {
-        Self { round: io.token(), answers: BTreeMap::new(), membership_query: None }
+        Self { number: io.token(), answers: BTreeMap::new(), query: None }
     }
 }
 
@@ -67,40 +70,69 @@ impl MembershipQuery {
 }
 
 impl Recovery {
-    const TRUSTED: Self = Self { horizon: Some(0), fence: None, recovery_round: None, is_current: false };
+    const TRUSTED: Self = Self::Joined { horizon: 0 };
 
     pub fn starting<D>(io: &mut HostContext<D>) -> Self {
         if planted(Bug::SkipRejoin) {
             return Self::TRUSTED;
         }
-        Self { horizon: None, fence: None, recovery_round: Some(RecoveryRound::new(io)), is_current: false }
+        Self::Rejoining(RecoveryRound::new(io))
+    }
+
+    fn horizon(&self) -> Option<u64> {
+        match *self {
+            Self::Rejoining(_) => None,
+            Self::Fenced { horizon, .. } | Self::Joined { horizon } | Self::Current { horizon } => {
+                Some(horizon)
+            }
+        }
+    }
+
+    fn fence(&self) -> Option<Position> {
+        if let Self::Fenced { fence, .. } = *self { Some(fence) } else { None }
+    }
+
+    fn round(&self) -> Option<&RecoveryRound> {
+        match self {
+            Self::Rejoining(round) => Some(round),
+            Self::Fenced { round, .. } => round.as_ref(),
+            Self::Joined { .. } | Self::Current { .. } => None,
+        }
+    }
+
+    fn round_mut(&mut self) -> Option<&mut RecoveryRound> {
+        match self {
+            Self::Rejoining(round) => Some(round),
+            Self::Fenced { round, .. } => round.as_mut(),
+            Self::Joined { .. } | Self::Current { .. } => None,
+        }
     }
 
     pub fn has_joined(&self) -> bool {
-        self.horizon.is_some()
+        self.horizon().is_some()
     }
 
     pub fn is_fenced(&self) -> bool {
-        self.fence.is_some()
+        self.fence().is_some()
     }
 
     /// The horizon may lie in a tail that was never committed, so a log that is past its fence can end before it.
     pub fn has_caught_up(&self, applied: u64, last_index: u64) -> bool {
-        !self.is_fenced() && self.horizon.is_some_and(|horizon| applied >= horizon.min(last_index))
+        !self.is_fenced() && self.horizon().is_some_and(|horizon| applied >= horizon.min(last_index))
     }
 
     /// Zero if there is no fence.
     pub fn fence_index(&self) -> u64 {
-        self.fence.map_or(0, |fence| fence.index)
+        self.fence().map_or(0, |fence| fence.index)
     }
 
     /// Whether the entry at `index` is one that no earlier start can have applied.
     pub fn is_beyond_horizon(&self, index: u64) -> bool {
-        self.horizon.is_some_and(|horizon| index > horizon)
+        self.horizon().is_some_and(|horizon| index > horizon)
     }
 
     pub fn forbids(&self, message: &eraftpb::Message) -> bool {
-        let Some(fence) = self.fence else { return false };
+        let Some(fence) = self.fence() else { return false };
         let forbidden = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 Position { term: message.log_term, index: message.index } < fence
@@ -122,11 +154,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn recovery_state(&self) -> RecoveryState {
-        let (raft, committed) = (&self.raft.raft, self.committed());
+        let committed = self.raft.commit_position();
         let (mut membership, mut promoted) = (self.membership().cloned().unwrap_or_default(), Vec::new());
-        let unapplied =
-            raft.raft_log.entries(raft.raft_log.applied + 1, None, GetEntriesContext::empty(false));
-        for entry in unapplied.expect("unapplied entries are kept") {
+        for entry in self.raft.unapplied_entries() {
             match GroupEntry::of(&entry) {
                 None | Some(GroupEntry::Split { .. } | GroupEntry::CloseSplit) => {}
                 Some(change) if entry.index <= committed.index => {
@@ -139,50 +169,38 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.heard.is_newer_than(&membership) {
             membership = self.heard.clone();
         }
-        RecoveryState { term: raft.term, last: self.last_position(), committed, membership, promoted }
-    }
-
-    fn committed(&self) -> Position {
-        let (index, term) = self.raft.raft.raft_log.commit_info();
-        Position { term, index }
-    }
-
-    fn last_position(&self) -> Position {
-        let log = &self.raft.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+        RecoveryState {
+            term: self.raft.term(),
+            last: self.raft.last_position(),
+            committed,
+            membership,
+            promoted,
+        }
     }
 
     /// Forgets what an earlier start of `node` acknowledged, and what we were about to tell it.
     pub fn forget(&mut self, io: &HostContext<D>, node: NodeId) {
         self.abandon_fetch_from(io, node);
-        let raft = &mut self.raft.raft;
-        raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
-        let next_index = raft.raft_log.last_index() + 1;
-        for (_, progress) in
-            raft.mut_prs().iter_mut().filter(|(id, _)| ReplicaId::from_raft(**id).node == node)
-        {
-            progress.become_probe();
-            (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next_index);
-        }
+        self.raft.forget_progress(node);
     }
 
     pub fn note_sender(&mut self, sender: ReplicaId) {
-        if let Some(recovery_round) = &mut self.recovery.recovery_round {
-            recovery_round.answers.entry(sender).or_default();
+        if let Some(round) = self.recovery.round_mut() {
+            round.answers.entry(sender).or_default();
         }
     }
 
     /// The answers so far were given to a lower claim, and a higher start may have rejoined since.
     pub(super) fn restart_recovery_round(&mut self, io: &mut HostContext<D>) {
-        if let Some(recovery_round) = &mut self.recovery.recovery_round {
-            recovery_round.round = io.token();
-            recovery_round.answers.values_mut().for_each(|answer| *answer = None);
+        if let Some(round) = self.recovery.round_mut() {
+            round.number = io.token();
+            round.answers.values_mut().for_each(|answer| *answer = None);
         }
     }
 
     /// The start that gave it may have slept through what a later one promised.
     pub(super) fn forget_answer(&mut self, from: ReplicaId) {
-        if let Some(answer) = self.recovery.recovery_round.as_mut().and_then(|it| it.answers.get_mut(&from)) {
+        if let Some(answer) = self.recovery.round_mut().and_then(|it| it.answers.get_mut(&from)) {
             *answer = None;
         }
     }
@@ -196,10 +214,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) {
         self.learn_membership(io, &recovery_state.membership);
         self.learn_commit(recovery_state.committed);
-        if let Some(recovery_round) =
-            self.recovery.recovery_round.as_mut().filter(|recovery_round| recovery_round.round == round)
-        {
-            recovery_round.answers.insert(from, Some(recovery_state));
+        if let Some(current) = self.recovery.round_mut().filter(|current| current.number == round) {
+            current.answers.insert(from, Some(recovery_state));
             self.try_finish_recovery(io);
         }
     }
@@ -207,38 +223,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// A change of members counts only once it is known to be committed, and the one who knows may be unable
     /// to lead: it was removed, or is fenced. Without a leader, this is the only way for the news to spread.
     pub fn learn_commit(&mut self, committed: Position) {
-        let raft = &mut self.raft.raft;
-        if raft.leader_id == raft::INVALID_ID && raft.raft_log.maybe_commit(committed.index, committed.term) {
+        if self.raft.leader().is_none() && self.raft.commit_to(committed) {
             reached("rejoin: learned of a commit without a leader");
             // The votes that a candidate has gathered may not do for the membership that it is about to apply.
-            raft.become_follower(raft.term, raft::INVALID_ID);
+            self.raft.step_down(self.raft.term());
         }
     }
 
     pub(super) fn tick_rejoin(&mut self, io: &mut HostContext<D>) {
-        let leaderless = self.raft.raft.election_elapsed > 2 * io.tuning.election_ticks;
-        if self.recovery.is_fenced() && leaderless && self.recovery.recovery_round.is_none() {
+        let leaderless = self.raft.election_elapsed() > 2 * io.tuning.election_ticks;
+        if leaderless && let Recovery::Fenced { round: round @ None, .. } = &mut self.recovery {
             reached("rejoin: a fenced replica asked again");
-            self.recovery.recovery_round = Some(RecoveryRound::new(io));
+            *round = Some(RecoveryRound::new(io));
         }
         self.try_finish_recovery(io);
-        let Some(recovery_round) = &self.recovery.recovery_round else { return };
-        recovery_round
-            .membership_query
-            .iter()
-            .for_each(|membership_query| membership_query.ask(io, self.group));
-        let request = Payload::RecoveryRequest { round: recovery_round.round, committed: self.committed() };
+        let Some(round) = self.recovery.round() else { return };
+        round.query.iter().for_each(|query| query.ask(io, self.group));
+        let request =
+            Payload::RecoveryRequest { round: round.number, committed: self.raft.commit_position() };
         // Those who have answered are asked again too: they may since have removed the one that we wait for.
-        let voters_to_ask = self.voters_to_ask(recovery_round).into_iter();
-        for id in voters_to_ask.chain(recovery_round.answers.keys().copied()).collect::<BTreeSet<_>>() {
+        let voters_to_ask = self.voters_to_ask(round).into_iter();
+        for id in voters_to_ask.chain(round.answers.keys().copied()).collect::<BTreeSet<_>>() {
             self.send_once_saved(io, id, request.clone());
         }
     }
 
     /// The other voters, by the newest membership that anyone has shown. If it is joint, those of both configurations.
-    fn voters_to_ask(&self, recovery_round: &RecoveryRound) -> Vec<ReplicaId> {
+    fn voters_to_ask(&self, round: &RecoveryRound) -> Vec<ReplicaId> {
         let own = self.recovery_state();
-        let (newest, states) = (&own.membership, recovery_round.answers.values().flatten().chain([&own]));
+        let (newest, states) = (&own.membership, round.answers.values().flatten().chain([&own]));
         let promoted = states.flat_map(|recovery_state| recovery_state.promoted.iter().copied());
         let is_asked =
             |id: &ReplicaId| !planted(Bug::SkipNewcomer) || newest.old_voters().any(|old| old == *id);
@@ -247,16 +260,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn waiting_for(&self) -> Option<Vec<NodeId>> {
-        let recovery_round = self.recovery.recovery_round.as_ref()?;
-        let silent = |id: &ReplicaId| recovery_round.answers.get(id).is_none_or(Option::is_none);
-        Some(self.voters_to_ask(recovery_round).into_iter().filter(silent).map(|id| id.node).collect())
+        let round = self.recovery.round()?;
+        let silent = |id: &ReplicaId| round.answers.get(id).is_none_or(Option::is_none);
+        Some(self.voters_to_ask(round).into_iter().filter(silent).map(|id| id.node).collect())
     }
 
     pub fn note_non_member(&mut self, io: &mut HostContext<D>, node: NodeId) {
-        if let Some(RecoveryRound { membership_query: Some(membership_query), .. }) =
-            &mut self.recovery.recovery_round
-        {
-            membership_query.silent.retain(|&silent| silent != node);
+        if let Some(RecoveryRound { query: Some(query), .. }) = self.recovery.round_mut() {
+            query.silent.retain(|&silent| silent != node);
             self.try_finish_recovery(io);
         }
     }
@@ -269,16 +280,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         silent: &[NodeId],
     ) -> bool {
         let is_starting = !self.recovery.has_joined() && !planted(Bug::NoBystanders);
-        let recovery_round = self.recovery.recovery_round.as_mut().expect("it is waiting");
-        let membership_query = recovery_round.membership_query.get_or_insert_with(|| {
+        let round = self.recovery.round_mut().expect("it is waiting");
+        let query = round.query.get_or_insert_with(|| {
             let non_members =
                 io.non_members.iter().filter(|&&node| is_starting && members.on(node).is_none());
-            let membership_query = MembershipQuery { began: io.now, silent: non_members.copied().collect() };
-            membership_query.ask(io, self.group);
-            membership_query
+            let query = MembershipQuery { began: io.now, silent: non_members.copied().collect() };
+            query.ask(io, self.group);
+            query
         });
-        let mut awaited = silent.iter().chain(&membership_query.silent);
-        if io.now >= membership_query.began + OPTIONAL_REPLY_TIMEOUT {
+        let mut awaited = silent.iter().chain(&query.silent);
+        if io.now >= query.began + OPTIONAL_REPLY_TIMEOUT {
             // A shard's children may each start only after their parent, and must not each wait anew.
             io.unreachable.extend(awaited.clone());
         }
@@ -286,7 +297,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn try_finish_recovery(&mut self, io: &mut HostContext<D>) {
-        let Some(silent) = self.waiting_for().filter(|_| self.removed.is_none()) else { return };
+        let Some(silent) = self.waiting_for().filter(|_| !self.is_removed()) else { return };
         let (own, is_vouched) = (self.recovery_state(), !silent.is_empty());
         let newest = &own.membership;
         let may_join = !newest.members.is_empty() && (!is_vouched || io.vouches.covers(self.group, io.now));
@@ -298,11 +309,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             tracing::warn!(group = %self.group, "trusting this disk on the operator's word");
         }
 
-        let recovery_round = self.recovery.recovery_round.take().expect("it was waiting");
+        let round = self.recovery.round().expect("it was waiting");
         let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
-        for (id, recovery_state) in
-            recovery_round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?)))
-        {
+        for (id, recovery_state) in round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
             // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
             // removed, or one that waits for the same silent voter as we did. A learner helps to commit only what
             // tells it that it votes, and a disk that is vouched for has forgotten nothing.
@@ -312,37 +321,41 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 (term.max(recovery_state.term), fence.max(position), horizon.max(position.index));
         }
         if !self.recovery.has_joined() {
-            let raft = &mut self.raft.raft;
-            raft.become_follower(term.max(raft.term), raft::INVALID_ID);
-            if raft.vote == raft::INVALID_ID && !planted(Bug::VoteTwice) {
-                raft.vote = raft.id;
+            self.raft.step_down(term);
+            if !planted(Bug::VoteTwice) {
+                self.raft.abstain();
             }
-            self.recovery.horizon = Some(horizon);
-            if self.state.is_none() {
+            if self.state().is_none() {
                 reached("rejoin: an uninitialized replica");
             }
         }
-        self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.min(io.tuning.election_ticks);
-        self.recovery.fence = (fence > own.last).then_some(fence);
+        self.raft.cap_election_elapsed(io.tuning.election_ticks);
+        // Only the first round sets the horizon, since later ones also hear of what this start has acknowledged.
+        let horizon = self.recovery.horizon().unwrap_or(horizon);
+        self.recovery = if fence > own.last {
+            Recovery::Fenced { horizon, fence, round: None }
+        } else {
+            Recovery::Joined { horizon }
+        };
     }
 
     /// An operator who has restored the disk learns from this line which groups may be vouched for again.
     pub(super) fn announce_if_current(&mut self) {
-        let Recovery { horizon: Some(horizon), is_current: false, .. } = self.recovery else {
-            return;
-        };
-        let log = &self.raft.raft.raft_log;
-        let is_synced = log.persisted > horizon || (self.unsynced.is_empty() && !self.raft.has_ready());
-        if is_synced && self.recovery.has_caught_up(log.applied, log.last_index()) {
+        let Recovery::Joined { horizon } = self.recovery else { return };
+        let is_synced =
+            self.raft.persisted_index() > horizon || (self.unsynced.is_empty() && !self.raft.has_ready());
+        if is_synced && self.recovery.has_caught_up(self.raft.applied_index(), self.raft.last_index()) {
             tracing::info!(group = %self.group, "this replica is current");
-            self.recovery.is_current = true;
+            self.recovery = Recovery::Current { horizon };
         }
     }
 
     pub(super) fn lift_fence(&mut self) {
-        if self.recovery.fence.is_some_and(|fence| self.last_position() >= fence) {
+        if let Recovery::Fenced { horizon, fence, .. } = self.recovery
+            && self.raft.last_position() >= fence
+        {
             reached("rejoin: caught up with the fence");
-            (self.recovery.recovery_round, self.recovery.fence) = (None, None);
+            self.recovery = Recovery::Joined { horizon };
         }
     }
 }

@@ -4,22 +4,23 @@ use std::{collections::BTreeMap, time::Duration};
 
 use raft::{ReadState, StateRole};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Now, ReplicaId};
+use tollgate_topology::{GroupChange, Now, ReplicaId};
 
-use super::Replica;
+use super::{Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
+use crate::timeouts::ALIVE_FOR;
 use crate::{ReplicaTuning, StateMachine};
-
-/// A member that has been silent for longer does not count as alive.
-pub(super) const ALIVE_FOR: Duration = Duration::from_secs(1);
 
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
 pub(super) struct Serving {
     term: u64,
     next_proposal: Now,
     read: Option<ReadBatch>,
+    /// When each member was last heard from.
     pub heard: BTreeMap<ReplicaId, Now>,
+    /// An order from the directory that cannot be carried out yet, and when it arrived.
+    pub order: Option<(GroupChange, Now)>,
 }
 
 /// The one batch of reads that is under way.
@@ -49,7 +50,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         self.start_serving_if_elected(io);
         let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
-        let (Some(serving), Some(state)) = (&mut self.serving, &mut self.state) else { return };
+        let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
         if serving
             .read
@@ -60,9 +61,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         if may_propose {
             serving.next_proposal = io.now + io.tuning.proposal_gap;
-            self.raft
-                .propose(Vec::new(), state.machine.take_proposal())
-                .expect("a serving leader may propose");
+            self.raft.propose(state.machine.take_proposal()).expect("a serving leader may propose");
         }
         if serving.read.is_none() && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {
@@ -77,57 +76,60 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// When the leader may make its next entry, if it has one to make and room for it.
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
-        let (serving, state, raft) = (self.serving.as_ref()?, self.state.as_ref()?, &self.raft.raft);
-        let room = raft.raft_log.last_index() - raft.raft_log.committed < tuning.max_uncommitted_entries;
+        let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
+        let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries;
         // Whatever follows a promotion must bring word that it is committed, or rejoining could miss an entry.
-        let is_steady = raft.lead_transferee.is_none() && !raft.has_pending_conf();
+        let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
 
     fn start_serving_if_elected(&mut self, io: &HostContext<D>) {
-        let raft = &self.raft.raft;
-        if let (None, Some(state)) = (&self.serving, &mut self.state)
-            && raft.state == StateRole::Leader
-            && state.applied.term == raft.term
+        let term = self.raft.term();
+        if let Lifecycle::Following(state) = &self.lifecycle
+            && self.raft.role() == StateRole::Leader
+            && state.applied.term == term
         {
-            tracing::info!(group = %self.group, term = raft.term, "leading");
-            let heard = BTreeMap::new();
-            self.serving = Some(Serving { term: raft.term, next_proposal: io.now, read: None, heard });
-            state.machine.lead(io.now, true);
+            tracing::info!(group = %self.group, term, "leading");
+            let serving =
+                Serving { term, next_proposal: io.now, read: None, heard: BTreeMap::new(), order: None };
+            self.lifecycle.transition(|it| it.lead(io.now, serving));
         }
     }
 
     pub(super) fn stop_serving_if_deposed(&mut self, io: &HostContext<D>) {
-        let raft = &self.raft.raft;
-        if self.serving.as_ref().is_some_and(|it| raft.state != StateRole::Leader || raft.term != it.term) {
+        let raft = &self.raft;
+        if self
+            .lifecycle
+            .serving()
+            .is_some_and(|it| raft.role() != StateRole::Leader || raft.term() != it.term)
+        {
             self.stop_serving(io);
         }
     }
 
     pub fn learn_term(&mut self, io: &HostContext<D>, term: u64) {
-        if self.serving.is_some() && term > self.raft.raft.term {
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
+        if self.is_serving() && term > self.raft.term() {
+            self.raft.step_down(term);
             self.stop_serving(io);
         }
     }
 
     pub(super) fn stop_serving(&mut self, io: &HostContext<D>) {
-        self.order = None;
-        if let (Some(_), Some(state)) = (self.serving.take(), &mut self.state) {
+        if self.is_serving() {
             tracing::info!(group = %self.group, "no longer leading");
-            state.machine.lead(io.now, false);
+            self.lifecycle.transition(|it| it.step_down(io.now));
         }
     }
 
     pub fn is_serving(&self) -> bool {
-        self.serving.is_some()
+        self.lifecycle.serving().is_some()
     }
 
     /// The least that a leader's live followers have stored.
     pub(super) fn slowest_live_follower(&self, io: &HostContext<D>) -> Option<u64> {
-        let serving = self.serving.as_ref()?;
+        let serving = self.lifecycle.serving()?;
         let live =
             self.membership()?.members.iter().filter(|it| serving.heard_within(it.id, io.now, ALIVE_FOR));
-        live.map(|member| self.matched(member.id)).min()
+        live.map(|member| self.raft.matched(member.id)).min()
     }
 }

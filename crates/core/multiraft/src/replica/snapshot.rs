@@ -10,18 +10,13 @@ use tollgate_probe::reached;
 use tollgate_topology::{IdRange, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
-use super::{AppliedState, Replica, SavedReplica, Unsynced, start_raft};
+use super::{AppliedState, CheckpointJob, Replica, SavedReplica, Unsynced, start_raft};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::message::Payload;
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// The receiver gives up, and the lender feels free to replace its checkpoint, after this much silence.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// It gives up sooner if another replica offers a checkpoint.
-const SWITCH_SENDER_AFTER: Duration = Duration::from_secs(1);
+use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
 pub(crate) struct Fetch<M> {
     sender: ReplicaId,
@@ -66,12 +61,11 @@ impl<M> Fetch<M> {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether the checkpoint holds something that this replica's own log cannot give it.
     pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
-        let log = &self.raft.raft.raft_log;
-        header.position.index > log.committed && !log.match_term(header.position.index, header.position.term)
+        header.position.index > self.raft.commit_index() && !self.raft.has_entry(header.position)
     }
 
     pub(super) fn is_installing(&self) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| fetch.stage == FetchStage::Installing)
+        self.job.fetch().is_some_and(|fetch| fetch.stage == FetchStage::Installing)
     }
 
     pub(super) fn begin_fetch(
@@ -83,31 +77,31 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) {
         // The old lender may have died, and the new leader may need this replica for its majority.
         if self
-            .fetch
-            .as_ref()
+            .job
+            .fetch()
             .is_some_and(|it| it.sender != sender && it.is_stalled(io.now, SWITCH_SENDER_AFTER))
         {
             reached("snapshot: turned to another sender");
             self.abandon_fetch(io);
         }
-        if self.fetch.is_some() || self.created > io.logged {
+        if self.job.fetch().is_some() || self.created > io.logged {
             return;
         }
         let Some(machine) = may_fetch(header.range) else { return };
         // Our own checkpoint is of a state that the snapshot will replace, and may be paced to take minutes.
         self.abandon_capture(io);
-        if self.capture.is_some() {
+        if self.job.capture().is_some() {
             return;
         }
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         let stage = FetchStage::Asking { cursor: Cursor::State(0), due: io.now };
-        self.fetch =
-            Some(Fetch { sender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage });
+        let fetch = Fetch { sender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage };
+        self.job.begin(CheckpointJob::Fetching(fetch));
     }
 
     pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
-        if let Some(fetch) = &mut self.fetch
+        if let Some(fetch) = self.job.fetch_mut()
             && let FetchStage::Asking { cursor, due } = &mut fetch.stage
             && *due <= io.now
         {
@@ -119,7 +113,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
-        if self.fetch.as_ref().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT)) {
+        if self.job.fetch().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT)) {
             self.abandon_fetch(io);
         }
     }
@@ -135,7 +129,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
-        let Some(fetch) = &mut self.fetch else { return };
+        let Some(fetch) = self.job.fetch_mut() else { return };
         let awaited = matches!(fetch.stage, FetchStage::Asking { cursor: awaited, .. } if awaited == cursor);
         if !awaited || from != fetch.sender || index != fetch.header.position.index {
             return;
@@ -155,7 +149,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn fetched_piece_written(&mut self, io: &HostContext<D>, token: u64) {
-        if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.token == token)
+        if let Some(fetch) = self.job.fetch_mut().filter(|fetch| fetch.token == token)
             && let FetchStage::Writing { next, due } = fetch.stage
         {
             fetch.last_piece = due.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
@@ -165,7 +159,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
     pub fn finish_fetch(&mut self, io: &HostContext<D>) {
-        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.stage == FetchStage::Complete) else {
+        let Some(fetch) = self.job.fetch().filter(|fetch| fetch.stage == FetchStage::Complete) else {
             return;
         };
         let (header, token) = (fetch.header.clone(), fetch.token);
@@ -176,14 +170,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         io.disk.submit(DiskJob::FinishCheckpoint { group: self.group, token });
         self.stop_serving(io);
-        self.fetch.as_mut().expect("it is complete").stage = FetchStage::Installing;
+        self.job.fetch_mut().expect("it is complete").stage = FetchStage::Installing;
     }
 
     pub(super) fn install(&mut self, io: &mut HostContext<D>, token: u64) {
-        let Some(Fetch { header, machine, .. }) = self.fetch.take_if(|fetch| fetch.token == token) else {
+        let Some(Fetch { header, machine, .. }) = self.job.end_fetch_if(|fetch| fetch.token == token) else {
             return;
         };
-        reached(if self.state.is_some() {
+        reached(if self.state().is_some() {
             "snapshot: replaced a state"
         } else {
             "snapshot: initialized a replica"
@@ -203,7 +197,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
         log.checkpoint = checkpoint;
         self.raft = start_raft(&io.tuning, &saved, log, Some(&state));
-        self.state = Some(state);
+        self.lifecycle.transition(|it| it.initialize(state));
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
         // The new Raft knows none of the old one's writes, but a vote that waits for one is still good.
@@ -213,14 +207,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.
     pub(super) fn abandon_fetch_from(&mut self, io: &HostContext<D>, restarted: NodeId) {
-        if self.fetch.as_ref().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
+        if self.job.fetch().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
             reached("snapshot: the sender restarted");
             self.abandon_fetch(io);
         }
     }
 
     pub(super) fn abandon_fetch(&mut self, io: &HostContext<D>) {
-        if self.fetch.take().is_some() {
+        if self.job.end_fetch_if(|_| true).is_some() {
             reached("snapshot: abandoned");
             io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }

@@ -18,7 +18,7 @@ use tollgate_probe::reached;
 use tollgate_topology::GroupId;
 
 use super::apply::GroupEntry;
-use super::{AppliedState, Replica};
+use super::{AppliedState, Lifecycle, Replica};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, OpenSplit};
 use crate::io::HostContext;
@@ -37,7 +37,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn split(&mut self, io: &mut HostContext<D>, at: u32) {
         reached("split: applied");
         self.abandon_capture(io);
-        let state = self.state.as_mut().expect("it applies entries");
+        let is_serving = self.is_serving();
+        let state = self.lifecycle.state_mut().expect("it applies entries");
         assert!(state.open_split.is_none() && !state.membership.is_moving(), "one change at a time");
         let (lower, upper) = state.range.split(at).expect("the leader checked the split");
         state.range = lower;
@@ -50,35 +51,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             source: Some(self.group),
             state: AppliedState::new(state.machine.split(at), upper, state.membership.clone(), state.applied),
             starts,
-            should_lead: self.serving.is_some(),
+            should_lead: is_serving,
         });
         self.raft.store().checkpoint_wanted.set(true);
         // A restart finds the child by replaying this entry, so the disk must know that it is committed.
         self.save(io);
-        if self.serving.is_some() {
+        if is_serving {
             // The child can commit nothing until a follower has split too.
-            self.raft.raft.bcast_append();
+            self.raft.broadcast_commit();
         }
     }
 
     /// Fills this replica, if it is still blank.
     pub fn initialize(&mut self, io: &mut HostContext<D>, new_group: NewGroup<M>) {
-        let is_uninitialized = self.state.is_none() && self.removed.is_none() && !self.is_installing();
+        let is_uninitialized = matches!(self.lifecycle, Lifecycle::Uninitialized) && !self.is_installing();
         if !is_uninitialized || !new_group.state.membership.includes(self.id) {
             return reached("split: the new shard was already here");
         }
-        let (leader, index) = (self.raft.raft.leader_id, new_group.state.applied.index);
+        let (leader, index) = (self.raft.leader(), new_group.state.applied.index);
         self.abandon_fetch(io);
         (self.source, self.created) = (new_group.source, io.sequence);
         self.reset_to(io, new_group.state, None);
-        if leader != raft::INVALID_ID {
+        if let Some(leader) = leader {
             // Acknowledged as a snapshot would be, or the leader would go on to prepare one.
             reached("split: initialized a replica that had a leader");
             let (from, term, msg_type) =
-                (self.id.to_raft(), self.raft.raft.term, MessageType::MsgAppendResponse);
+                (self.id.to_raft(), self.raft.term(), MessageType::MsgAppendResponse);
             self.send_raft(
                 io,
-                Message { msg_type, from, to: leader, term, index, ..Message::default() },
+                Message { msg_type, from, to: leader.to_raft(), term, index, ..Message::default() },
                 true,
             );
         }
@@ -99,13 +100,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn open_split(&self) -> Option<OpenSplit> {
-        self.state.as_ref()?.open_split
+        self.state()?.open_split
     }
 
     /// For when the child has committed an entry. Does nothing unless this replica leads.
     pub fn close_split(&mut self, io: &HostContext<D>) {
         self.stop_serving_if_deposed(io);
-        if self.serving.is_some() && !self.raft.raft.has_pending_conf() {
+        if self.is_serving() && !self.raft.has_pending_conf() {
             self.propose_change(GroupEntry::CloseSplit);
         }
     }
@@ -115,20 +116,19 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(OpenSplit { position, .. }) = header.open_split else {
             return false;
         };
-        let raft = &mut self.raft.raft;
-        if raft.raft_log.maybe_commit(position.index, position.term) {
+        if self.raft.commit_to(position) {
             reached("split: learned of from a snapshot");
-            if raft.state != StateRole::Follower {
+            if self.raft.role() != StateRole::Follower {
                 // Its votes may not do for a membership that it is about to apply.
-                raft.become_follower(raft.term, raft::INVALID_ID);
+                self.raft.step_down(self.raft.term());
             }
         }
-        raft.raft_log.applied < position.index && position.index <= raft.raft_log.committed
+        self.raft.applied_index() < position.index && position.index <= self.raft.commit_index()
     }
 
     /// Notes the range, once every entry that was committed before this start of the node is applied.
     pub(super) fn note_unsplit_range(&self, io: &mut HostContext<D>) {
-        if let Some(state) = &self.state
+        if let Some(state) = self.state()
             && self.group != GroupId::DIRECTORY
             && self.recovery.is_beyond_horizon(state.applied.index + 1)
         {

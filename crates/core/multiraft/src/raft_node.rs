@@ -1,0 +1,285 @@
+//! The only module that reaches inside the `raft` crate.
+//!
+//! `RawNode` is the interface that `raft` intends for its users, but its field `raft` is public too, and rejoining
+//! cannot be built without it. [`RaftNode`] hides that field. Its methods come in three groups: those that forward to
+//! `RawNode`, those that only read the internals, and those that change them. Each of the last says why Raft stays safe.
+//! Check those arguments again when upgrading `raft`.
+
+use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, HardState, Message};
+use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole};
+use tollgate_topology::{Membership, NodeId, ReplicaId};
+
+use crate::ReplicaTuning;
+use crate::disk::{Disk, Position};
+use crate::log::RaftLog;
+use crate::replica::SavedReplica;
+
+pub(crate) struct RaftNode<D: Disk>(RawNode<RaftLog<D>>);
+
+/// The supported interface of `RawNode`.
+impl<D: Disk> RaftNode<D> {
+    /// Starts Raft on a log whose entries are applied up to `applied`, which gave `membership`.
+    pub fn start(
+        tuning: &ReplicaTuning,
+        saved: &SavedReplica,
+        log: RaftLog<D>,
+        applied: Position,
+        membership: &Membership,
+    ) -> Self {
+        let config = raft::Config {
+            id: saved.id.to_raft(),
+            applied: applied.index,
+            election_tick: tuning.election_ticks,
+            heartbeat_tick: tuning.heartbeat_ticks,
+            pre_vote: true,
+            check_quorum: true,
+            // Followers learn of a commit with the next entry or heartbeat, which halves the packets.
+            skip_bcast_commit: true,
+            max_size_per_msg: 256 << 10,
+            max_inflight_msgs: 64,
+            max_committed_size_per_ready: 2 << 20,
+            ..raft::Config::default()
+        };
+        // A checkpoint can be ahead of the saved term and commit index, since the two are written separately.
+        let (term, vote) =
+            if applied.term > saved.term { (applied.term, 0) } else { (saved.term, saved.vote) };
+        let hard_state =
+            HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
+        let (log, logger) =
+            (log.starting_with(hard_state, membership), slog::Logger::root(slog::Discard, slog::o!()));
+        Self(RawNode::new(&config, log, &logger).expect("the tuning is valid"))
+    }
+
+    pub fn store(&self) -> &RaftLog<D> {
+        self.0.store()
+    }
+
+    pub fn mut_store(&mut self) -> &mut RaftLog<D> {
+        self.0.mut_store()
+    }
+
+    pub fn step(&mut self, message: Message) {
+        // The only errors are for messages that Raft has no use for, which is the same as losing them.
+        let _ = self.0.step(message);
+    }
+
+    pub fn campaign(&mut self) {
+        // A campaign that does not start is tried again at the next election timeout.
+        let _ = self.0.campaign();
+    }
+
+    pub fn propose(&mut self, entry: Vec<u8>) -> raft::Result<()> {
+        self.0.propose(Vec::new(), entry)
+    }
+
+    /// Proposes an entry that `raft` treats as a change of membership, though only `context` says what changes.
+    pub fn propose_conf_change(&mut self, context: Vec<u8>, leaves_joint: bool) -> raft::Result<()> {
+        // `raft` checks only that a change is empty exactly when it ends a joint configuration.
+        match leaves_joint {
+            true => self.0.propose_conf_change(context, ConfChangeV2::default()),
+            false => self.0.propose_conf_change(context, ConfChange::default()),
+        }
+    }
+
+    pub fn apply_conf_change(&mut self, change: &ConfChangeV2) {
+        self.0.apply_conf_change(change).expect("the leader checked the change");
+    }
+
+    pub fn read_index(&mut self, context: Vec<u8>) {
+        self.0.read_index(context);
+    }
+
+    pub fn transfer_leader(&mut self, to: ReplicaId) {
+        self.0.transfer_leader(to.to_raft());
+    }
+
+    pub fn report_snapshot(&mut self, to: u64, status: SnapshotStatus) {
+        self.0.report_snapshot(to, status);
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.0.has_ready()
+    }
+
+    pub fn ready(&mut self) -> Ready {
+        self.0.ready()
+    }
+
+    pub fn advance_append_async(&mut self, ready: Ready) {
+        self.0.advance_append_async(ready);
+    }
+
+    pub fn on_persist_ready(&mut self, number: u64) {
+        self.0.on_persist_ready(number);
+    }
+
+    pub fn advance_apply_to(&mut self, index: u64) {
+        self.0.advance_apply_to(index);
+    }
+}
+
+/// Reading the internals, which cannot affect safety.
+impl<D: Disk> RaftNode<D> {
+    pub fn term(&self) -> u64 {
+        self.0.raft.term
+    }
+
+    pub fn role(&self) -> StateRole {
+        self.0.raft.state
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        let leader = self.0.raft.leader_id;
+        (leader != INVALID_ID).then(|| ReplicaId::from_raft(leader))
+    }
+
+    /// Whether this replica is a voter in the membership that it has applied.
+    pub fn is_voter(&self) -> bool {
+        self.0.raft.promotable()
+    }
+
+    pub fn has_pending_conf(&self) -> bool {
+        self.0.raft.has_pending_conf()
+    }
+
+    /// Whether a leader has a change of membership or a transfer of leadership under way.
+    pub fn is_changing(&self) -> bool {
+        self.has_pending_conf() || self.0.raft.lead_transferee.is_some()
+    }
+
+    /// Ticks since the election timer was last reset.
+    pub fn election_elapsed(&self) -> usize {
+        self.0.raft.election_elapsed
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.0.raft.raft_log.last_index()
+    }
+
+    pub fn last_position(&self) -> Position {
+        Position { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
+    pub fn commit_index(&self) -> u64 {
+        self.0.raft.raft_log.committed
+    }
+
+    pub fn commit_position(&self) -> Position {
+        let (index, term) = self.0.raft.raft_log.commit_info();
+        Position { term, index }
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.0.raft.raft_log.applied
+    }
+
+    pub fn persisted_index(&self) -> u64 {
+        self.0.raft.raft_log.persisted
+    }
+
+    pub fn has_entry(&self, position: Position) -> bool {
+        self.0.raft.raft_log.match_term(position.index, position.term)
+    }
+
+    pub fn unapplied_entries(&self) -> Vec<Entry> {
+        let log = &self.0.raft.raft_log;
+        log.entries(log.applied + 1, None, GetEntriesContext::empty(false))
+            .expect("unapplied entries are kept")
+    }
+
+    /// The last index that a leader believes `member` to have stored.
+    pub fn matched(&self, member: ReplicaId) -> u64 {
+        self.0.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
+    }
+
+    /// The term, vote and commit index to save.
+    pub fn hard_state(&self) -> HardState {
+        let hard_state = self.0.raft.hard_state();
+        // The commit index can run ahead of the entries handed to the disk, and a restart must find all that it covers.
+        let stored = self.0.raft.raft_log.unstable.offset - 1;
+        HardState { commit: hard_state.commit.min(stored), ..hard_state }
+    }
+}
+
+/// Changing the internals.
+impl<D: Disk> RaftNode<D> {
+    /// Ticks with this election timeout, in place of the one that `raft` drew from the thread's generator, which would
+    /// make simulations unrepeatable. Returns whether a timer fired.
+    ///
+    /// Safe because Raft's safety does not depend on timing, and our reads use a quorum, not a lease.
+    pub fn tick(&mut self, election_ticks: usize) -> bool {
+        self.0.raft.set_randomized_election_timeout(election_ticks);
+        self.0.tick()
+    }
+
+    /// Advances the election timer without ever starting an election.
+    ///
+    /// Safe because it changes only timing.
+    pub fn tick_without_campaigning(&mut self) {
+        self.0.raft.election_elapsed += 1;
+    }
+
+    /// Winds the election timer back to at most `ticks`.
+    ///
+    /// Safe because it changes only timing.
+    pub fn cap_election_elapsed(&mut self, ticks: usize) {
+        self.0.raft.election_elapsed = self.0.raft.election_elapsed.min(ticks);
+    }
+
+    /// Makes a follower forget its leader, so that it no longer ignores candidates on that leader's account.
+    ///
+    /// Safe because ignoring them only avoids needless elections. The term and the vote stay.
+    pub fn forget_leader(&mut self) {
+        self.0.raft.leader_id = INVALID_ID;
+    }
+
+    /// Becomes a follower with no leader, in `term` if that is later than the current term.
+    ///
+    /// Safe because a restart has the same effect, and any message may bring a later term. The term never falls, and
+    /// the vote is cleared only if it rises.
+    pub fn step_down(&mut self, term: u64) {
+        self.0.raft.become_follower(term.max(self.term()), INVALID_ID);
+    }
+
+    /// Uses up the vote of the current term, which an earlier start may have cast already.
+    ///
+    /// Safe because it only withholds a vote. The vote is recorded for this replica, but is never counted: a campaign
+    /// always begins a new term.
+    pub fn abstain(&mut self) {
+        let raft = &mut self.0.raft;
+        if raft.vote == INVALID_ID {
+            raft.vote = raft.id;
+        }
+    }
+
+    /// Raises the commit index to a position that another replica knows to be committed, if this log holds that
+    /// entry. Returns whether it rose.
+    ///
+    /// Safe by Raft's log matching property: two logs with the same term at an index are equal up to that index. A
+    /// candidate must then step down, since its votes may not be a majority of the membership that it will apply.
+    pub fn commit_to(&mut self, committed: Position) -> bool {
+        self.0.raft.raft_log.maybe_commit(committed.index, committed.term)
+    }
+
+    /// Forgets what `node` has acknowledged, and drops the messages that are queued for it.
+    ///
+    /// Safe because a new leader starts from the same ignorance, the commit index never falls, and messages may be
+    /// lost. It is needed because `raft` assumes that a follower never loses an entry that it acknowledged.
+    pub fn forget_progress(&mut self, node: NodeId) {
+        let (next_index, raft) = (self.last_index() + 1, &mut self.0.raft);
+        raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
+        for (_, progress) in
+            raft.mut_prs().iter_mut().filter(|(id, _)| ReplicaId::from_raft(**id).node == node)
+        {
+            progress.become_probe();
+            (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next_index);
+        }
+    }
+
+    /// Has a leader send its commit index now, instead of with the next entry or heartbeat.
+    ///
+    /// Safe because a leader may send an append at any time. The caller must be the leader.
+    pub fn broadcast_commit(&mut self) {
+        self.0.raft.bcast_append();
+    }
+}

@@ -1,0 +1,34 @@
+//! The fixed timeouts, and how they must relate. Those that depend on the machine are in [`crate::ReplicaTuning`].
+
+use std::time::Duration;
+
+/// The least time between two hellos to one node on behalf of one group.
+pub const HELLO_INTERVAL: Duration = Duration::from_millis(40);
+/// How long a rejoining replica waits for replies that it can do without: those of non-members, and those of voters
+/// if its disk is vouched for.
+pub const OPTIONAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the intended leader of a new group keeps campaigning without waiting for an election timeout.
+pub const EAGER_FOR: Duration = Duration::from_secs(2);
+
+/// A leader counts a member as alive for this long after hearing from it.
+pub const ALIVE_FOR: Duration = Duration::from_secs(1);
+/// A learner that is silent for this long is removed.
+pub const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The receiver of a snapshot repeats its request for a piece after this long.
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// After this long without a piece, the receiver accepts another replica's offer instead.
+pub const SWITCH_SENDER_AFTER: Duration = Duration::from_secs(1);
+/// After this much silence the receiver gives up, and the sender is free to replace its checkpoint.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+const _: () = {
+    // A lost hello is repeated before a rejoining replica, or a leader that is adding a learner, stops waiting.
+    assert!(HELLO_INTERVAL.as_millis() < OPTIONAL_REPLY_TIMEOUT.as_millis());
+    assert!(HELLO_INTERVAL.as_millis() < ALIVE_FOR.as_millis());
+    // A learner that is to be removed for its silence never counts as caught up.
+    assert!(ALIVE_FOR.as_millis() < LEARNER_TIMEOUT.as_millis());
+    // One lost piece does not end a transfer.
+    assert!(ASK_AGAIN_AFTER.as_millis() < SWITCH_SENDER_AFTER.as_millis());
+    assert!(SWITCH_SENDER_AFTER.as_millis() < FETCH_TIMEOUT.as_millis());
+};
