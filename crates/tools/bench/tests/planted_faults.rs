@@ -37,7 +37,7 @@ struct FaultyLedger {
     is_spent: HashMap<CoinId, bool>,
 }
 
-/// Without books, it takes questions and never answers.
+/// A node without a ledger takes requests and never answers.
 struct FaultyNode(Ledger, Option<Arc<Mutex<FaultyLedger>>>);
 
 impl FaultyLedger {

@@ -27,7 +27,7 @@ _CODES_THAT_BLAME_THE_ENDPOINT = {"shutting_down", "not_validating", "no_majorit
 
 
 @dataclass
-class Setback(Exception):
+class TryError(Exception):
     """Why one try failed."""
 
     why: str
@@ -37,16 +37,16 @@ class Setback(Exception):
     """Set if a node gave the reason."""
 
 
-def unexpected(reply: object) -> Setback:
+def unexpected(reply: object) -> TryError:
     """For a reply from something in between, such as a proxy. It says nothing about the payment."""
-    return Setback(f"an unexpected response: {str(reply)[:200]}")
+    return TryError(f"an unexpected response: {str(reply)[:200]}")
 
 
-def failure(error: Any) -> Rejected | Setback:
+def failure(error: Any) -> Rejected | TryError:
     """Reads an error that is the answer to a question."""
     match error:
         case {"retry": True, "code": str(code), "message": str(message), "retry_after_ms": int(after_ms)}:
-            return Setback(
+            return TryError(
                 f"{message} ({code})", after_ms / 1000, code in _CODES_THAT_BLAME_THE_ENDPOINT, code
             )
         case {"retry": False, "code": str(code), "message": str(message)}:
@@ -79,26 +79,26 @@ class Transport:
         self._http.close()
 
     def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
-        """Calls `attempt` until it raises no `Setback`. At the deadline, raises `give_up`."""
+        """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
         deadline = time.monotonic() + self._deadline_s
         backoff_s = _FIRST_PAUSE_S
-        answered: Setback | None = None
+        answered: TryError | None = None
         while True:
             turn = self._turn
             endpoint = self._endpoints[turn % len(self._endpoints)]
             timeout_s = min(self._patience_s, max(deadline - time.monotonic(), _FIRST_PAUSE_S))
             try:
                 return attempt(self._sender(endpoint, timeout_s))
-            except Setback as setback:
+            except TryError as failed_try:
                 # Of all the threads that failed in this turn, only the first moves on.
-                if setback.move_on and self._turn == turn:
+                if failed_try.move_on and self._turn == turn:
                     self._turn = turn + 1
-                pause_s = max(setback.pause_s, backoff_s) * random.uniform(1, 1.5)
-                answered = setback if setback.code else answered
+                pause_s = max(failed_try.pause_s, backoff_s) * random.uniform(1, 1.5)
+                answered = failed_try if failed_try.code else answered
                 if time.monotonic() + pause_s >= deadline:
-                    why = f"{endpoint}: {setback.why}"
+                    why = f"{endpoint}: {failed_try.why}"
                     # The deadline usually cuts the last try short, and that alone would explain nothing.
-                    if answered and answered is not setback:
+                    if answered and answered is not failed_try:
                         why += f"; before that: {answered.why}"
                     raise give_up(why, answered.code if answered else None) from None
             time.sleep(pause_s)
@@ -110,7 +110,7 @@ class Transport:
             try:
                 return _read(self._http.request(method, endpoint + path, json=body, timeout=timeout_s))
             except httpx.RequestError as error:
-                raise Setback(str(error) or type(error).__name__) from error
+                raise TryError(str(error) or type(error).__name__) from error
 
         return send
 

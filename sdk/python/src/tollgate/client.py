@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from ._transport import Json, Send, Setback, Transport, failure, unexpected
+from ._transport import Json, Send, Transport, TryError, failure, unexpected
 from .coins import sweep_link
 from .errors import BadHead, Denied, InDoubt, Rejected, RequestError, TollgateError, Unavailable
 from .keys import Ledger, SecretKey
@@ -171,17 +171,17 @@ class Client:
 
     def _submit_batch(self, payments: Sequence[SignedPayment]) -> list[TollgateError | None]:
         final: dict[int, Rejected | None] = {}
-        setbacks: dict[int, Setback] = {}
+        try_errors: dict[int, TryError] = {}
 
         def submit_the_rest(send: Send) -> None:
             rest = [i for i in range(len(payments)) if i not in final]
             for i, failed in zip(rest, _send_batch(send, [payments[i] for i in rest]), strict=True):
-                if isinstance(failed, Setback):
-                    setbacks[i] = failed
+                if isinstance(failed, TryError):
+                    try_errors[i] = failed
                 else:
                     final[i] = failed
             if len(final) < len(payments):
-                raise max((setbacks[i] for i in rest if i not in final), key=lambda it: it.pause_s)
+                raise max((try_errors[i] for i in rest if i not in final), key=lambda it: it.pause_s)
 
         ending: TollgateError | None = None
         try:
@@ -190,8 +190,8 @@ class Client:
             ending = error
 
         def outcome(i: int) -> TollgateError | None:
-            if i not in final and i in setbacks and isinstance(ending, InDoubt):
-                return InDoubt(setbacks[i].why, setbacks[i].code)
+            if i not in final and i in try_errors and isinstance(ending, InDoubt):
+                return InDoubt(try_errors[i].why, try_errors[i].code)
             return final.get(i, ending)
 
         return [outcome(i) for i in range(len(payments))]
@@ -204,7 +204,7 @@ def _submission(payment: SignedPayment) -> Json:
     return {"encoded": payment.encode().hex()}
 
 
-def _send_batch(send: Send, payments: Sequence[SignedPayment]) -> list[Rejected | Setback | None]:
+def _send_batch(send: Send, payments: Sequence[SignedPayment]) -> list[Rejected | TryError | None]:
     try:
         reply = send("/v1/batches", {"payments": [_submission(payment) for payment in payments]})
     except Rejected as rejected:
@@ -216,7 +216,7 @@ def _send_batch(send: Send, payments: Sequence[SignedPayment]) -> list[Rejected 
     return list(map(_read_outcome, outcomes, payments))
 
 
-def _read_outcome(outcome: Any, payment: SignedPayment) -> Rejected | Setback | None:
+def _read_outcome(outcome: Any, payment: SignedPayment) -> Rejected | TryError | None:
     match outcome:
         case {"status": "accepted", "id": about} if about == payment.id:
             return None

@@ -1,6 +1,6 @@
 //! Judges records against the promises in `docs/guarantees.md`, knowing nothing of how they are kept.
 //!
-//! The checker reads the records three times. The first two passes gather [`Facts`]: what was sent, which payments some
+//! The checker reads the records three times. The first two passes gather `Facts`: what was sent, which payments some
 //! answer showed to be accepted, and which coins those spent. The third checks every answer against the facts. Unlike a
 //! general linearizability checker it needs no search through possible orders, because "accepted" and "spent" never
 //! change. An answer is wrong if it denies what was known before its request was sent, or affirms a payment that nobody

@@ -140,7 +140,7 @@ impl RecordingClient {
         *self.http.lock() = http.map(Arc::new);
     }
 
-    /// Tries one endpoint after another for up to a minute, until the reply is not [open](Reply::is_open).
+    /// Tries one endpoint after another for up to a minute, until the reply is not [open](RecordedReply::is_open).
     pub async fn insist(&self, question: ClientRequest<Bytes>) -> RecordedReply {
         let (began, mut endpoint) = (Instant::now(), self.next_endpoint());
         loop {

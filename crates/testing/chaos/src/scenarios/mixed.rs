@@ -9,7 +9,9 @@ use crate::harness::Harness;
 use crate::operator::ranges_on;
 
 pub const SCENARIO: Scenario =
-    Scenario::new("mixed", "Draw overlapping faults of every kind", |harness| Box::pin(play(harness)));
+    Scenario::new("mixed", "Inject random, overlapping faults of every kind", |harness| {
+        Box::pin(play(harness))
+    });
 
 #[derive(Clone, Copy)]
 pub enum MixedFault {

@@ -15,9 +15,11 @@ use crate::recording_client::{at_once, submit};
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     spare_nodes: 3,
-    ..Scenario::new("reshard-faults", "Hit donors, receivers and the directory in mid-move", |harness| {
-        Box::pin(play(harness))
-    })
+    ..Scenario::new(
+        "reshard-faults",
+        "Make senders, receivers and the directory fail during moves",
+        |harness| Box::pin(play(harness)),
+    )
 };
 
 const LOOK_EVERY_S: f64 = 0.05;

@@ -17,9 +17,11 @@ use crate::report::ScenarioReport;
 pub const SCENARIO: Scenario = Scenario {
     is_large: true,
     adjust: |spec| spec.settings.insert(0, ("mesh.routing".into(), "grid".into())),
-    ..Scenario::new("thousand", "Measure a cluster of --nodes at rest, then harm it under load", |harness| {
-        Box::pin(play(harness))
-    })
+    ..Scenario::new(
+        "thousand",
+        "Measure a cluster of --nodes at rest, then inject faults under load",
+        |harness| Box::pin(play(harness)),
+    )
 };
 
 const MEASURE_FOR: Duration = Duration::from_secs(10);

@@ -62,7 +62,7 @@ pub struct Plan {
     /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
     /// up as unanswered.
     pub retries_take_turns: bool,
-    /// Like a load balancer, send to the endpoint that is quickest and owes least. Otherwise, to each in turn.
+    /// Like a load balancer, send to the quickest endpoint with the fewest open requests. Otherwise, to each in turn.
     pub prefers_idle: bool,
     pub observer: Option<Observer>,
 }
@@ -204,7 +204,7 @@ impl RunningLoad {
         self.drivers.iter().any(JoinHandle::is_finished)
     }
 
-    /// Ends the window with the next whole second, and then [finishes](Run::finish).
+    /// Ends the window with the next whole second, and then [finishes](RunningLoad::finish).
     pub async fn stop(self) -> Result<(Load, Tally)> {
         let notice = Instant::now() + Duration::from_millis(200);
         let seconds = (notice - self.window_starts).as_secs() + 1;

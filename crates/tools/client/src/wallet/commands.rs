@@ -83,7 +83,7 @@ enum WalletCommand {
     },
     /// Check a coin that someone paid you, and keep it. It fails for a coin that the wallet already has
     Receive {
-        /// As <payment ID>:<index>
+        /// The coin, as `PAYMENT_ID:INDEX`
         coin: CoinId,
         /// The invoice to whose address it was paid. Without one, nothing shows who paid the coin, or for what
         #[arg(long, value_name = "NAME")]
@@ -96,7 +96,7 @@ enum WalletCommand {
     Resume,
     /// Ask the ledger about any payment or coin; needs no wallet
     Lookup {
-        /// A payment ID, or a coin as <payment ID>:<index>
+        /// A payment ID, or a coin as `PAYMENT_ID:INDEX`
         id: String,
     },
 }

@@ -24,9 +24,11 @@ use crate::recording_client::submit;
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     adjust: |spec| spec.cores_per_node = Some(2),
-    ..scenario("overload", "Offer three times the capacity, then floods and slow parties", |harness| {
-        Box::pin(play(harness))
-    })
+    ..scenario(
+        "overload",
+        "Offer three times the capacity, then floods, slow readers and a slow shard",
+        |harness| Box::pin(play(harness)),
+    )
 };
 
 const SURGE: FigureNames = [Some("bystanders_p99_ms"), None];
