@@ -1,4 +1,4 @@
-//! A lane's dealings with the directory: it reports, keeps the view fresh, and forwards commands.
+//! A lane's client of the directory. It sends reports, keeps the lane's view up to date, and forwards commands.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -8,30 +8,25 @@ use crate::{
     AddressedMessage, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, LaneReport,
     NodeLifecycle, Origin, View,
     message::{RequestId, Stamp, Update},
+    timeouts::{ANSWER_WITHIN, COMMAND_WITHIN, REPORT_EVERY, REPORT_GAP, RESEND_EVERY},
     view::Fact,
     vouch::Vouching,
 };
 
-const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// The least time between two reports, however much changes.
-const REPORT_GAP: Duration = Duration::from_millis(50);
-/// After this long without an update, the next report goes to somebody else.
-const ANSWER_WITHIN: Duration = Duration::from_millis(500);
-const RESEND_EVERY: Duration = Duration::from_millis(500);
-const COMMAND_WITHIN: Duration = Duration::from_secs(8);
 const MAX_COMMANDS: usize = 1024;
 
 /// What the lane must do for its agent.
 #[derive(Debug, Clone, PartialEq)]
 pub enum AgentEvent {
     Send(AddressedMessage),
-    /// For the group's replica, if it leads here.
+    /// An order to pass to the group's replica, if it leads here.
     Order(GroupChange),
-    /// The end of the command with this tag.
+    /// The outcome of the command with this tag.
     Outcome(u64, CommandOutcome),
     /// An operator vouches for this start of the node, for this long.
     Vouch(Duration),
-    /// News of a group, maybe the directory: for the validator's map, and for a replica that it has removed.
+    /// A newer route of a shard or of the directory. The validator's map needs it, and so does a replica that it
+    /// removes.
     Route(Route),
     /// [`Agent::view`] has changed.
     ViewChanged,
@@ -40,18 +35,18 @@ pub enum AgentEvent {
 pub struct Agent {
     origin: Origin,
     view: View,
-    /// Whom it takes for the directory's leader.
+    /// The node that it believes to lead the directory.
     leader: NodeId,
     stamp: Option<Stamp>,
     /// Reports sent since the last update.
     unanswered: usize,
-    /// Whether `leader` was just named by somebody, and has not been tried yet.
+    /// Whether `leader` comes from a newer route, and has not been tried yet.
     redirected: bool,
     reported_at: Now,
     report_at: Now,
     commands: BTreeMap<u64, PendingCommand>,
     vouches: BTreeMap<u64, Vouching>,
-    /// If so, the lane takes no vouch, and whoever gives one is told that.
+    /// If this is true, the lane refuses every vouch, and tells the operator why.
     pub has_torn_write: bool,
     next_number: u64,
     events: Vec<AgentEvent>,
@@ -145,7 +140,7 @@ impl Agent {
                     if has_torn_write {
                         vouching.leave_out(from.node)
                     } else {
-                        vouching.hear(now, from, is_taken)
+                        vouching.record_reply(now, from, is_taken)
                     }
                 }
             }
@@ -155,7 +150,7 @@ impl Agent {
         }
     }
 
-    /// Sends what is due. It calls `vitals` only if a report is.
+    /// Sends what is due. It calls `lane_report` only if a report is due.
     pub fn tick(&mut self, now: Now, lane_report: impl FnOnce() -> LaneReport) {
         if now >= self.report_at {
             self.report(now, lane_report());
@@ -203,7 +198,8 @@ impl Agent {
         self.events.push(AgentEvent::Send((self.leader, GroupId::DIRECTORY.lane_key(), report)));
     }
 
-    /// The directory's members in turn, and after each round one other node, in case they have all moved.
+    /// The node to try next: the directory's members in turn, and after each round one other node, in case they have
+    /// all been replaced.
     fn next_guess(&self, lane_report: &LaneReport) -> NodeId {
         let members: Vec<NodeId> = self.view.directory.membership.nodes().collect();
         let (round, turn) = (self.unanswered / (members.len() + 1), self.unanswered % (members.len() + 1));
@@ -217,7 +213,7 @@ impl Agent {
         })
     }
 
-    /// Turns to the leader that `route` names, if it is news.
+    /// Switches to the leader that `route` names, if the route is newer than the one in the view.
     fn follow(&mut self, route: &Route) {
         if route.group != GroupId::DIRECTORY || !self.view.directory.merge(route) {
             return;

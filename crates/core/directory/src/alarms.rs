@@ -5,10 +5,10 @@ use tollgate_topology::{GroupId, NodeId};
 use crate::{
     Alarm, AlarmKind, NodeState, NodeStatus, ReplicaState,
     cluster::{ClusterModel, GroupInfo},
-    watch::DOWN_AFTER,
+    timeouts::DOWN_AFTER,
 };
 
-/// The gravest first, and for each group only its gravest.
+/// Returns the alarms, the most severe first. Each group raises only its most severe one.
 pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
     let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).collect();

@@ -1,4 +1,4 @@
-//! The view and the latest reports, put together: the picture from which the leader plans and answers.
+//! The view combined with the latest reports: the model from which the leader plans and answers status requests.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use crate::{
     MemoryUsage, NodeLifecycle, NodeRecord, ReplicaReport, ReplicaState, Settings, Traffic, View,
-    watch::{ClusterMonitor, LastReport, RelativeLoad, width},
+    monitor::{ClusterMonitor, LastReport, RelativeLoad, width},
 };
 
 /// A value for every node. Their IDs count from 1 without gaps.
@@ -55,7 +55,8 @@ pub(crate) struct ShardHost<'a> {
     pub lost: bool,
     /// It may be given leaderships.
     pub steady: bool,
-    /// Lately much slower than the others. Wide payments would nearly all wait for it, if it led.
+    /// It has lately been much slower than the others. If it led shards, most payments that touch many would wait for
+    /// it.
     pub slow: bool,
     /// None unless it is up.
     pub heard: Option<&'a LastReport>,
@@ -69,27 +70,27 @@ pub(crate) struct GroupInfo<'a> {
     /// Its leader's last report, however old.
     pub report: Option<&'a ReplicaReport>,
     pub heat: f64,
-    /// Its share of the work. IDs are hashes, so the width of its range says that without noise, and even
-    /// before there is any load; heat corrects it.
+    /// Its share of the work: the width of its range times its heat. IDs are hashes, so the width predicts the load
+    /// without noise, even before there is any.
     pub weight: u64,
 }
 
 impl<'a> ClusterModel<'a> {
-    pub fn new(now: Now, view: &'a View, replication: u8, watch: &'a ClusterMonitor) -> Self {
+    pub fn new(now: Now, view: &'a View, replication: u8, monitor: &'a ClusterMonitor) -> Self {
         let mut hosts = ShardHosts::new(&view.nodes, replication.into());
         for host in &mut hosts.all.0 {
-            host.heard = watch.heard(now, host.id);
-            host.steady = watch.is_steady(now, host.id);
-            host.slow = watch.is_slow(now, host.id);
+            host.heard = monitor.heard(now, host.id);
+            host.steady = monitor.is_steady(now, host.id);
+            host.slow = monitor.is_slow(now, host.id);
             host.lost = match host.node.lifecycle {
                 NodeLifecycle::Active => false,
-                NodeLifecycle::Draining => watch.is_overdue(now, host.id, view),
+                NodeLifecycle::Draining => monitor.is_overdue(now, host.id, view),
                 NodeLifecycle::GivenUp => !host.is_up(),
                 NodeLifecycle::Replaced | NodeLifecycle::Removed => true,
             };
         }
         let group = |route: &'a Route| {
-            let figures = watch.figures(route.group);
+            let figures = monitor.figures(route.group);
             let heat = figures.map_or(RelativeLoad::NORMAL, |figures| figures.heat).value;
             let weight =
                 if route.group == GroupId::DIRECTORY { 0.0 } else { width(route.range) as f64 * heat };
@@ -106,7 +107,7 @@ impl<'a> ClusterModel<'a> {
         Self { settings: view.settings, hosts, groups: view.routes().map(group).collect() }
     }
 
-    /// What each node carries now: its groups' weights, twice where it leads.
+    /// Each node's load: the sum of its groups' weights, counted twice where it leads.
     pub fn loads(&self, weigh: impl Fn(&GroupInfo) -> u64) -> PerNode<u64> {
         let mut loads = self.hosts.each(0);
         for group in &self.groups {
@@ -146,7 +147,7 @@ impl<'a> ClusterModel<'a> {
 }
 
 impl<'a> ShardHosts<'a> {
-    /// As they are before any has been heard from.
+    /// The hosts as they are before any has reported.
     pub fn new(nodes: &'a [NodeRecord], replication: usize) -> Self {
         let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
         let host = |node: &'a NodeRecord| {
@@ -192,7 +193,7 @@ impl<'a> ShardHosts<'a> {
         sizes.values().map(|&size| size.min(self.per_zone)).sum()
     }
 
-    /// Whether a group with these members has a seat for `node`, in its zone.
+    /// Whether a group with these members has room for `node`, both in all and in that node's zone.
     pub fn admits(&self, members: &[NodeId], node: NodeId) -> bool {
         members.len() < self.replication
             && !members.contains(&node)
@@ -249,7 +250,7 @@ impl GroupInfo<'_> {
         self.leader.and(self.report).map_or(0, |report| report.load)
     }
 
-    /// Its lane on a node that has this many.
+    /// The group's lane on a node that has this many lanes.
     pub fn lane(&self, lanes: usize) -> usize {
         usize::from(self.route.group.lane_key()) % lanes
     }

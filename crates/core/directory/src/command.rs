@@ -11,7 +11,7 @@ pub enum DirectoryCommand {
     /// Admits a node under a new ID, in place of any that had its peer address. Answered by [`CommandReply::Joined`].
     Join {
         profile: NodeProfile,
-        /// Random, and the same for every try, so that they all get the same ID.
+        /// A random number that stays the same across retries, so that they all get the same node ID.
         token: u64,
     },
     Drain(NodeId),
@@ -54,7 +54,7 @@ pub struct JoinInfo {
 
 #[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
 pub enum CommandError {
-    /// The only one worth a retry.
+    /// This is the only error that is worth a retry.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,
     #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]

@@ -6,10 +6,10 @@ use tollgate_topology::{NodeId, Now, Scope};
 use crate::{
     CommandError, DirectoryCommand, NodeLifecycle, NodeProfile, NodeRecord, View,
     cluster::{ClusterModel, GroupInfo, ShardHost},
+    monitor::ClusterMonitor,
     planner::TAKE_UP_TO_PERCENT,
     state::{DirectoryEntry, DirectoryState},
     view::Fact,
-    watch::ClusterMonitor,
 };
 
 /// The entry that carries out `command`, or the reason not to.
@@ -66,17 +66,17 @@ pub(crate) fn command(
     Ok(DirectoryEntry { facts, ..DirectoryEntry::default() })
 }
 
-/// Gives up the nodes whose grace period has run out, and takes back those that have returned.
-pub(crate) fn lifecycles(now: Now, view: &View, watch: &ClusterMonitor) -> Vec<Fact> {
-    let is_up = |node: &NodeRecord| watch.heard(now, node.id).is_some();
+/// Marks nodes as given up once their grace period has run out, and as active again if they have returned.
+pub(crate) fn lifecycles(now: Now, view: &View, monitor: &ClusterMonitor) -> Vec<Fact> {
+    let is_up = |node: &NodeRecord| monitor.heard(now, node.id).is_some();
     // Somebody has put the old disk back, and the node that replaced it is gone.
     let is_restored = |node: &NodeRecord| {
         let mut rivals =
             view.nodes.iter().filter(|other| other.id != node.id && collide(&other.profile, &node.profile));
-        rivals.all(|rival| rival.lifecycle != NodeLifecycle::Removed && watch.is_down(now, rival.id))
+        rivals.all(|rival| rival.lifecycle != NodeLifecycle::Removed && monitor.is_down(now, rival.id))
     };
     let change = |node: &NodeRecord| match node.lifecycle {
-        NodeLifecycle::Active if watch.is_overdue(now, node.id, view) => {
+        NodeLifecycle::Active if monitor.is_overdue(now, node.id, view) => {
             reached("directory: node given up");
             tracing::warn!(node = %node.id, name = node.profile.name, "giving up a silent node");
             Some(with_lifecycle(node, NodeLifecycle::GivenUp))
@@ -127,7 +127,7 @@ fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), Command
     }
     check_partners(leaver.id, cluster)?;
 
-    // Without a zone to spare, its replicas have to stay in theirs.
+    // Unless there is a spare zone, the node's replicas must move within its own zone.
     let spare_zone = hosts.seats(stays) > hosts.replication;
     let pool: Vec<&ShardHost> = hosts.iter().filter(|host| spare_zone || host.zone == leaver.zone).collect();
     let limits = pool.iter().filter(|host| stays(host)).map(|host| host.memory().limit_bytes);
@@ -154,7 +154,7 @@ fn check_removal(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandErro
     }
 }
 
-/// While another member of one of its groups is down, the node may hold the last good copy but one.
+/// Refuses while another voter of one of the node's groups is down, since the group could be left with one copy.
 fn check_partners(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
     for group in cluster.groups_on(node) {
         if let Some(partner) = group.voters().find(|&other| other != node && !cluster.hosts[other].is_up()) {

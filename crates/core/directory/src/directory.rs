@@ -1,7 +1,7 @@
 //! The directory group's state machine, and what its leader does.
 //!
-//! The leader has one entry in the log at a time. That is plenty for operators' commands, news of routes
-//! gathers into batches meanwhile, and every decision sees the effect of the one before.
+//! The leader has one unapplied entry in the log at a time, so every decision sees the effect of the one before. That
+//! is fast enough for operators' commands, and changes of routes are batched meanwhile.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,18 +18,17 @@ use crate::{
     cluster::ClusterModel,
     decide,
     message::{RequestId, Stamp, Update},
+    monitor::ClusterMonitor,
     planner::Planner,
     state::{DirectoryEntry, DirectoryState, Receipt},
     survey::survey,
+    timeouts::FRESH_FOR_MS,
     view::Fact,
-    watch::ClusterMonitor,
 };
 
 const TICK_EVERY: Duration = Duration::from_millis(250);
-/// What each group adds to that, so that planning takes a small share of the lane in a cluster of any size.
+/// Each group lengthens the tick by this much, so that planning takes a small share of the lane in any cluster.
 const TICK_PER_GROUP: Duration = Duration::from_micros(100);
-/// A message whose stamp is older than this is late, and is not believed.
-const FRESH_FOR_MS: u64 = 10_000;
 const MAX_REQUESTS: usize = 1024;
 
 pub struct Directory {
@@ -45,11 +44,11 @@ pub struct Directory {
 }
 
 struct DirectoryLeader {
-    watch: ClusterMonitor,
+    monitor: ClusterMonitor,
     planner: Planner,
-    /// Routes that the log has yet to hear of.
-    news: BTreeMap<GroupId, Route>,
-    /// Those yet to be answered. The first may be in the log.
+    /// Newer routes that have yet to be proposed.
+    new_routes: BTreeMap<GroupId, Route>,
+    /// The requests that have yet to be answered. The first may be in the log.
     requests: VecDeque<(RequestId, DirectoryCommand)>,
     proposal: Option<DirectoryEntry>,
     awaiting_apply: bool,
@@ -57,7 +56,7 @@ struct DirectoryLeader {
 }
 
 impl Directory {
-    /// The state before the first entry; also the blank into which a capture is restored.
+    /// The state before the first entry. A capture is also restored into this.
     pub fn new(genesis: &Genesis, incarnation: Incarnation) -> Self {
         let (capture, restoring, outbox) = Default::default();
         let state = DirectoryState::new(genesis.view());
@@ -76,13 +75,13 @@ impl Directory {
     pub fn receive(&mut self, now: Now, from: NodeId, message: DirectoryMessage) {
         match message {
             DirectoryMessage::Report { origin, stamp, since, lane_report }
-                if self.is_sound(from, &origin) =>
+                if self.is_valid_origin(from, &origin) =>
             {
                 let fresh = stamp.is_some_and(|stamp| self.is_fresh(now, stamp));
                 self.report(now, origin, since, fresh.then_some(lane_report));
             }
             DirectoryMessage::Request { id, stamp, command }
-                if self.is_sound(from, &id.origin) && self.is_fresh(now, stamp) =>
+                if self.is_valid_origin(from, &id.origin) && self.is_fresh(now, stamp) =>
             {
                 self.request(now, id, command);
             }
@@ -96,16 +95,16 @@ impl Directory {
         let Some(leader) = self.leader.as_mut().filter(|leader| now >= leader.tick_at) else { return };
         let view = &self.state.view;
         leader.tick_at = now + TICK_EVERY + TICK_PER_GROUP * view.shards.routes().len() as u32;
-        leader.watch.tick(now, view);
-        if leader.watch.is_warm(now, view) {
-            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.watch);
+        leader.monitor.tick(now, view);
+        if leader.monitor.is_warm(now, view) {
+            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.monitor);
             for (node, order) in leader.planner.plan(now, &cluster) {
                 tracing::debug!(group = %order.group, step = ?order.step, "ordering");
                 self.outbox.push((node, order.group.lane_key(), DirectoryMessage::Order(order)));
             }
         }
         if leader.is_free() {
-            let facts = decide::lifecycles(now, view, &leader.watch);
+            let facts = decide::lifecycles(now, view, &leader.monitor);
             leader.proposal =
                 (!facts.is_empty()).then(|| DirectoryEntry { facts, ..DirectoryEntry::default() });
         }
@@ -121,7 +120,7 @@ impl Directory {
         mem::take(&mut self.outbox)
     }
 
-    fn is_sound(&self, from: NodeId, origin: &Origin) -> bool {
+    fn is_valid_origin(&self, from: NodeId, origin: &Origin) -> bool {
         origin.node == from && origin.lane < origin.lanes && self.state.view.node(from).is_some()
     }
 
@@ -146,18 +145,18 @@ impl Directory {
                 .replicas
                 .iter()
                 .for_each(|replica| leader.note_route(&replica.route, &self.state.view));
-            leader.watch.hear(now, origin, lane_report);
+            leader.monitor.record_report(now, origin, lane_report);
         }
     }
 
     fn request(&mut self, now: Now, id: RequestId, command: DirectoryCommand) {
         let Some(leader) = &mut self.leader else { return };
         if command == DirectoryCommand::Status {
-            // Until then it would call healthy nodes down. The agent asks again.
-            if leader.watch.is_warm(now, &self.state.view) {
+            // A leader that has not yet heard from every node would report healthy ones as down. The agent retries.
+            if leader.monitor.is_warm(now, &self.state.view) {
                 let cluster =
-                    ClusterModel::new(now, &self.state.view, self.genesis.replication, &leader.watch);
-                let status = survey(now, &cluster, &leader.watch, &leader.planner);
+                    ClusterModel::new(now, &self.state.view, self.genesis.replication, &leader.monitor);
+                let status = survey(now, &cluster, &leader.monitor, &leader.planner);
                 let outcome = DirectoryMessage::Outcome(id, Ok(CommandReply::Status(Box::new(status))));
                 self.outbox.push((id.origin.node, id.origin.lane, outcome));
             }
@@ -170,30 +169,30 @@ impl Directory {
         }
     }
 
-    /// Prepares the next entry, if the last is applied: the news so far, and one request.
+    /// Prepares the next entry, if the last is applied. It holds the newer routes so far, and one request.
     fn propose(&mut self, now: Now) {
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.is_free()) else { return };
         let view = &self.state.view;
         let mut entry = DirectoryEntry::default();
-        if let Some((id, command)) = leader.requests.front().filter(|_| leader.watch.is_warm(now, view)) {
-            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.watch);
+        if let Some((id, command)) = leader.requests.front().filter(|_| leader.monitor.is_warm(now, view)) {
+            let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.monitor);
             let decision = decide::command(command, &self.state, &cluster);
             let receipt = Receipt { id: *id, refusal: decision.as_ref().err().cloned() };
             entry = DirectoryEntry { receipt: Some(receipt), ..decision.unwrap_or_default() };
         }
-        entry.facts.extend(mem::take(&mut leader.news).into_values().map(Fact::Route));
+        entry.facts.extend(mem::take(&mut leader.new_routes).into_values().map(Fact::Route));
         if entry.receipt.is_some() || !entry.facts.is_empty() {
             leader.proposal = Some(entry);
         }
     }
 
-    /// Ends the first request, now that its receipt is applied.
+    /// Answers the first request, now that its receipt is applied.
     fn finish(&mut self, now: Now, receipt: Receipt) {
         let Some(leader) = &mut self.leader else { return };
         let (_, command) =
             leader.requests.pop_front().expect("a request stays queued while it is in the log");
         if let (DirectoryCommand::Join { token, .. }, None) = (&command, &receipt.refusal) {
-            leader.watch.welcome(now, self.state.joined[token]);
+            leader.monitor.note_join(now, self.state.joined[token]);
         }
         self.answer(receipt, &command);
     }
@@ -214,9 +213,9 @@ impl Directory {
 impl DirectoryLeader {
     fn new(now: Now) -> Self {
         Self {
-            watch: ClusterMonitor::new(now),
+            monitor: ClusterMonitor::new(now),
             planner: Planner::default(),
-            news: BTreeMap::new(),
+            new_routes: BTreeMap::new(),
             requests: VecDeque::new(),
             proposal: None,
             awaiting_apply: false,
@@ -232,7 +231,7 @@ impl DirectoryLeader {
         let members = &route.membership;
         let is_whole = !members.members.is_empty() && members.nodes().all(|node| view.node(node).is_some());
         if is_whole && view.route(route.group).is_none_or(|known| known.clone().merge(route)) {
-            self.news.entry(route.group).or_insert_with(|| route.clone()).merge(route);
+            self.new_routes.entry(route.group).or_insert_with(|| route.clone()).merge(route);
         }
     }
 }
@@ -270,7 +269,7 @@ impl StateMachine for Directory {
         encode(&leader.proposal.take().expect("it has a proposal"))
     }
 
-    /// All that the directory tells is a hint, so it never needs a quorum to read.
+    /// Every answer of the directory is only a hint, so it never needs a quorum to read.
     fn close_reads(&mut self) -> bool {
         false
     }

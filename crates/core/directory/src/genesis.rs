@@ -11,7 +11,7 @@ use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route};
 use crate::{Credential, NodeLifecycle, NodeProfile, NodeRecord, Settings, View, planner};
 
 const SLOTS: usize = 1 << 16;
-/// Keys run in a cycle this long, which most lane counts divide, so any run of them spreads evenly over lanes.
+/// Lane keys repeat with this period. Most lane counts divide it, so consecutive shards spread evenly over lanes.
 const LANE_KEYS: usize = 240;
 
 /// What every founding node is given before its first start. It never changes.

@@ -1,11 +1,12 @@
-//! The directory: who is in the cluster, who holds which IDs, and what should move next.
+//! The directory: who is in the cluster, who holds which IDs, and what should move next. It has the role of a placement
+//! driver in other sharded stores.
 //!
-//! A cluster begins as a [`Genesis`]. From then on one Raft group replicates the [`Directory`]. Every lane
-//! of every node runs an [`Agent`], which reports to that group's leader about once a second and is told in
-//! return what has changed in the [`View`]. From the reports the leader plans splits, moves and repairs.
+//! A cluster begins as a [`Genesis`]. From then on one Raft group replicates the [`Directory`]. Every lane of every
+//! node runs an [`Agent`], which reports to that group's leader about once a second and is told in return what has
+//! changed in the [`View`]. From the reports the leader plans splits, moves and repairs.
 //!
-//! None of this is on a payment's path, and no promise rests on it. Routes are hints, which shards check.
-//! Orders are requests, which a group's own leader carries out if they still make sense.
+//! None of this is on a payment's path, and no guarantee depends on it. Routes are hints, which shards check. Orders
+//! are requests, which a group's own leader carries out if they still make sense.
 
 mod agent;
 mod alarms;
@@ -15,6 +16,7 @@ mod decide;
 mod directory;
 mod genesis;
 mod message;
+mod monitor;
 mod node;
 mod planner;
 mod report;
@@ -22,10 +24,10 @@ mod settings;
 mod state;
 mod status;
 mod survey;
+mod timeouts;
 mod traffic;
 mod view;
 mod vouch;
-mod watch;
 
 pub use agent::{Agent, AgentEvent};
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};

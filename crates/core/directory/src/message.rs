@@ -1,4 +1,4 @@
-//! What agents and the directory's leader say to each other. Any of it may be lost, copied or late.
+//! The messages between agents and the directory's leader. Any of them may be lost, duplicated or late.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{GroupChange, Incarnation, NodeId, Route};
@@ -10,7 +10,7 @@ pub type AddressedMessage = (NodeId, u8, DirectoryMessage);
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum DirectoryMessage {
-    /// Asks for the facts after version `since`.
+    /// A lane's report, which also asks for the facts after version `since`.
     Report {
         origin: Origin,
         stamp: Option<Stamp>,
@@ -25,7 +25,7 @@ pub enum DirectoryMessage {
     Update(Update),
     Outcome(RequestId, CommandOutcome),
     Order(GroupChange),
-    /// From a node that does not lead the directory: what it knows of the group.
+    /// The reply of a node that does not lead the directory, with the directory's route as that node knows it.
     Redirect(Route),
     /// From one agent to another. It has no effect unless `to` names the start that receives it.
     Vouch {
@@ -57,10 +57,10 @@ impl DirectoryMessage {
 /// The answer to a report.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Update {
-    /// The start that sent the report. No other heeds this.
+    /// The start that sent the report. Any other start ignores this update.
     pub to: Incarnation,
     pub stamp: Stamp,
-    /// They bring a view from version `since` to `version`.
+    /// These facts bring a view from version `since` to `version`.
     pub facts: Vec<Fact>,
     pub since: u64,
     pub version: u64,

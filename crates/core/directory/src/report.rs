@@ -18,13 +18,13 @@ pub struct Origin {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneReport {
-    /// The whole node's.
+    /// The memory of the whole node, not only of this lane.
     pub memory: MemoryUsage,
-    /// The whole node's too. Boxed, since it is large beside the other messages.
+    /// The traffic of the whole node. It is boxed, since it is large beside the other messages.
     pub traffic: Box<Traffic>,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
-    /// This lane's, the directory's own included.
+    /// The replicas of this lane, including the directory's if it is here.
     pub replicas: Vec<ReplicaReport>,
 }
 
@@ -67,7 +67,7 @@ pub struct ReplicaReport {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReplicaState {
     Leading,
-    /// Also while it stands for election.
+    /// It follows a leader, or is campaigning.
     Following {
         /// Entries that it knows of and has not applied.
         lag: u64,
@@ -75,7 +75,7 @@ pub enum ReplicaState {
     Rejoining {
         waiting_for: Vec<NodeId>,
     },
-    /// A learner or a straggler, with this much of a snapshot so far.
+    /// A learner, or a voter that has fallen behind, which has received this much of a snapshot so far.
     Receiving {
         bytes: u64,
     },

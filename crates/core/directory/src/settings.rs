@@ -19,7 +19,7 @@ pub struct Settings {
     pub grace_s: u32,
     /// How many snapshots a node may send at once, and how many it may receive.
     pub moves_per_node: u32,
-    /// How finely to divide the work, if not by the size of the cluster.
+    /// How many replicas each node should hold. By default this depends on the size of the cluster.
     pub replicas_per_node: Option<u32>,
 }
 
@@ -86,7 +86,7 @@ impl Credential {
         }
     }
 
-    /// An admin has none, since it could issue itself a credential without one.
+    /// An admin has no rate limit, since it could issue itself a credential without one.
     pub fn default_rate_limit(scopes: &BTreeSet<Scope>) -> Option<NonZeroU32> {
         (!scopes.contains(&Scope::Admin)).then_some(Self::DEFAULT_RATE_LIMIT)
     }

@@ -13,7 +13,7 @@ use crate::{
     view::{Fact, FactKey},
 };
 
-/// Far more than can be decided in the few seconds during which a copy of a request is still fresh.
+/// How many receipts are kept. Far fewer requests can be decided in the seconds for which a duplicate is accepted.
 const RECEIPTS_KEPT: usize = 4096;
 const MAX_FACTS_PER_UPDATE: usize = 1024;
 
@@ -25,7 +25,7 @@ pub(crate) struct DirectoryEntry {
     pub receipt: Option<Receipt>,
 }
 
-/// Proof that a request was decided, so that a copy of it is answered alike and changes nothing.
+/// The record that a request was decided, so that a duplicate gets the same answer and changes nothing.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub id: RequestId,
@@ -36,7 +36,7 @@ pub(crate) struct Receipt {
 pub(crate) struct DirectoryState {
     pub view: View,
     pub joined: BTreeMap<u64, NodeId>,
-    /// Each subject that has ever changed, by the version of its last change; and the other way round.
+    /// Each key that has ever changed, by the version of its last change. `changed_at` is the inverse map.
     changes: BTreeMap<u64, FactKey>,
     changed_at: BTreeMap<FactKey, u64>,
     receipts: VecDeque<Receipt>,

@@ -10,9 +10,9 @@ use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus};
 pub struct ClusterStatus {
     pub replication: u8,
     pub settings: Settings,
-    /// Of all nodes together.
+    /// The traffic of all nodes together.
     pub traffic: TrafficStatus,
-    /// Without those that were removed or replaced and hold nothing any more.
+    /// The nodes, except those that were removed or replaced and hold nothing any more.
     pub nodes: Vec<NodeStatus>,
     pub zones: Vec<ZoneStatus>,
     pub directory: ShardStatus,
@@ -20,7 +20,7 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
     /// The busiest active node's load over the mean; on an idle cluster, the load that it would get.
     pub balance: f64,
-    /// Those under way.
+    /// The moves that are under way.
     pub moves: Vec<MoveStatus>,
     /// Replicas yet to be copied, those under way included.
     pub moves_left: u32,
@@ -107,7 +107,7 @@ pub struct Alarm {
     pub message: String,
 }
 
-/// The gravest first.
+/// Ordered by severity, the most severe first.
 #[derive(
     Debug,
     Clone,

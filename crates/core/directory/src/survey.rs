@@ -1,4 +1,4 @@
-//! Answers [`crate::Command::Status`].
+//! Builds the reply to [`crate::DirectoryCommand::Status`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,17 +9,17 @@ use crate::{
     ZoneStatus,
     alarms::alarms,
     cluster::{ClusterModel, GroupInfo, ShardHost},
+    monitor::ClusterMonitor,
     planner::Planner,
-    watch::ClusterMonitor,
 };
 
 pub(crate) fn survey(
     now: Now,
     cluster: &ClusterModel,
-    watch: &ClusterMonitor,
+    monitor: &ClusterMonitor,
     planner: &Planner,
 ) -> ClusterStatus {
-    let nodes = nodes(now, cluster, watch);
+    let nodes = nodes(now, cluster, monitor);
     let mut shards: Vec<ShardStatus> = cluster.groups.iter().map(|group| shard(cluster, group)).collect();
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
@@ -45,7 +45,7 @@ struct NodeTotals {
     partners: BTreeSet<NodeId>,
 }
 
-fn nodes(now: Now, cluster: &ClusterModel, watch: &ClusterMonitor) -> Vec<NodeStatus> {
+fn nodes(now: Now, cluster: &ClusterModel, monitor: &ClusterMonitor) -> Vec<NodeStatus> {
     let mut holdings = cluster.hosts.each(NodeTotals::default());
     for group in &cluster.groups {
         for node in group.route.membership.nodes() {
@@ -77,7 +77,7 @@ fn nodes(now: Now, cluster: &ClusterModel, watch: &ClusterMonitor) -> Vec<NodeSt
             role: profile.role,
             state,
             up: host.is_up(),
-            silent_s: watch.silence(now, host.id).as_secs(),
+            silent_s: monitor.silence(now, host.id).as_secs(),
             replicas: held.replicas,
             leaders: held.leaders,
             partners: held.partners.len() as u32,

@@ -1,5 +1,5 @@
-//! What clients get from the cluster. Each node adds this to its reports, so that one question to the
-//! directory tells of all nodes.
+//! The throughput and latency that clients see. Each node adds them to its reports, so that one request to the
+//! directory returns the figures of all nodes.
 
 use std::iter::{Sum, zip};
 
@@ -12,7 +12,7 @@ pub const BUCKETS_US: [u64; 19] = [
     150_000, 250_000, 500_000, 1_000_000, 2_500_000,
 ];
 
-const FEWEST_SYNCS: u64 = 10;
+const MIN_SYNCS: u64 = 10;
 
 pub type Buckets = [u64; BUCKETS_US.len() + 1];
 
@@ -26,7 +26,7 @@ pub struct Traffic {
     pub deferred: u64,
     pub look_ups: u64,
     pub syncs: u64,
-    /// The time that those took in all.
+    /// The total time that the syncs took.
     pub syncing_us: u64,
 }
 
@@ -43,7 +43,7 @@ pub struct TrafficStatus {
 }
 
 impl Traffic {
-    /// Joins each figure with the other's.
+    /// Combines each figure with the corresponding one of `other`.
     pub fn combine(self, other: Self, join: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             accepted: std::array::from_fn(|bucket| join(self.accepted[bucket], other.accepted[bucket])),
@@ -55,9 +55,9 @@ impl Traffic {
         }
     }
 
-    /// The mean, if there were enough syncs for one to mean anything.
+    /// The mean time of a sync, if there were enough syncs to judge by.
     pub(crate) fn sync_us(&self) -> Option<u64> {
-        (self.syncs >= FEWEST_SYNCS).then(|| self.syncing_us / self.syncs)
+        (self.syncs >= MIN_SYNCS).then(|| self.syncing_us / self.syncs)
     }
 
     pub(crate) fn status(&self) -> TrafficStatus {
@@ -73,7 +73,7 @@ impl Sum for Traffic {
     }
 }
 
-/// Takes the times in a bucket to be spread evenly.
+/// Assumes that the times within a bucket are spread evenly.
 fn quantile_ms(buckets: &Buckets, share: f64) -> Option<f64> {
     let mut rank = share * buckets.iter().copied().sum::<u64>() as f64;
     if rank == 0.0 {

@@ -1,7 +1,7 @@
 //! What every lane knows of the cluster.
 //!
-//! A view is a set of [`Fact`]s, each about one [`FactKey`]. The directory numbers them as they change, so a
-//! lane that says how far it has got is sent only the subjects that have changed since, each once.
+//! A view is a set of [`Fact`]s, each about one [`FactKey`]. The directory gives each change a version number. A lane
+//! reports the version that it has, and is sent the latest fact for each key that has changed since.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,8 @@ use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
 use crate::{Credential, NodeLifecycle, NodeRecord, Settings};
 
-/// More than the other members of any group, and few enough to dial at every start.
+/// How many nodes a rejoining replica may ask for a newer membership. This is more than the other members of any group,
+/// and few enough to dial at every start.
 const NON_MEMBERS: usize = 6;
 
 /// A node saves its view, so that it can start while the directory is down.
@@ -88,7 +89,7 @@ impl View {
         self.shards.routes().iter().chain([&self.directory])
     }
 
-    /// The members of these groups that joined after this view was saved. They may be all that is left to ask.
+    /// The members of these groups that joined after this view was saved. They may be the only nodes left to ask.
     pub fn newcomers<'a>(&self, routes: impl IntoIterator<Item = &'a Route>) -> Vec<NodeId> {
         let members = routes.into_iter().flat_map(|route| route.membership.nodes());
         Vec::from_iter(BTreeSet::from_iter(members.filter(|&node| self.node(node).is_none())))

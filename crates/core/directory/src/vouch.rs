@@ -5,15 +5,11 @@
 //! disk the operator has not seen, can take the vouch, however late a message is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tollgate_topology::{NodeId, Now};
 
+use crate::timeouts::{VOUCH_RESEND_EVERY, VOUCH_WITHIN};
 use crate::{AgentEvent, CommandError, CommandReply, DirectoryMessage, Origin, message::RequestId};
-
-const RESEND_EVERY: Duration = Duration::from_millis(250);
-/// A node that has not taken the vouch by then is left out.
-const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 
 pub(crate) struct Vouching {
     id: RequestId,
@@ -21,7 +17,7 @@ pub(crate) struct Vouching {
     seconds: u32,
     /// `None` until the node has answered.
     nodes: BTreeMap<NodeId, Option<Running>>,
-    /// What to say if no node takes it.
+    /// The error to return if no node takes the vouch.
     refusal: CommandError,
     pub send_at: Now,
     deadline: Now,
@@ -43,11 +39,11 @@ impl Vouching {
             nodes,
             refusal: CommandError::NotRunning,
             send_at: now,
-            deadline: now + ANSWER_WITHIN,
+            deadline: now + VOUCH_WITHIN,
         }
     }
 
-    pub fn hear(&mut self, now: Now, from: Origin, is_taken: bool) {
+    pub fn record_reply(&mut self, now: Now, from: Origin, is_taken: bool) {
         match self.nodes.get_mut(&from.node) {
             Some(Some(running)) if is_taken => _ = running.lanes.remove(&from.lane),
             Some(unknown @ None) => {
@@ -58,13 +54,13 @@ impl Vouching {
         }
     }
 
-    /// For a node that has a torn write.
+    /// Stops waiting for a node that has refused the vouch because of a torn write.
     pub fn leave_out(&mut self, node: NodeId) {
         self.nodes.remove(&node);
         self.refusal = CommandError::TornWrite;
     }
 
-    /// Sends what is due, or the outcome. Returns whether it goes on.
+    /// Sends the messages that are due, or the outcome. Returns whether the command is still under way.
     pub fn tick(&mut self, now: Now, events: &mut Vec<AgentEvent>) -> bool {
         let has_taken = |running: &Option<Running>| running.as_ref().is_some_and(|it| it.lanes.is_empty());
         if now >= self.deadline || self.nodes.values().all(has_taken) {
@@ -76,7 +72,7 @@ impl Vouching {
             return false;
         }
         if now >= self.send_at {
-            self.send_at = now + RESEND_EVERY;
+            self.send_at = now + VOUCH_RESEND_EVERY;
             for (&node, running) in &self.nodes {
                 let to = running.as_ref().map(|it| it.origin.incarnation);
                 let vouch = DirectoryMessage::Vouch { id: self.id, to, seconds: self.seconds };

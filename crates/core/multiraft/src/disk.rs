@@ -27,8 +27,8 @@ pub trait Disk: Clone {
     /// queues do not wait for each other.
     fn submit(&self, job: DiskJob);
 
-    /// Whether a write that may have been synced was cut off the end of the log. That stays so, through restarts,
-    /// until every replica of the node [has caught up](crate::Status::has_caught_up).
+    /// Whether a write that may have been synced was cut off the end of the log. This stays true, through restarts,
+    /// until every replica of the node [has caught up](crate::ReplicaStatus::has_caught_up).
     fn has_torn_write(&self) -> bool;
 }
 
@@ -42,10 +42,10 @@ pub trait History: Clone {
     fn insert(&self, payment: PaymentId, record: HistoryRecord);
 }
 
-/// What is kept for good of an accepted payment.
+/// The permanent record of an accepted payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryRecord {
-    /// How many payments its shard and that shard's ancestors had then accepted, itself included; below
+    /// How many payments its shard, and the shards that it was split from, had then accepted, itself included; below
     /// 2^48. A shard that has not counted this far ignores the row, so history is never ahead of the coins.
     pub serial: u64,
     pub outputs: u16,
@@ -65,7 +65,7 @@ pub struct StoredGroup {
     pub checkpoint: Option<CheckpointHeader>,
 }
 
-/// What a checkpoint is of.
+/// Describes the state that a checkpoint holds.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CheckpointHeader {
     pub position: Position,
@@ -74,12 +74,12 @@ pub struct CheckpointHeader {
     pub open_split: Option<OpenSplit>,
 }
 
-/// A split whose child is not yet known to have committed an entry.
+/// A split whose new shard is not yet known to have committed an entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OpenSplit {
-    /// The child's first prefix.
+    /// The new shard's first prefix.
     pub at: u32,
-    /// The split's entry in the parent's log.
+    /// The split's entry in the source shard's log.
     pub position: Position,
 }
 

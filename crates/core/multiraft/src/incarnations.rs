@@ -1,9 +1,10 @@
 //! Which start of each other node is the current one.
 //!
-//! What an earlier start sent must not count: its disk may since have forgotten what it acknowledged.
-//! So we ask. A reply to a nonce drawn after we last changed our mind comes from a start that was alive after
-//! the one that we then believed in. Belief therefore never returns to a start that has ended, however late
-//! messages are. It can return to one that was only asleep, which [`crate::starts`] deals with.
+//! Messages from an earlier start must not count, since its disk may since have forgotten what it acknowledged.
+//! Incarnations are random and have no order, so we find the current one by sending a hello with a nonce. The nonce is
+//! drawn after the last reply, so whoever echoes it was alive after the start that we knew of until then. We therefore
+//! never go back to a start that has ended, however late messages are. We can go back to one that was only paused,
+//! which [`crate::starts`] deals with.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +21,8 @@ struct PeerIncarnation {
     /// With the time of the last reply that confirmed it.
     current: Option<(Incarnation, Now)>,
     nonce: Option<u64>,
-    /// A hello travels as its group does, so one group whose hellos are lost must not silence the others.
+    /// When each group may next send a hello. A hello takes the same route as its group's messages, so one group whose
+    /// hellos are lost must not hold back those of the others.
     next_hello: BTreeMap<GroupId, Now>,
 }
 

@@ -15,7 +15,7 @@ use crate::{ReplicaMessage, ReplicaTuning, Superseded};
 pub(crate) struct HostContext<D> {
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// The highest that a replica here has claimed for this start.
+    /// The highest generation that a replica here has taken for this start.
     pub generation: u64,
     pub superseded: Option<Superseded>,
     pub tuning: ReplicaTuning,
@@ -27,18 +27,19 @@ pub(crate) struct HostContext<D> {
     pub non_members: Vec<NodeId>,
     /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
     pub unreachable: BTreeSet<NodeId>,
-    /// A range that each shard has had whole during this start of the node. Any shard that begins inside one is new.
+    /// For each shard, a range that it has held undivided during this start of the node, and the start under which it
+    /// rejoined. Any shard that begins inside such a range was split off during this start.
     pub unsplit: BTreeMap<GroupId, (IdRange, Start)>,
     pub outbox: Vec<(NodeId, ReplicaMessage)>,
-    /// These will be log job number `sequence`.
+    /// The writes that will make up log job number `sequence`.
     pub writes: Vec<LogWrite>,
     pub sequence: u64,
     /// The last log job that is synced.
     pub logged: u64,
     pub last_token: u64,
-    /// The bytes that all replicas here have applied, fading so that it stands for about the last second.
+    /// The bytes that all replicas here have applied, decayed so that it approximates the last second's.
     pub recent_log_bytes: f64,
-    /// Somebody waits for a checkpoint of some replica here, and so for the one that is being written first.
+    /// True if some replica here urgently needs a checkpoint, so the one being written should go at full speed.
     pub checkpoint_awaited: bool,
     pub vouches: Vouches,
     /// The node is about to stop, and wants to lead nothing.
@@ -63,8 +64,8 @@ impl<D> HostContext<D> {
         }
     }
 
-    /// Addresses a letter to the current start of the recipient's node. If that is unknown, it asks, and
-    /// the letter is lost.
+    /// Addresses an envelope to the current start of the recipient's node. If that is unknown, it sends a hello
+    /// instead, and the payload is dropped.
     pub fn address(
         &mut self,
         group: GroupId,
@@ -86,7 +87,7 @@ impl<D> HostContext<D> {
         })
     }
 
-    /// If `group` was split off during this start of the node: the start under which its ancestor had rejoined.
+    /// If `group` was split off during this start of the node, returns the start under which its source had rejoined.
     pub fn start_before_split(&self, group: GroupId) -> Option<Start> {
         let source = self.unsplit.values().find(|(range, _)| range.split(group.first()).is_some());
         source.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
@@ -108,7 +109,7 @@ pub(crate) fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
-/// Reads what a replica wrote and a checksum or TLS has guarded since.
+/// Decodes bytes that a replica wrote, and that a checksum or TLS has protected since.
 pub(crate) fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> T {
     borsh::from_slice(bytes).expect("replicas read only what replicas wrote")
 }

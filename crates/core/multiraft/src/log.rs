@@ -9,13 +9,14 @@ use tollgate_topology::{GroupId, Membership, ReplicaId};
 use crate::disk::{CheckpointHeader, Disk, Entry, Position};
 use crate::io::encode;
 
-/// In one message to a follower that is catching up. At full speed it would take a small leader's whole processor.
+/// The most that is read from disk for one message to a follower that is catching up. Without a limit, that follower
+/// would take the whole processor of a small leader.
 const MAX_BYTES_FROM_DISK: usize = 16 << 10;
 
 pub(crate) struct RaftLog<D> {
     group: GroupId,
     disk: D,
-    /// The entry before the first. Zero in a blank replica, and only there.
+    /// The entry before the first. It is zero exactly when the replica is uninitialized.
     base: Position,
     last_index: u64,
     /// The first entry of each term after the base.
@@ -146,7 +147,7 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
         Ok(self.last_index)
     }
 
-    /// Only an offer: it describes the checkpoint, and the follower fetches the pieces.
+    /// Returns only an offer, which describes the checkpoint. The follower then fetches the pieces.
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
         let to = ReplicaId::from_raft(to);
         let Some(header) = self.checkpoint.as_ref().filter(|header| header.membership.includes(to)) else {

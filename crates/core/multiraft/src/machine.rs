@@ -11,8 +11,8 @@ pub trait StateMachine: Sized {
     /// Gives up the IDs from prefix `at` on, as a new machine. Never called during a capture.
     fn split(&mut self, at: u32) -> Self;
 
-    /// Starts to serve, with everything that earlier leaders committed applied; or stops, leaving the fate
-    /// of its proposals unknown.
+    /// Tells the machine to start or stop serving. When it starts, everything that earlier leaders committed is
+    /// applied. When it stops, its outstanding proposals may or may not commit.
     fn lead(&mut self, now: Now, leading: bool);
 
     /// Whether [`StateMachine::take_proposal`] has anything to give.
@@ -36,9 +36,9 @@ pub trait StateMachine: Sized {
 
     fn abandon_capture(&mut self);
 
-    /// Loads the next piece of a capture into a machine that began blank.
+    /// Loads the next piece of a capture into a machine that began empty.
     fn restore_piece(&mut self, piece: &[u8]);
 
-    /// Roughly what a capture would add up to.
+    /// The approximate size of a capture.
     fn size_bytes(&self) -> u64;
 }

@@ -1,4 +1,4 @@
-//! What hosts say to each other.
+//! The messages between the hosts of different nodes.
 
 use std::io::{Error, ErrorKind, Read, Result, Write};
 
@@ -10,12 +10,12 @@ use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
 use crate::disk::{Cursor, Piece, Position};
 use crate::starts::Starts;
 
-/// It may be lost, copied, reordered or very late.
+/// A message about one group. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaMessage {
     pub(crate) group: GroupId,
     pub(crate) sender: Incarnation,
-    /// By the sender's clock.
+    /// When it was sent, by the sender's clock.
     pub(crate) sent_ms: u64,
     pub(crate) body: MessageBody,
 }
@@ -25,7 +25,7 @@ impl ReplicaMessage {
         self.group
     }
 
-    /// Whether somebody waits for it. A plain heartbeat can ride along with other traffic.
+    /// Whether it should be sent at once. A heartbeat that confirms no read can wait for other traffic.
     pub fn is_urgent(&self) -> bool {
         let MessageBody::Envelope(Envelope { payload: Payload::Raft(RaftMessage(raft)), .. }) = &self.body
         else {
@@ -48,7 +48,7 @@ pub(crate) enum MessageBody {
     Envelope(Envelope),
     /// A starting replica asks a node outside its group which members it knows of.
     MembershipQuery,
-    /// For the start that asked. The membership is empty if the node knows none.
+    /// The reply to a query by the start `asker`. The membership is empty if the node knows none.
     MembershipHint {
         asker: Incarnation,
         membership: Membership,
@@ -63,7 +63,7 @@ pub(crate) struct Envelope {
     pub to: ReplicaId,
     /// The recipient was added to the group during this very start of its node.
     pub is_new_member: bool,
-    /// All that the sender knows, its own included. Empty if the host writes on a replica's behalf.
+    /// Every start that the sender knows of, its own included. Empty if the host replies on a replica's behalf.
     pub starts: Starts,
     pub payload: Payload,
 }
@@ -80,9 +80,9 @@ pub(crate) enum Payload {
         round: u64,
         recovery_state: RecoveryState,
     },
-    /// To a start that is below the one in this letter's table.
+    /// Tells the recipient that the table in this envelope has a higher start for it.
     Outranked,
-    /// To a replica that does not know that it was removed.
+    /// Tells a replica that this membership has removed it.
     Removed(Membership),
     /// Asks for a piece of the checkpoint at this log index.
     Fetch {
@@ -103,7 +103,7 @@ pub(crate) struct RecoveryState {
     pub term: u64,
     pub last: Position,
     pub committed: Position,
-    /// The newest that it has heard of, or else empty.
+    /// The newest membership that it has heard of, or else an empty one.
     pub membership: Membership,
     /// Learners that entries not yet applied would make voters.
     pub promoted: Vec<ReplicaId>,

@@ -8,7 +8,7 @@ use tollgate_topology::timeouts;
 pub struct ReplicaTuning {
     pub tick: Duration,
     pub heartbeat_ticks: usize,
-    /// A follower that hears no leader stands after this many ticks, or up to half as many again.
+    /// A follower that hears from no leader campaigns after this many ticks, or up to 50% more.
     pub election_ticks: usize,
     /// The least time between a leader's entries. An idle leader proposes at once; a busy one batches.
     pub proposal_gap: Duration,
@@ -18,10 +18,10 @@ pub struct ReplicaTuning {
     pub log_cache_bytes: usize,
     /// A checkpoint is due when the log has grown by this much, and by `log_to_state_ratio` times the state.
     pub min_checkpoint_log_bytes: u64,
-    /// Higher writes less to disk; lower restarts sooner and needs less room.
+    /// A higher ratio writes less to disk; a lower one restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
     pub piece_bytes: usize,
-    /// At most. A checkpoint that nobody waits for is spread out.
+    /// The highest rate of writing a checkpoint. One that nothing waits for is written more slowly.
     pub checkpoint_bytes_per_s: u64,
     pub snapshot_bytes_per_s: u64,
 }

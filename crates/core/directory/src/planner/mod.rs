@@ -1,24 +1,25 @@
-//! The planner: from a picture of the [`ClusterModel`], the orders that bring it nearer to even, safe and whole.
+//! The planner turns a [`ClusterModel`] into orders that repair the cluster and balance its load.
 //!
-//! It first decides where everything belongs, and then walks there a few steps at a time:
+//! It first decides where every group belongs, which is the group's *goal*, and then moves towards that a few steps at
+//! a time:
 //!
 //! - [`teams`] divides the nodes into disjoint sets, each able to hold a whole group;
-//! - [`aim`] gives every group to a team, so that the teams carry the same weight;
+//! - [`placement`] gives every group to a team, so that the teams carry the same weight;
 //! - [`round`] orders the next move for as many groups as the nodes have room for, and evens out the leaders;
-//! - [`splits`] cuts the shards that are too large, too hot or too coarse to be shared out.
+//! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out.
 //!
-//! What it remembers only keeps it from changing its mind. A new leader starts with nothing, and works the
-//! teams out again from where the replicas are.
+//! The planner's own state only keeps its decisions stable, and is not replicated. A new leader starts with none, and
+//! works the teams out again from where the replicas are.
 
-mod aim;
 mod leader_load;
+mod placement;
 mod round;
 mod splits;
 mod teams;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use aim::TAKE_UP_TO_PERCENT;
+pub(crate) use placement::TAKE_UP_TO_PERCENT;
 use round::PlanningRound;
 use teams::Team;
 pub(crate) use teams::found;
@@ -26,11 +27,11 @@ use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 
 use crate::cluster::{ClusterModel, GroupInfo};
 
-/// Nodes tend to come and go in batches, so it waits for this long after the last before it aims again.
-const PAUSE: Duration = Duration::from_secs(2);
-const AIM_EVERY: Duration = Duration::from_secs(2);
-/// An order that has shown no effect in this time is taken for lost.
-const ORDER_LASTS: Duration = Duration::from_secs(3);
+/// Nodes tend to come and go in batches, so the planner waits this long after the last change before it sets new goals.
+const NODE_CHANGE_DELAY: Duration = Duration::from_secs(2);
+const SET_GOALS_EVERY: Duration = Duration::from_secs(2);
+/// An order that has shown no effect in this time is assumed to be lost.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long with nothing to do, whatever is still uneven needs finer shards.
 const CALM_AFTER: Duration = Duration::from_secs(3);
 
@@ -44,7 +45,7 @@ pub(crate) struct Planner {
     wanted_since: Now,
     teams: Vec<Team>,
     goals: Goals,
-    aim_at: Now,
+    set_goals_at: Now,
     /// Orders that have not taken effect yet, and when each was given.
     pending: BTreeMap<GroupId, (GroupChange, Now)>,
     busy_at: Now,
@@ -52,28 +53,31 @@ pub(crate) struct Planner {
 }
 
 impl Planner {
-    /// Each order, and the leader to send it to.
+    /// Returns the orders to give now, each with the leader to send it to.
     pub fn plan(&mut self, now: Now, cluster: &ClusterModel) -> Vec<(NodeId, GroupChange)> {
         if !self.knows_the_nodes(cluster) {
             self.wanted = cluster.hosts.wanted().map(|host| host.id).collect();
-            (self.wanted_since, self.aim_at, self.busy_at) = (now, now + PAUSE, now + PAUSE);
+            (self.wanted_since, self.set_goals_at, self.busy_at) =
+                (now, now + NODE_CHANGE_DELAY, now + NODE_CHANGE_DELAY);
         }
         let still_pending = |group: &GroupInfo| {
             let &(order, at) = self.pending.get(&group.route.group)?;
-            (now < at + ORDER_LASTS && !has_taken_effect(&order, group)).then_some((order.group, (order, at)))
+            (now < at + ORDER_TIMEOUT && !has_taken_effect(&order, group))
+                .then_some((order.group, (order, at)))
         };
         self.pending = cluster.groups.iter().filter_map(still_pending).collect();
 
-        let may_balance = cluster.settings.balancing && now >= self.wanted_since + PAUSE;
+        let may_balance = cluster.settings.balancing && now >= self.wanted_since + NODE_CHANGE_DELAY;
         let mut round = PlanningRound::new(cluster, self.pending.values().map(|(order, _)| order));
         splits::for_size(&mut round);
-        if may_balance && splits::for_grain(&mut round) {
-            // Halves are cheaper to move than wholes, and share out better.
-            self.aim_at = self.aim_at.max(now + PAUSE / 2);
+        if may_balance && splits::for_weight(&mut round) {
+            // Let the splits finish before setting goals, since smaller shards are cheaper to move and easier to
+            // balance.
+            self.set_goals_at = self.set_goals_at.max(now + NODE_CHANGE_DELAY / 2);
         }
-        if now >= self.aim_at {
-            self.aim_at = now + AIM_EVERY;
-            self.aim(cluster);
+        if now >= self.set_goals_at {
+            self.set_goals_at = now + SET_GOALS_EVERY;
+            self.set_goals(cluster);
         }
         round.move_replicas(&self.goals);
         if may_balance {
@@ -92,14 +96,14 @@ impl Planner {
         round.orders
     }
 
-    fn aim(&mut self, cluster: &ClusterModel) {
+    fn set_goals(&mut self, cluster: &ClusterModel) {
         if cluster.settings.balancing {
             self.teams = teams::form(&cluster.hosts, &self.teams, &cluster.groups);
         } else {
             // With no teams and no earlier goals, a replica moves only if it cannot stay.
             (self.teams, self.goals) = Default::default();
         }
-        self.goals = aim::aim(cluster, &self.teams, &self.goals);
+        self.goals = placement::choose_goals(cluster, &self.teams, &self.goals);
     }
 
     /// Replicas yet to be copied, those under way included.

@@ -8,8 +8,8 @@ use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 use super::{Goals, leader_load::LeaderLoad};
 use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 
-/// Each handover or split costs its shard a moment, so a leader is asked for only so many at once.
-const ERRANDS_PER_NODE: u32 = 2;
+/// Each leadership transfer or split pauses its shard briefly, so a node is asked for only this many at once.
+const PAUSES_PER_NODE: u32 = 2;
 /// The gap between two nodes must exceed a group's weight by a quarter, and by this share of the mean load, before
 /// it is worth a handover.
 const MARGIN_PERCENT: u64 = 1;
@@ -18,7 +18,7 @@ pub(super) struct PlanningRound<'a> {
     pub cluster: &'a ClusterModel<'a>,
     /// Each new order, and the leader to send it to.
     pub orders: Vec<(NodeId, GroupChange)>,
-    /// What each group has been told to do, in this round or lately.
+    /// The step that each group has been ordered to take, in this round or a recent one.
     steps: BTreeMap<GroupId, ChangeKind>,
     busy: PerNode<ActiveTransfers>,
 }
@@ -27,7 +27,7 @@ pub(super) struct PlanningRound<'a> {
 struct ActiveTransfers {
     sending: u32,
     receiving: u32,
-    errands: u32,
+    pauses: u32,
 }
 
 impl<'a> PlanningRound<'a> {
@@ -36,7 +36,8 @@ impl<'a> PlanningRound<'a> {
         let mut round =
             Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(ActiveTransfers::default()) };
         for group in &cluster.groups {
-            // A learner that is whole may wait long for a missing voter, and must not keep repairs waiting too.
+            // A learner that has its snapshot no longer counts as a transfer. It may wait long for a missing voter, and
+            // must not hold up repairs meanwhile.
             let learner = group.route.membership.learner().map(|learner| learner.id.node);
             let copying = learner
                 .filter(|&to| !cluster.is_serving(group, to))
@@ -52,7 +53,7 @@ impl<'a> PlanningRound<'a> {
         self.steps.get(&group.route.group).copied()
     }
 
-    /// The leader of a group that can take an order: it has none, and its leader's figures are about this route.
+    /// The group's leader, if the group can take an order: none is pending, and its last report matches its route.
     pub fn free_leader(&self, group: &GroupInfo) -> Option<NodeId> {
         let (route, reported) = (group.route, &group.report?.route);
         let current =
@@ -77,7 +78,7 @@ impl<'a> PlanningRound<'a> {
             ChangeKind::Move { to, .. } => {
                 self.busy[leader].sending < limit && self.busy[to].receiving < limit
             }
-            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].errands < ERRANDS_PER_NODE,
+            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].pauses < PAUSES_PER_NODE,
         };
         if has_room {
             let route = group.route;
@@ -100,7 +101,7 @@ impl<'a> PlanningRound<'a> {
                 self.busy[leader].sending += 1;
                 self.busy[to].receiving += 1;
             }
-            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].errands += 1,
+            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].pauses += 1,
             ChangeKind::Drop(_) => {}
         }
     }
@@ -109,9 +110,9 @@ impl<'a> PlanningRound<'a> {
     pub fn move_replicas(&mut self, goals: &Goals) {
         let cluster = self.cluster;
         let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
-        let mut astray: Vec<_> =
+        let mut misplaced: Vec<_> =
             cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
-        astray.sort_by_cached_key(|(group, goal)| {
+        misplaced.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
             (copies, all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
@@ -120,10 +121,10 @@ impl<'a> PlanningRound<'a> {
         for group in &cluster.groups {
             self.next_leader(group).into_iter().for_each(|leader| leader_load.add(leader, group));
         }
-        for (group, goal) in astray {
+        for (group, goal) in misplaced {
             let Some(step) = self.next_step(group, goal, &leader_load) else { continue };
-            if let (true, ChangeKind::Lead(heir)) = (self.order(group, step), step) {
-                leader_load.add(heir, group);
+            if let (true, ChangeKind::Lead(successor)) = (self.order(group, step), step) {
+                leader_load.add(successor, group);
             }
         }
     }
@@ -135,8 +136,8 @@ impl<'a> PlanningRound<'a> {
         let lost: Vec<NodeId> =
             leaving.iter().copied().filter(|&it| hosts[it].lost && it != leader).collect();
 
-        // A replica that restarts must hear from every voter, so one whose disk is known to be gone goes at once.
-        // One that is only silent keeps its vote until its successor is whole.
+        // A restarted replica must hear from every voter, so a voter whose disk is known to be gone is dropped at once.
+        // One that is only silent keeps its vote until its replacement has caught up.
         if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.lifecycle.is_retired()) {
             reached("directory: dropping a lost replica");
             return Some(ChangeKind::Drop(gone));
@@ -156,13 +157,16 @@ impl<'a> PlanningRound<'a> {
         if !self.is_healthy(group) {
             return None;
         }
-        // The new leader sends the remaining snapshots, which spares the old nodes when the cluster grows. But repair
-        // comes first: each leader of the directory plans afresh, and may hand it straight back.
-        let heirs = group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
-        if let Some(heir) =
-            heirs.min_by_key(|&node| leading.at(node, group)).filter(|_| leaving.contains(&leader) && !short)
+        // Move the leadership first, so that the new leader sends the remaining snapshots and spares the old nodes when
+        // the cluster grows. But not while a replica is missing: each new leader of the directory plans from scratch,
+        // and might hand the leadership straight back instead of repairing.
+        let successors =
+            group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
+        if let Some(successor) = successors
+            .min_by_key(|&node| leading.at(node, group))
+            .filter(|_| leaving.contains(&leader) && !short)
         {
-            return Some(ChangeKind::Lead(heir));
+            return Some(ChangeKind::Lead(successor));
         }
         self.best_move(group, goal, if short { &[] } else { &leaving }, leading)
     }
@@ -219,21 +223,25 @@ impl<'a> PlanningRound<'a> {
         for group in at_goal {
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
-            let heirs = group.voters().filter(fit).filter(|&node| !hosts[node].slow);
-            let Some(heir) = heirs.min_by_key(|&node| leader_load.at(node, group)) else {
+            let successors = group.voters().filter(fit).filter(|&node| !hosts[node].slow);
+            let Some(successor) = successors.min_by_key(|&node| leader_load.at(node, group)) else {
                 continue;
             };
-            let gains = leader_load.at(heir, group) + group.weight + margin.max(group.weight / 4)
+            let gains = leader_load.at(successor, group) + group.weight + margin.max(group.weight / 4)
                 < leader_load.at(leader, group);
-            if (gains || hosts[leader].slow) && self.order(group, ChangeKind::Lead(heir)) {
+            if (gains || hosts[leader].slow) && self.order(group, ChangeKind::Lead(successor)) {
                 leader_load.remove(leader, group);
-                leader_load.add(heir, group);
+                leader_load.add(successor, group);
             }
         }
     }
 
     fn next_leader(&self, group: &GroupInfo) -> Option<NodeId> {
-        if let Some(ChangeKind::Lead(heir)) = self.step_of(group) { Some(heir) } else { group.leader }
+        if let Some(ChangeKind::Lead(successor)) = self.step_of(group) {
+            Some(successor)
+        } else {
+            group.leader
+        }
     }
 }
 

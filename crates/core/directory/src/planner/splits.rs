@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tollgate_topology::{ChangeKind, GroupId, IdRange};
 
 use super::round::PlanningRound;
-use crate::{cluster::GroupInfo, watch::width};
+use crate::{cluster::GroupInfo, monitor::width};
 
 const SLOT: u64 = 1 << 16;
 /// From this heat on, halving a shard's range is unlikely to halve its load.
@@ -24,13 +24,13 @@ pub(super) fn for_size(round: &mut PlanningRound) {
     }
 }
 
-/// Splits the shards that weigh half as much again as they should in a cluster of this size, because it has
+/// Splits the shards that weigh over 1.5 times what they should in a cluster of this size, because the cluster has
 /// grown or they are hot. Returns whether it split any.
-pub(super) fn for_grain(round: &mut PlanningRound) -> bool {
+pub(super) fn for_weight(round: &mut PlanningRound) -> bool {
     let cluster = round.cluster;
     let (hosts, replication) = (cluster.hosts.wanted().count(), cluster.hosts.replication);
     let shards = (hosts * cluster.settings.replicas_for(hosts, replication)).div_ceil(replication).max(1);
-    // The slot on top allows for founding ranges, which differ by one.
+    // The extra slots allow for founding ranges, whose widths differ by one slot.
     let heaviest = width(IdRange::ALL) / shards as u64 * 3 / 2 + 2 * SLOT;
     let before = round.orders.len();
     for group in cluster.groups.iter().filter(|group| group.weight > heaviest) {
@@ -39,7 +39,7 @@ pub(super) fn for_grain(round: &mut PlanningRound) -> bool {
     round.orders.len() > before
 }
 
-/// For when no move helps any more: splits the heaviest shard of each node that is still too busy.
+/// Splits the heaviest shard of each node that is still too busy. Called once no move would help any more.
 pub(super) fn for_balance(round: &mut PlanningRound) {
     let (cluster, hosts) = (round.cluster, &round.cluster.hosts);
     let loads = cluster.loads(|group| group.weight);
@@ -53,7 +53,7 @@ pub(super) fn for_balance(round: &mut PlanningRound) {
     for group in
         cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
     {
-        // The mates of a slow node are meant to be busier, for a while.
+        // Nodes that share a group with a slow node are meant to be busier for a while.
         if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !hosts[node].slow) {
             continue;
         }
@@ -74,7 +74,8 @@ fn split(round: &mut PlanningRound, group: &GroupInfo, at: Option<u32>) {
     }
 }
 
-/// Always between slots, since a slot's chains would break. A shard whose heat is all in one slot has none.
+/// Where to split a shard to share out its load. This is always between slots, so that a chain of payments within one
+/// slot stays in one shard. If all the load is in one slot, there is no such point.
 fn cut_for_load(group: &GroupInfo) -> Option<u32> {
     let range = group.route.range;
     let at = if group.heat < HOT { middle(range) } else { group.report?.split_by_load? };
@@ -85,7 +86,7 @@ fn middle(range: IdRange) -> u32 {
     range.first + (width(range) / 2) as u32
 }
 
-/// The nearest that leaves something on both sides.
+/// The slot boundary nearest to `at` that leaves part of the range on each side.
 fn slot_boundary_near(at: u32, range: IdRange) -> Option<u32> {
     let (lowest, highest) = (u64::from(range.first) / SLOT + 1, u64::from(range.last) / SLOT);
     (lowest <= highest).then(|| (((u64::from(at) + SLOT / 2) / SLOT).clamp(lowest, highest) * SLOT) as u32)

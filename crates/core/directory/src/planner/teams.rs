@@ -1,7 +1,8 @@
-//! Teams: disjoint sets of nodes, each with one seat for every replica of a group.
+//! Teams: disjoint sets of nodes, each with one node for every replica of a group. The literature calls them copysets.
 //!
-//! A node whose groups all lie on its own team replicates with only its team mates, so its Raft traffic shares
-//! two links however large the cluster is. Where the zones are uneven some teams are short, and borrow nodes.
+//! A node whose groups all lie on its own team replicates only within that team, so with three replicas its Raft
+//! traffic shares two links however large the cluster is. Where the zones are uneven some teams are *short* of nodes,
+//! and their groups borrow nodes from other teams.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -33,7 +34,7 @@ pub(super) fn form(hosts: &ShardHosts, earlier: &[Team], groups: &[GroupInfo]) -
 
     let (mut pool, wanted) = (Pool::new(hosts), hosts.wanted().count());
     let mut teams = Vec::new();
-    // Whole teams first, then what is left of others, and last those of nodes that hold nothing.
+    // First keep the complete teams, then fill up incomplete ones, and last form teams of nodes that hold nothing.
     for seed in seeds() {
         if pool.free_part(seed).len() == hosts.replication {
             teams.push(pool.take_team(seed));
@@ -117,7 +118,7 @@ pub(crate) fn found(nodes: &[NodeRecord], replication: usize, settings: &Setting
                 let candidates =
                     hosts.wanted().map(|host| host.id).filter(|&node| hosts.admits(&members, node));
                 let node =
-                    candidates.min_by_key(|&node| borrowed[node]).expect("there is a host for every seat");
+                    candidates.min_by_key(|&node| borrowed[node]).expect("there is a host for every replica");
                 borrowed[node] += 1;
                 members.push(node);
             }

@@ -23,7 +23,7 @@ fn a_join_gets_one_id_however_often_it_is_sent() {
 }
 
 #[test]
-fn a_name_serves_one_node_and_none_once_that_is_removed() {
+fn a_node_name_is_unique_and_is_not_reused_after_removal() {
     let mut model = SimulatedCluster::new(6);
     let impostor = NodeProfile { name: "node-6".into(), ..profile(7, 2) };
     assert_eq!(model.join(impostor.clone()), Err(CommandError::NameTaken("node-6".into())));
@@ -69,7 +69,7 @@ fn a_late_copy_of_a_command_changes_nothing() {
 }
 
 #[test]
-fn a_vouch_reaches_no_start_after_its_end() {
+fn a_finished_vouch_does_not_reach_a_later_start() {
     let mut model = SimulatedCluster::new(6);
     model.recording = Some(Vec::new());
     model.command(DirectoryCommand::Vouch { node: Some(NodeId(5)), seconds: 3 }).unwrap();

@@ -163,7 +163,7 @@ fn a_burst_on_one_slot_moves_nothing() {
 }
 
 #[test]
-fn a_slot_that_stays_hot_gets_room_but_is_not_chased() {
+fn a_slot_that_stays_hot_is_relieved_without_endless_moves() {
     let mut model = SimulatedCluster::new(6);
     model.hot_slots.insert(100, 20_000.0);
     assert!(model.balance().0 > 1.5);
@@ -173,7 +173,7 @@ fn a_slot_that_stays_hot_gets_room_but_is_not_chased() {
 }
 
 #[test]
-fn two_hot_slots_in_one_shard_are_parted() {
+fn two_hot_slots_in_one_shard_are_split_apart() {
     let mut model = SimulatedCluster::new(6);
     model.hot_slots = [(100, 30_000.0), (2000, 30_000.0)].into();
     model.run(400);

@@ -135,7 +135,7 @@ fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
 }
 
 #[test]
-fn a_spare_node_takes_a_dead_one_s_seat() {
+fn a_spare_node_replaces_a_dead_one() {
     let mut model = SimulatedCluster::new(16);
     assert_eq!(model.status().nodes[15].replicas, 0);
     model.stop(4);

@@ -1,4 +1,4 @@
-//! Taking in messages: checking who wrote, and finding or creating the replica that is meant.
+//! Receiving messages: checking which start sent each, and finding or creating the replica that it is for.
 
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
@@ -29,7 +29,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 }
             }
             MessageBody::HelloReply { nonce } => {
-                // A node may come to greet itself. A leader that forgot its own log could not commit.
+                // A node may send a hello to itself. A leader that then forgot its own progress could not commit.
                 if self.io.incarnations.take_hello_reply(now, from, sender, nonce)
                     && sender != self.io.incarnation
                 {
@@ -63,7 +63,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
 
     fn deliver(&mut self, group: GroupId, envelope: Envelope, sent_ms: u64) {
         if self.is_unknown_replica(group, envelope.to) {
-            // An old disk may lack a tombstone. Blank replicas must not help a former member revive its group.
+            // An old disk may lack a tombstone. A replica created in its place could help a former member to revive an
+            // obsolete membership of the group.
             if self.membership_hints.get(&group).is_some_and(|membership| membership.has_removed(envelope.to))
             {
                 reached("rejoin: a hint stood in for a lost tombstone");
@@ -87,7 +88,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             return self.answer_for_the_removed(group, &envelope);
         };
         if let Some(membership) = replica.membership().filter(|it| it.has_removed(envelope.from)) {
-            // Its answers are still worth hearing, since it may be the only one to know of a later term.
+            // A removed sender's responses still count, since it may be the only one to know of a later term.
             if !matches!(
                 envelope.payload,
                 Payload::RecoveryResponse { .. } | Payload::Piece { .. } | Payload::Removed(_)
@@ -137,7 +138,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     fn answer_for_the_removed(&mut self, group: GroupId, envelope: &Envelope) {
         let round = match envelope.payload {
             Payload::RecoveryRequest { round, .. } => round,
-            // No inquiry has this round, but the answer still says what is committed.
+            // No recovery round has this number, but the response still says what is committed.
             Payload::Raft(_) => 0,
             _ => return,
         };
@@ -148,7 +149,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// The newest that this host knows of, if only from a tombstone. Empty if it knows none.
+    /// The newest membership that this host knows of, if only from a tombstone. Empty if it knows none.
     pub fn membership(&self, group: GroupId) -> Membership {
         self.recovery_state(group).membership
     }
@@ -164,8 +165,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Every replica begins like this. It takes the place of an older one. A `newborn` was added to the group
-    /// during this start of the node.
+    /// Creates an uninitialized replica, in place of any older replica or tombstone of the group. It `is_new_member` if
+    /// it was added to the group during this start of the node.
     pub(super) fn create_uninitialized(
         &mut self,
         group: GroupId,
@@ -173,7 +174,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         is_new_member: bool,
         mut starts: Starts,
     ) {
-        // One that will not rejoin may claim no more than this start has been granted.
+        // A replica that skips rejoining may take only a generation that the group has already accepted for this start.
         let first = Start { generation: 0, incarnation: self.io.incarnation };
         if let Some(granted) = is_new_member.then_some(first).or_else(|| self.io.start_before_split(group)) {
             starts.set(id, granted);

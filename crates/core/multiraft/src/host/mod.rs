@@ -1,9 +1,7 @@
-//! The replicas of one lane, and what has to be decided among them.
+//! The host: the replicas of one lane, and the decisions that involve more than one of them.
 //!
-//! Invariants:
-//! 1. A lane holds at most one replica or tombstone of a group.
-//! 2. A replica that a child pins (see `split`) takes no checkpoint, installs no snapshot and is not deleted.
-//! 3. History stays while any replica here needs it, now or after a restart.
+//! It creates and destroys replicas, batches their writes into one log job, chooses which takes the next checkpoint,
+//! and frees history that none of them needs. What concerns a single group is in [`crate::replica`].
 
 mod envelopes;
 mod recover;
@@ -21,18 +19,26 @@ use crate::message::{Envelope, Payload};
 use crate::replica::{NewGroup, Replica, SavedGroup, Tombstone};
 use crate::{ReplicaMessage, ReplicaStatus, StateMachine};
 
+/// The replicas of one lane.
+///
+/// Invariants, asserted where a replica is inserted, captured or deleted, and where history is freed:
+/// 1. A lane holds at most one replica or tombstone of a group.
+/// 2. A replica that a new shard pins (see `replica::split`) takes no checkpoint and is not deleted. Nor does it
+///    install a snapshot.
+/// 3. History stays while any replica here needs it, now or after a restart.
 pub struct MultiRaft<M, D: Disk> {
     io: HostContext<D>,
     /// Makes the empty machine of a group, for a checkpoint to be loaded into.
     new_machine: Box<dyn Fn(GroupId, IdRange) -> M>,
     replicas: BTreeMap<GroupId, Replica<M, D>>,
     tombstones: BTreeMap<GroupId, Tombstone>,
-    /// The newest members of each group, as others tell it. Unlike a tombstone, it does not rest on this disk.
+    /// The newest membership of each group that other nodes have reported. Unlike a tombstone, it is not lost when this
+    /// disk is rolled back.
     membership_hints: BTreeMap<GroupId, Membership>,
     next_tick: Now,
-    /// Reads of a checkpoint for another replica, by token, each with the letter that asked.
+    /// Reads of a checkpoint for another replica, by token, each with the envelope that asked.
     piece_reads: BTreeMap<u64, (Envelope, u64, Cursor)>,
-    /// Groups whose checkpoint can go once this log job is synced.
+    /// Groups whose checkpoint can be deleted once the log job with this number is synced.
     pending_destroys: VecDeque<(u64, GroupId)>,
     /// The ranges of the shards that the cluster was formed with. Every later shard lies in one, and shares its lane.
     founding_ranges: Vec<IdRange>,
@@ -40,12 +46,12 @@ pub struct MultiRaft<M, D: Disk> {
     unneeded: Vec<IdRange>,
 }
 
-/// Word that another process has started as this node, after this one had rejoined.
+/// Evidence that another process has started as this node, after this one had rejoined.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Superseded {
     pub group: GroupId,
     /// The node that said so.
-    pub witness: NodeId,
+    pub reported_by: NodeId,
 }
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
@@ -64,7 +70,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 let is_snapshot = replica.job.fetch().is_some();
                 replica.checkpoint_finished(io, token);
                 if is_snapshot {
-                    // It may have leapt over a split, leaving the child's history here without the child.
+                    // The snapshot may have skipped a split, leaving the new shard's history here without a replica.
                     self.sweep_history(group);
                 }
             }
@@ -76,7 +82,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Void unless this host leads the group.
+    /// Takes an order from the directory. It has no effect unless this host leads the group.
     pub fn order(&mut self, now: Now, order: GroupChange) {
         self.io.now = now;
         if let Some(replica) = self.replicas.get_mut(&order.group) {
@@ -84,7 +90,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// A replica that these members have removed is deleted, and one that is rejoining must hear from them.
+    /// Learns of a committed membership. If it has removed the replica here, that replica is destroyed. If the replica
+    /// is rejoining, it must hear from these voters.
     pub fn learn_membership(&mut self, group: GroupId, membership: &Membership) {
         // Version zero may be a range map's guess.
         if membership.version <= self.membership_hints.get(&group).map_or(0, |known| known.version) {
@@ -109,23 +116,23 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Somebody's map has a leader of this term. A leader of an earlier one steps down into it, so that maps,
-    /// which take only later terms, recover even after a whole group was restored from old disks.
+    /// Learns that some range map names a leader of this term. A leader of an earlier term steps down into it. Maps
+    /// accept only later terms, so they could otherwise stay wrong after a whole group was restored from old disks.
     pub fn learn_term(&mut self, group: GroupId, term: u64) {
         if let Some(replica) = self.replicas.get_mut(&group) {
             replica.learn_term(&self.io, term);
         }
     }
 
-    /// For this long, a replica that is rejoining does not wait for voters that stay silent. If this disk
-    /// is in truth an old one, that can lose acknowledged payments. So it does nothing after a torn write,
-    /// of which no operator can know whether it was acknowledged.
-    /// It ends with this start, or on word of another.
+    /// For this long, a rejoining replica does not wait for voters that stay silent. If this disk is in fact an old
+    /// one, that can lose acknowledged payments. The vouch is refused after a torn write, since no operator can know
+    /// whether that write was acknowledged. It ends early if the process exits, or learns of a later start of this
+    /// node.
     pub fn vouch(&mut self, now: Now, duration: Duration) {
         self.take_vouch(None, now + duration);
     }
 
-    /// Like [`MultiRaft::vouch`], but for one replica that is here now. It does not cover the children of its splits.
+    /// Like [`MultiRaft::vouch`], but for one replica that is here now. It does not cover shards split off from it.
     pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
         if self.replicas.contains_key(&group) {
             self.take_vouch(Some(group), now + duration);
@@ -144,7 +151,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.disk.has_torn_write()
     }
 
-    /// If so, the process must end. Safety does not rest on that: those who know of the later start refuse this one.
+    /// If this returns `Some`, the process must exit. Safety does not depend on that, since replicas that know of the
+    /// later start refuse this one's messages.
     pub fn superseded(&self) -> Option<Superseded> {
         self.io.superseded
     }
@@ -241,7 +249,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.replicas.values().any(|replica| replica.pins(group))
     }
 
-    /// One checkpoint at a time, the most urgent first.
+    /// Installs complete snapshots, and begins the most urgent checkpoint if none is being captured. Pinned replicas do
+    /// neither.
     fn schedule_checkpoints(&mut self) {
         let free: Vec<GroupId> =
             self.replicas.keys().copied().filter(|&group| !self.is_pinned(group)).collect();
@@ -258,6 +267,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if let Some((group, _)) = most_urgent
             && self.replicas.values().all(|replica| replica.job.capture().is_none())
         {
+            assert!(!self.is_pinned(group), "a pinned replica takes no checkpoint");
             self.replicas.get_mut(&group).expect("it was just listed").begin_capture(&mut self.io);
         }
     }
@@ -272,14 +282,15 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 .expect("a new shard has its source shard's members");
             self.create_uninitialized(group, member.id, false, new_group.starts.clone());
         }
-        // If the child has already left this node, nothing else would free its share of the parent's history.
+        // If the new shard has already left this node, nothing else would free its share of the source's history.
         self.unneeded.extend(new_group.source.map(|_| new_group.state.range));
         if let Some(replica) = self.replicas.get_mut(&group) {
             replica.initialize(&mut self.io, new_group);
         }
     }
 
-    /// A child has committed an entry if its replica here has applied one, or if it has changed its members.
+    /// Closes each open split whose new shard has committed an entry. We know that it has if its replica here has
+    /// applied one, or if it has changed its members.
     fn close_splits(&mut self) {
         let new_shard_has_committed = |source: &&Replica<M, D>| {
             let (Some(split), Some(members)) = (source.open_split(), source.membership()) else {
@@ -330,8 +341,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.pending_destroys.push_back((self.io.sequence, group));
     }
 
-    /// Has all the history freed that this shard may have left here and that nothing needs. Nothing records what an
-    /// unfinished snapshot has written, so this goes by the widest range that the shard can ever have had.
+    /// Schedules the freeing of any history that this shard may have left here and that no replica needs. Nothing
+    /// records what an unfinished snapshot has written, so this uses the widest range that the shard can ever have had.
     fn sweep_history(&mut self, group: GroupId) {
         let widest = self.founding_ranges.iter().find(|range| range.contains_prefix(group.first()));
         if let Some(widest) = widest.filter(|it| group != GroupId::DIRECTORY && !self.unneeded.contains(it)) {

@@ -1,7 +1,7 @@
 //! Starting from what the disk holds.
 //!
-//! A replica's state comes from its checkpoint. One that has none yet is born again: a founding group
-//! from nothing, a child by replay of its parent. Either way it then takes up its own log.
+//! A replica's state comes from its checkpoint. One that has no checkpoint yet is initialized again: a founding group
+//! from its first state, and a new shard by replaying its source shard's log. Either way it then replays its own log.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use crate::log::RaftLog;
 use crate::replica::{AppliedState, NewGroup, Replica, SavedGroup, SavedReplica};
 use crate::{ReplicaTuning, StateMachine};
 
-/// Logs start after this position, so that a blank replica, at zero, is always sent a snapshot.
+/// Logs start after this position, so that an uninitialized replica, at zero, is always sent a snapshot.
 const FOUNDED_AT: Position = Position { term: 1, index: 1 };
 const REPLAY_BYTES: usize = 4 << 20;
 
@@ -90,7 +90,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         for stored in self.io.disk.stored()? {
             let saved = borsh::from_slice(&stored.state)
                 .map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
-            // Above the claims of all groups, since a child on another node may have taken over its parent's.
+            // Go above the generations of all groups, since a new shard on another node may have copied its source's.
             if let SavedGroup::Alive(SavedReplica { id, starts, .. }) = &saved {
                 self.io.generation = self.io.generation.max(starts.of(*id).map_or(0, |it| it.generation + 1));
             }
@@ -136,7 +136,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
 
         for (group, StoredLog { saved, .. }) in stateless {
-            // Only a replica that was being deleted can lose its parent. Any other must have been blank.
+            // Only a replica that was being deleted can lose its source shard. Any other was never initialized.
             let saved = SavedReplica { base: Position::default(), commit: 0, ..saved };
             let log = RaftLog::new(group, self.io.disk.clone(), saved.base);
             let replica = Replica::new(&mut self.io, group, &saved, log, None);
@@ -154,7 +154,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         Ok(AppliedState::restored(machine, header))
     }
 
-    /// Joins a state to its log, and applies what the log holds beyond it.
+    /// Creates a replica from a state and its log, and applies the committed entries beyond that state.
     fn restore_replica(
         &mut self,
         group: GroupId,

@@ -16,7 +16,7 @@ pub(super) enum GroupEntry {
     Split {
         at: u32,
     },
-    /// The child of the open split has committed an entry.
+    /// The new shard of the open split has committed an entry.
     CloseSplit,
     AddLearner {
         node: NodeId,
@@ -38,7 +38,7 @@ impl GroupEntry {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Raft takes each for a change of members, and so lets only one be under way.
+    /// Proposes a group entry. Raft treats each as a change of membership, and so allows only one at a time.
     pub(super) fn propose_change(&mut self, change: GroupEntry) {
         tracing::info!(group = %self.group, ?change, "proposing");
         let leaves_joint =
@@ -76,7 +76,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }
 
-    /// Applies all that the disk knows to be committed, so that children are born before anything else happens.
+    /// Applies all that the disk knows to be committed, so that new shards are initialized before anything else
+    /// happens.
     pub fn replay(&mut self, io: &mut HostContext<D>) {
         while !self.is_removed() && self.raft.has_ready() {
             let mut ready = self.raft.ready();
@@ -129,7 +130,7 @@ pub(super) fn changed(membership: &mut Membership, change: GroupEntry, at: Posit
         GroupEntry::Remove(id) => {
             let steps = if membership.is_joint() { Vec::new() } else { vec![(RemoveNode, id)] };
             membership.members.retain(|member| member.id != id);
-            // Whoever went, the move is over: the group cannot spare another member.
+            // Whichever member was removed, the move is over: the group cannot spare another.
             membership.leaving = None;
             steps
         }

@@ -15,7 +15,7 @@ pub(crate) struct Capture {
     header: CheckpointHeader,
     token: u64,
     stage: CaptureStage,
-    /// When the next piece would be due at full speed, should somebody begin to wait meanwhile.
+    /// When the next piece would be due at full speed, in case the checkpoint becomes urgent meanwhile.
     soonest: Now,
 }
 
@@ -73,8 +73,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }));
     }
 
-    /// A burst of writing slows every payment on a small machine. So unless somebody waits for it, a
-    /// checkpoint goes only half as fast again as it must to keep up with the logs.
+    /// A burst of writing slows every payment on a small machine. So unless it is urgent, a checkpoint is written at
+    /// 1.5 times the rate that it needs to keep up with the logs.
     fn checkpoint_bytes_per_s(&self, io: &HostContext<D>) -> u64 {
         let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() || io.checkpoint_awaited {

@@ -1,7 +1,8 @@
 //! One node's member of one Raft group.
 //!
-//! This file holds the replica's state and its turn of the Raft wheel: step messages in, then send, write
-//! and apply what comes out. The other files each add one ability to the same struct.
+//! This file holds the replica's fields and drives Raft: it steps messages in, then sends, writes and applies what
+//! comes out. [`lifecycle`] has the states that a replica passes through. Each other file adds one ability to the same
+//! struct.
 
 mod apply;
 mod checkpoint;
@@ -50,11 +51,11 @@ pub(crate) struct Replica<M, D: Disk> {
     recovery: Recovery,
     pub job: CheckpointJob<M>,
     pub starts: Starts,
-    /// The newest members that it has heard of, which its log may not have reached. At first empty.
+    /// The newest membership that it has heard of, which its log may not have reached. At first empty.
     heard: Membership,
-    /// The shard here whose log holds this one's birth.
+    /// The shard here whose log holds the split that initialized this replica.
     pub source: Option<GroupId>,
-    /// Children that the host has yet to take in.
+    /// Shards that this one has split off, and that the host has yet to initialize.
     pub new_groups: Vec<NewGroup<M>>,
     /// The log job that first recorded this replica.
     created: u64,
@@ -64,13 +65,13 @@ pub(crate) struct Replica<M, D: Disk> {
     last_led: (u64, u64),
     /// The commit index that came with the last entries, which may lie far beyond them.
     leaders_commit: u64,
-    /// Stands at once for this many more ticks.
+    /// For this many more ticks, it campaigns without waiting for an election timeout.
     eager_ticks: u32,
-    /// Another replica is fetching the checkpoint, so it must stay.
+    /// The checkpoint is not replaced before this time, since another replica is fetching it.
     retain_checkpoint_until: Now,
 }
 
-/// What the applied entries have made.
+/// The result of the entries applied so far.
 pub(crate) struct AppliedState<M> {
     pub machine: M,
     pub range: IdRange,
@@ -79,7 +80,7 @@ pub(crate) struct AppliedState<M> {
     pub open_split: Option<OpenSplit>,
     /// The range with which a restart would begin. It is wider until a split is checkpointed.
     pub restart_range: IdRange,
-    /// Applied since the last checkpoint began.
+    /// The bytes applied since the last checkpoint began.
     log_bytes: u64,
 }
 
@@ -99,7 +100,7 @@ impl<M> AppliedState<M> {
     }
 }
 
-/// A write under way, and the letters that may not leave before it is synced.
+/// A write under way, and the envelopes that may not be sent before it is synced.
 struct Unsynced {
     sequence: u64,
     ready: u64,
@@ -123,11 +124,12 @@ pub enum Phase {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub group: GroupId,
-    /// `None` while the replica is blank.
+    /// `None` while the replica is uninitialized.
     pub route: Option<Route>,
     pub phase: Phase,
     pub applied: u64,
-    /// A leader's entries that its slowest voter lacks; those that a follower knows of and has not applied.
+    /// For a leader, the entries that its slowest voter lacks. For a follower, those that it knows of and has not
+    /// applied.
     pub lag: u64,
     /// It has rejoined, and has applied whatever an earlier start of its node can have acknowledged.
     pub has_caught_up: bool,
@@ -199,7 +201,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.recovery.has_joined() && !self.is_removed() && !self.is_installing()
     }
 
-    /// Every message from the leader puts off an election, so a trickle of old ones would hide its death.
+    /// Whether the leader sent this message well before one that has already arrived. Such messages are dropped: each
+    /// would reset the election timer, so a trickle of old ones would hide the leader's death.
     pub fn is_overtaken(&mut self, message: &eraftpb::Message, sent_ms: u64) -> bool {
         const BY_MS: u64 = 200;
         if !is_from_leader(message) {
@@ -225,8 +228,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         match message.msg_type {
             MessageType::MsgAppend => self.leaders_commit = message.commit,
             MessageType::MsgTimeoutNow if io.stopping => return,
-            // Our leader has stepped down. Its last messages were not overtaken, and each that comes late would keep
-            // us loyal to it, and deaf to every candidate, for another timeout.
+            // Our leader is campaigning, so it has stepped down. Forget it, or each of its late messages would make us
+            // ignore every candidate for another election timeout.
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if Some(from) == self.raft.leader() && message.term > self.raft.term() =>
             {
@@ -247,8 +250,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.raft.step(message);
     }
 
-    /// Two that stand together would split the vote, and one that stood too early went unheard. Either costs a
-    /// second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again at once.
+    /// Decides between two pre-candidates. If both go on they split the vote, and one that asked too early was ignored;
+    /// either costs a second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again
+    /// at once.
     fn break_pre_vote_tie(&mut self, rival: &eraftpb::Message) {
         if rival.term <= self.raft.term() {
             return;
@@ -274,7 +278,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         if self.raft.role() != StateRole::Leader && (self.recovery.is_fenced() || io.stopping) {
-            // It may not stand, but must still notice that its leader has gone, or it would refuse to vote.
+            // It may not campaign, but must still notice that its leader has gone, or it would refuse to vote.
             self.raft.tick_without_campaigning();
             return;
         }
@@ -283,7 +287,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         } else if self.raft.role() == StateRole::PreCandidate
             && self.raft.election_elapsed().is_multiple_of(2 * io.tuning.heartbeat_ticks)
         {
-            // Asking disturbs nobody, and a voter that has only just rejoined need not cost another timeout.
+            // Repeat the pre-vote, which disturbs nobody, so that a voter that has just rejoined is asked soon.
             self.raft.campaign();
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
@@ -358,10 +362,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn send_raft(&mut self, io: &mut HostContext<D>, message: eraftpb::Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
-            // The offer is repeated after each heartbeat until the follower has it, so we keep no state.
+            // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need keep no state.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
         }
-        // A heartbeat's reply promises nothing about the disk, so a slow sync need not cost the leader its seat.
+        // A heartbeat's reply promises nothing about the disk. It goes at once, so a slow sync causes no election.
         let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
         let to = ReplicaId::from_raft(message.to);
         let payload = Payload::Raft(RaftMessage(Box::new(message)));

@@ -1,9 +1,9 @@
-//! A leader's part in changing its group: taking the directory's orders, and seeing a move through.
+//! A leader's part in changing its group: taking the directory's orders, and completing a move.
 //!
-//! A move is three entries: add a learner, promote it, remove the voter that it replaces. Between the last two the
-//! membership is joint, so the newcomer and the voter that leaves never count in the same majority, and losing both
-//! is like losing one. The membership shows how far the move has got, so each tick whoever leads takes the next
-//! step. A move can be undone until the promotion, and only goes forward after it.
+//! A move is three entries: add a learner, promote it, and remove the voter that it replaces. Between the last two the
+//! membership is joint (Raft's joint consensus), so the new voter and the leaving one never count in the same majority,
+//! and losing both is like losing one. The membership shows how far the move has got, so at each tick the current
+//! leader takes the next step. A move can be undone until the promotion, and only goes forward after it.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         } else if membership.leaving == Some(self.id) {
             self.hand_over(io, &membership);
         } else if let Some(leaving) = membership.leaving {
-            // A joint membership needs two majorities, so waiting in it for anybody could only do harm.
+            // A joint membership needs two majorities, so leave it as soon as possible.
             reached("move: a member removed");
             self.propose_change(GroupEntry::Remove(leaving));
         }
@@ -95,7 +95,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             ChangeKind::Drop(node) if !membership.is_joint() => {
                 if let Some(dead) = silent_voter_on(node) {
-                    // If one that stays has only just died, the one to be dropped may be the group's last hope.
+                    // If another voter has only just died, the group may yet need the one to be dropped.
                     if !self.can_spare(io, dead, membership, io.now - since) {
                         return false;
                     }
@@ -119,7 +119,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     fn advance_learner(&mut self, io: &HostContext<D>, learner: &Member, membership: &Membership) {
         let Some(serving) = self.lifecycle.serving_mut() else { return };
         serving.heard.entry(learner.id).or_insert(io.now);
-        // A learner that restarted would have to hear from every voter, and one may be dead. A new one need not.
+        // A restarted learner must hear from every voter, and one may be dead. A newly added learner need not.
         let restarted =
             io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
         if restarted || !serving.heard_within(learner.id, io.now, LEARNER_TIMEOUT) {
@@ -128,7 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         } else if self.is_caught_up(io, learner.id)
             && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
         {
-            // The next learner needs a newer checkpoint, and should not wait for this one's loan to lapse.
+            // The next learner needs a newer checkpoint, so stop retaining the one that this learner fetched.
             self.retain_checkpoint_until = io.now;
             reached("move: a promotion proposed");
             self.propose_change(GroupEntry::Promote(learner.id));
@@ -149,8 +149,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             .iter()
             .filter(|&&id| id == self.id || (is_heard(id) && self.is_caught_up(io, id)))
             .count();
-        // A live voter is not given up while another is missing. One that seems dead may only be unheard, and must
-        // not be the vote that commits this behind the back of a voter that stays.
+        // A live voter is not removed while another is missing. One that seems dead may in fact be alive, so the voters
+        // that stay must be a majority without it. Otherwise its vote could commit the change without their knowledge.
         let is_live = leaving == self.id || self.is_alive(io, leaving);
         ready >= if is_live { staying.len() } else { membership.voters().count() / 2 + 1 }
     }
@@ -168,7 +168,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.serving().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
     }
 
-    /// Whether another member is alive, is not blank, has the last membership change, and is close behind.
+    /// Whether another member is alive, is initialized, has the last membership change, and is close behind.
     fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
         let matched = self.raft.matched(member);
         self.is_alive(io, member)

@@ -1,17 +1,18 @@
-//! Coming back safely on a disk that may be old.
+//! Rejoining a group safely, on a disk that may be old. The crate's introduction compares this with recovery in
+//! Viewstamped Replication.
 //!
-//! An old disk passes its own checksums, so every start is suspect: the replica may have voted in terms
-//! and acknowledged entries that it no longer knows of. Whatever it promised, another voter witnessed. So
-//! it stays out of Raft until **every** other voter has answered a fresh question. Then it
+//! An old disk passes its own checksums, so at every start the replica may have voted in terms, and acknowledged
+//! entries, that it no longer knows of. Each such promise was made to another voter. So the replica stays out of Raft
+//! until **every** other voter has answered a fresh request. Then it
 //!
 //! 1. takes the highest term reported, and casts no vote in it;
-//! 2. neither stands nor votes for a log behind the highest position reported, its *fence*.
+//! 2. neither campaigns nor votes for a log behind the highest position reported, its *fence*.
 //!
-//! The fence may be an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
+//! The fence may lie in an uncommitted tail that is later lost, so a fenced replica without a leader asks again.
 //!
-//! The voters that an old disk names may all have left since, and be on old disks too. So once they have answered,
-//! a few *bystanders* are asked whether the group has moved on. Those are not waited for beyond [`OPTIONAL_REPLY_TIMEOUT`],
-//! or no group could start without the rest of the cluster.
+//! The voters that an old disk names may all have left the group since, and be on old disks too. So once they have
+//! answered, a few non-members are asked whether they know of a newer membership. The replica waits for those only for
+//! [`OPTIONAL_REPLY_TIMEOUT`], or no group could start without the rest of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,13 +46,13 @@ pub(super) enum Recovery {
 /// One attempt to hear from every other voter.
 pub(super) struct RecoveryRound {
     number: u64,
-    /// Everyone who has written to us is asked too: an old disk may name only members that have since gone.
+    /// Every replica that has sent us anything is asked too, since an old disk may name only members that have left.
     answers: BTreeMap<ReplicaId, Option<RecoveryState>>,
     /// Begins once the voters have answered, or the disk is vouched for.
     query: Option<MembershipQuery>,
 }
 
-/// The bystanders that have yet to answer, and when they were first asked.
+/// The non-members that have yet to answer, and when they were first asked.
 struct MembershipQuery {
     began: Now,
     silent: Vec<NodeId>,
@@ -148,7 +149,7 @@ impl Recovery {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// For a replica that no earlier start of this node can have held.
+    /// Joins at once. This is safe only for a replica that no earlier start of this node can have held.
     pub fn skip_rejoin(&mut self) {
         self.recovery = Recovery::TRUSTED;
     }
@@ -190,7 +191,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// The answers so far were given to a lower claim, and a higher start may have rejoined since.
+    /// Discards the responses so far. They answered a lower generation, and a higher start may have rejoined since.
     pub(super) fn restart_recovery_round(&mut self, io: &mut HostContext<D>) {
         if let Some(round) = self.recovery.round_mut() {
             round.number = io.token();
@@ -198,7 +199,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// The start that gave it may have slept through what a later one promised.
+    /// Discards a response whose sender has been superseded, and may not know what its later start promised.
     pub(super) fn forget_answer(&mut self, from: ReplicaId) {
         if let Some(answer) = self.recovery.round_mut().and_then(|it| it.answers.get_mut(&from)) {
             *answer = None;
@@ -220,8 +221,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// A change of members counts only once it is known to be committed, and the one who knows may be unable
-    /// to lead: it was removed, or is fenced. Without a leader, this is the only way for the news to spread.
+    /// Learns of a committed position from another replica, if there is no leader. A change of membership takes effect
+    /// only once it is known to be committed, and the replica that knows may be unable to lead because it was removed
+    /// or is fenced. This is then the only way for the others to find out.
     pub fn learn_commit(&mut self, committed: Position) {
         if self.raft.leader().is_none() && self.raft.commit_to(committed) {
             reached("rejoin: learned of a commit without a leader");
@@ -272,7 +274,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Asks the bystanders, and returns whether they and the `silent` voters have answered or had their time.
+    /// Asks the non-members, and returns whether they and the `silent` voters have all answered or timed out.
     fn has_waited_enough(
         &mut self,
         io: &mut HostContext<D>,
@@ -290,7 +292,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         });
         let mut awaited = silent.iter().chain(&query.silent);
         if io.now >= query.began + OPTIONAL_REPLY_TIMEOUT {
-            // A shard's children may each start only after their parent, and must not each wait anew.
+            // A new shard may start only after its source has rejoined, and should not wait for the same nodes again.
             io.unreachable.extend(awaited.clone());
         }
         awaited.all(|node| io.unreachable.contains(node))
@@ -312,9 +314,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let round = self.recovery.round().expect("it was waiting");
         let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
         for (id, recovery_state) in round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
-            // Nobody is going to copy the uncommitted tail of a replica that cannot stand: a learner, one that was
-            // removed, or one that waits for the same silent voter as we did. A learner helps to commit only what
-            // tells it that it votes, and a disk that is vouched for has forgotten nothing.
+            // An uncommitted tail counts only if its replica can campaign, or we might never receive it. A learner
+            // cannot, nor can a removed replica, nor one that waits for the same silent voter as we did. Ignoring those
+            // tails is safe: a learner helps to commit only entries that also tell it of its promotion, and a disk that
+            // is vouched for has forgotten nothing.
             let tail_counts = !is_vouched && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { recovery_state.last } else { recovery_state.committed };
             (term, fence, horizon) =
@@ -339,7 +342,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
     }
 
-    /// An operator who has restored the disk learns from this line which groups may be vouched for again.
+    /// Logs a line once this disk holds all that earlier starts promised. It tells an operator who has restored the
+    /// disk which groups may be vouched for again.
     pub(super) fn announce_if_current(&mut self) {
         let Recovery::Joined { horizon } = self.recovery else { return };
         let is_synced =

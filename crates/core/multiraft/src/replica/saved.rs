@@ -25,14 +25,14 @@ pub(crate) struct SavedReplica {
 }
 
 impl SavedReplica {
-    /// Of a replica whose log is empty and starts after `base`.
+    /// The record of a replica whose log is empty and starts after `base`.
     pub fn at(id: ReplicaId, base: Position, starts: Starts) -> Self {
         Self { id, term: base.term, vote: 0, commit: base.index, base, starts }
     }
 }
 
-/// What is left of a removed replica. It keeps late letters from bringing the replica back, and tells a
-/// member that returns on an old disk where the group has gone.
+/// What is left of a removed replica. It keeps late messages from creating the replica again, and tells a member that
+/// returns on an old disk who the group's members now are.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tombstone {
     pub id: ReplicaId,

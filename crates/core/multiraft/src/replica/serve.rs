@@ -78,7 +78,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
         let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries;
-        // Whatever follows a promotion must bring word that it is committed, or rejoining could miss an entry.
+        // Propose nothing while a change is pending. Each entry after a promotion then tells the new voter that the
+        // promotion is committed, which rejoining relies on to find every entry.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
@@ -125,7 +126,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.serving().is_some()
     }
 
-    /// The least that a leader's live followers have stored.
+    /// The last index that all of a leader's live followers have stored.
     pub(super) fn slowest_live_follower(&self, io: &HostContext<D>) -> Option<u64> {
         let serving = self.lifecycle.serving()?;
         let live =

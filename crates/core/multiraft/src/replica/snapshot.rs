@@ -1,8 +1,8 @@
-//! Catching up from another replica's checkpoint, when the entries that are missing have been cut.
+//! Catching up from another replica's checkpoint, when the missing entries have been truncated from its log.
 //!
-//! The leader only offers. The receiver pulls piece after piece at its own pace, writing each to its next
-//! checkpoint and loading it into a new machine. A checkpoint is committed state, so it is good whoever
-//! leads by the end. Once it is in place, the replica starts Raft anew on it, just as after a restart.
+//! The leader only offers a snapshot. The receiver pulls piece after piece at its own pace, writing each to its next
+//! checkpoint and loading it into a new machine. A checkpoint is committed state, so it stays valid if the leader
+//! changes. Once it is in place, the replica starts Raft again on it, just as after a restart.
 
 use std::time::Duration;
 
@@ -38,9 +38,9 @@ enum FetchStage {
         next: Option<Cursor>,
         due: Now,
     },
-    /// Every piece is written. The host must confirm that no child depends on the old state.
+    /// Every piece is written. It is installed once no new shard pins the old state (see [`super::split`]).
     Complete,
-    /// The disk is putting the checkpoint in place, and the replica stands still.
+    /// The disk is putting the checkpoint in place, and meanwhile the replica takes no part in Raft.
     Installing,
 }
 
@@ -52,7 +52,7 @@ impl<M> Fetch<M> {
         }
     }
 
-    /// Whether the lender has owed a piece for longer than `limit`.
+    /// Whether the sender has owed a piece for longer than `limit`.
     fn is_stalled(&self, now: Now, limit: Duration) -> bool {
         self.deadline().is_some() && now > self.last_piece + limit
     }
@@ -75,7 +75,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         header: CheckpointHeader,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
-        // The old lender may have died, and the new leader may need this replica for its majority.
+        // The old sender may have died, and the new leader may need this replica for its majority.
         if self
             .job
             .fetch()
@@ -205,7 +205,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }
 
-    /// After a restart the lender may have another checkpoint at the same index, cut into other pieces.
+    /// After a restart the sender may have another checkpoint at the same index, cut into other pieces.
     pub(super) fn abandon_fetch_from(&mut self, io: &HostContext<D>, restarted: NodeId) {
         if self.job.fetch().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
             reached("snapshot: the sender restarted");

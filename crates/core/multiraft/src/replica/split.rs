@@ -1,16 +1,16 @@
 //! Splitting a shard in two, so that neither half ever waits for the other's majority.
 //!
-//! A split is two entries in the parent's log. `Split` hands the upper part of the state to the child, on each
-//! node as it applies the entry. `Born` says that the child has committed an entry, so that a majority holds its
-//! state. In between the split is *open*, and the parent changes neither its members nor its range.
+//! A split is two entries in the log of the *source shard*. `Split` hands the upper part of the state to the *new
+//! shard*, on each node as it applies the entry. `CloseSplit` says that the new shard has committed an entry, so a
+//! majority holds its state. In between the split is *open*, and the source changes neither its members nor its range.
 //!
-//! Invariants:
-//! 1. A child's replica starts blank, at its first letter or at the split, and the split fills it. One that is
-//!    never filled gets a snapshot, like any other.
-//! 2. While the split is open, a node that has stored `Split` does not lose the child's state. A checkpoint names
-//!    the open split, and a follower applies it before it installs that checkpoint.
-//! 3. A child without a checkpoint comes back by replay of its parent's log. So until it has one, the parent is
-//!    *pinned*: it keeps its old checkpoint and its log. That takes only the local disk.
+//! Three rules keep the new shard's state from being lost:
+//! 1. Its replica is created uninitialized, by its first message or by the split, and the split initializes it. One
+//!    that the split never reaches gets a snapshot, like any other replica.
+//! 2. While the split is open, a node that has stored `Split` does not skip it. A checkpoint names the open split, and
+//!    a follower applies the split before it installs that checkpoint.
+//! 3. Until the new shard has a checkpoint, a restart rebuilds it by replaying the source's log. So until then the
+//!    source is *pinned*: it keeps its old checkpoint and its log. Ending that takes only the local disk.
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -24,7 +24,7 @@ use crate::disk::{CheckpointHeader, Disk, OpenSplit};
 use crate::io::HostContext;
 use crate::starts::Starts;
 
-/// A group that comes into being with its state whole: a founding one, or the child of a split.
+/// A group whose first state is at hand, and needs no snapshot: a founding group, or the new shard of a split.
 pub(crate) struct NewGroup<M> {
     pub group: GroupId,
     pub source: Option<GroupId>,
@@ -43,7 +43,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let (lower, upper) = state.range.split(at).expect("the leader checked the split");
         state.range = lower;
         state.open_split = Some(OpenSplit { at, position: state.applied });
-        // The parent may have heard of later members, whose IDs the child will give to others.
+        // The source may have heard of later members, whose IDs the new shard will give to other replicas.
         let mut starts = self.starts.clone();
         starts.retain(|id| state.membership.includes(id));
         self.new_groups.push(NewGroup {
@@ -54,15 +54,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             should_lead: is_serving,
         });
         self.raft.store().checkpoint_wanted.set(true);
-        // A restart finds the child by replaying this entry, so the disk must know that it is committed.
+        // A restart finds the new shard by replaying this entry, so the disk must know that it is committed.
         self.save(io);
         if is_serving {
-            // The child can commit nothing until a follower has split too.
+            // The new shard can commit nothing until a follower has split too.
             self.raft.broadcast_commit();
         }
     }
 
-    /// Fills this replica, if it is still blank.
+    /// Gives this replica its first state, if it is still uninitialized.
     pub fn initialize(&mut self, io: &mut HostContext<D>, new_group: NewGroup<M>) {
         let is_uninitialized = matches!(self.lifecycle, Lifecycle::Uninitialized) && !self.is_installing();
         if !is_uninitialized || !new_group.state.membership.includes(self.id) {
@@ -73,7 +73,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (self.source, self.created) = (new_group.source, io.sequence);
         self.reset_to(io, new_group.state, None);
         if let Some(leader) = leader {
-            // Acknowledged as a snapshot would be, or the leader would go on to prepare one.
+            // Acknowledge the state as if it were a snapshot, or the leader would go on to prepare one.
             reached("split: initialized a replica that had a leader");
             let (from, term, msg_type) =
                 (self.id.to_raft(), self.raft.term(), MessageType::MsgAppendResponse);
@@ -94,7 +94,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Whether this replica would come back from `parent`'s log after a restart.
+    /// Whether a restart would rebuild this replica from the log of `source`.
     pub fn pins(&self, source: GroupId) -> bool {
         self.source == Some(source) && self.raft.store().checkpoint.is_none()
     }
@@ -103,7 +103,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state()?.open_split
     }
 
-    /// For when the child has committed an entry. Does nothing unless this replica leads.
+    /// Called once the new shard has committed an entry. Does nothing unless this replica leads.
     pub fn close_split(&mut self, io: &HostContext<D>) {
         self.stop_serving_if_deposed(io);
         if self.is_serving() && !self.raft.has_pending_conf() {

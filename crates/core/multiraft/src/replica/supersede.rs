@@ -1,4 +1,4 @@
-//! Keeping a replica's table of starts, and refusing letters by it. [`crate::starts`] gives the rules.
+//! Keeping a replica's table of starts, and refusing envelopes from superseded ones. [`crate::starts`] gives the rules.
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::ReplicaId;
@@ -11,7 +11,7 @@ use crate::message::{Envelope, Payload};
 use crate::starts::Start;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Learns the starts that a letter names. Returns whether the rest of it counts.
+    /// Learns the starts that an envelope names. Returns whether its payload should be handled.
     pub fn admit(&mut self, io: &mut HostContext<D>, envelope: &Envelope) -> bool {
         if planted(Bug::TrustTwins) {
             return true;
@@ -27,7 +27,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.save(io);
             self.hold_envelopes_until_saved(io);
         }
-        // A letter that names no start is not from a replica that votes.
+        // An envelope that names no start for its sender is not from a replica that votes.
         let is_outranked =
             envelope.starts.of(envelope.from).is_some_and(|it| Some(it) < self.starts.of(envelope.from));
         if is_outranked && !matches!(envelope.payload, Payload::Outranked) {
@@ -37,13 +37,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         !is_outranked && io.superseded.is_none()
     }
 
-    /// Takes a generation above `other`'s. All replicas of a lane aim for the same, so that a shard and its child agree.
+    /// Takes a generation above `other`'s. The replicas of a lane share one counter, so that both halves of a split
+    /// agree.
     pub(super) fn claim_start(&mut self, io: &mut HostContext<D>, other: Option<Start>) {
         io.generation = io.generation.max(other.map_or(0, |other| other.generation + 1));
         self.starts.set(self.id, Start { generation: io.generation, incarnation: io.incarnation });
     }
 
-    /// Questions and answers wait for the log job that holds the table, as votes and acknowledgements do.
+    /// Makes recovery requests and responses wait for the log job that saves the table, as votes do.
     pub(super) fn hold_envelopes_until_saved(&mut self, io: &HostContext<D>) {
         self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }
@@ -53,24 +54,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Returns whether the table has changed.
-    fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, witness: ReplicaId) -> bool {
+    fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, reported_by: ReplicaId) -> bool {
         let own = self.own_start();
         if start == own || start.generation < own.generation {
             return false;
         }
         if start.incarnation == io.incarnation {
-            // This very process claimed it in the parent, from which another node's child took its table.
+            // This process took that generation in the source shard, and another node copied it to the new shard.
             self.starts.set(self.id, start);
             return true;
         }
         if self.recovery.has_joined() {
             if start > own {
-                io.superseded.get_or_insert(crate::Superseded { group: self.group, witness: witness.node });
+                io.superseded
+                    .get_or_insert(crate::Superseded { group: self.group, reported_by: reported_by.node });
             }
             return false;
         }
         reached("starts: a generation raised");
-        // The disk has missed a start of its node, which whoever vouched for it cannot have known.
+        // The node has run on another disk, which the operator who vouched for this one cannot have known.
         if std::mem::take(&mut io.vouches).covers(self.group, io.now) {
             tracing::warn!(group = %self.group, "the vouch is void: this node has since run on another disk");
         }

@@ -120,9 +120,9 @@ impl LaneThread<'_> {
     fn poll(&mut self) {
         let now = self.node.started.elapsed();
         self.lane.poll(now, &mut self.output);
-        if let Some(Superseded { group, witness }) = self.output.superseded {
-            let witness = crate::alarms::names(self.lane.view(), [witness].into_iter());
-            process::exit_superseded(format_args!("{witness} has heard from it in group {group}"));
+        if let Some(Superseded { group, reported_by }) = self.output.superseded {
+            let reported_by = crate::alarms::names(self.lane.view(), [reported_by].into_iter());
+            process::exit_superseded(format_args!("{reported_by} has heard from it in group {group}"));
         }
         self.send_messages();
         self.open_requests.answer(now, &mut self.output.responses, &self.node.meters);

@@ -1,5 +1,5 @@
-//! What the leader has heard lately. None of it is replicated: a new leader listens afresh, and gives every
-//! node its whole grace period again.
+//! The failure detector and load monitor of the directory's leader. None of its state is replicated: a new leader
+//! collects reports from scratch, and gives every node its whole grace period again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,33 +8,32 @@ use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
 
 use crate::{
     LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic, View,
+    timeouts::DOWN_AFTER,
 };
 
-/// A node that has been silent for this long is down.
-pub(crate) const DOWN_AFTER: Duration = Duration::from_secs(4);
 /// A node that has been up for this long may be given leaderships.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
-/// A node is slow if its syncs take this share of the usual time, and this much more. They show a starved
-/// processor as well as a poor disk, and hardly depend on what the node leads.
+/// A node is slow if its syncs take more than this percentage of the median node's time, plus `SLOW_SYNC_EXTRA_US`.
+/// Syncs reveal a starved processor as well as a poor disk, and hardly depend on what the node leads.
 const SLOW_SYNC_PERCENT: u64 = 150;
 const SLOW_SYNC_EXTRA_US: u64 = 1_000;
-/// It counts as slow for this long, since every handover costs its shard a moment.
+/// A node counts as slow for at least this long, since every leadership transfer pauses its shard briefly.
 const SLOW_FOR: Duration = Duration::from_secs(15);
 /// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
 const HEAT_SAMPLES: usize = 9;
 /// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
 const HEAT_STEP: f64 = 0.15;
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
-/// Requests a second added to both sides of a heat ratio, because so few are mostly chance.
-const LOAD_OF_CHANCE: f64 = 200.0;
+/// Requests a second that are added to both sides of a heat ratio, so that random variation at low load is ignored.
+const NOISE_LOAD: f64 = 200.0;
 
 pub(crate) struct ClusterMonitor {
     began: Now,
     nodes: BTreeMap<NodeId, LastReport>,
-    /// When those nodes joined that did so under this leader.
+    /// When each node joined, for those that joined under this leader.
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
-    excused: BTreeMap<NodeId, Now>,
+    last_in_outage: BTreeMap<NodeId, Now>,
     slow_until: BTreeMap<NodeId, Now>,
     groups: BTreeMap<GroupId, GroupFigures>,
     sample_at: Now,
@@ -51,7 +50,7 @@ pub(crate) struct LastReport {
     pub lanes: Vec<Vec<ReplicaReport>>,
 }
 
-/// The last word of a group's leader.
+/// The latest report of a group's leader.
 pub(crate) struct GroupFigures {
     pub report: ReplicaReport,
     leader: NodeId,
@@ -59,7 +58,7 @@ pub(crate) struct GroupFigures {
     pub heat: RelativeLoad,
 }
 
-/// A shard's lasting load, over what a range of its width would get by chance.
+/// A shard's *heat*: its sustained load, divided by what a range of its width would get if the load were uniform.
 #[derive(Clone, Copy)]
 pub(crate) struct RelativeLoad {
     pub value: f64,
@@ -94,13 +93,13 @@ impl GroupFigures {
 
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, excused, slow_until, groups) = Default::default();
-        Self { began: now, nodes, joined, excused, slow_until, groups, sample_at: now + SAMPLE_EVERY }
+        let (nodes, joined, last_in_outage, slow_until, groups) = Default::default();
+        Self { began: now, nodes, joined, last_in_outage, slow_until, groups, sample_at: now + SAMPLE_EVERY }
     }
 
-    pub fn hear(&mut self, now: Now, origin: Origin, lane_report: LaneReport) {
+    pub fn record_report(&mut self, now: Now, origin: Origin, lane_report: LaneReport) {
         for report in lane_report.replicas.iter().filter(|report| report.state == ReplicaState::Leading) {
-            self.hear_leader(now, origin.node, report);
+            self.record_leader_report(now, origin.node, report);
         }
         let Origin { node, incarnation, lane, lanes } = origin;
         let earlier = self.nodes.remove(&node);
@@ -122,9 +121,9 @@ impl ClusterMonitor {
         self.nodes.insert(node, heard);
     }
 
-    fn hear_leader(&mut self, now: Now, leader: NodeId, report: &ReplicaReport) {
+    fn record_leader_report(&mut self, now: Now, leader: NodeId, report: &ReplicaReport) {
         let group = report.route.group;
-        // The shard just below a new one is its parent, whose past it shares.
+        // A new shard inherits the heat of its source, which is the shard just below it.
         let nearest = self.groups.range(..=group).next_back().map(|(_, figures)| figures);
         if nearest.is_some_and(|known| {
             known.report.route.group == group && known.report.route.term > report.route.term
@@ -136,12 +135,12 @@ impl ClusterMonitor {
     }
 
     /// Starts a new node's grace period.
-    pub fn welcome(&mut self, now: Now, node: NodeId) {
+    pub fn note_join(&mut self, now: Now, node: NodeId) {
         self.joined.insert(node, now);
     }
 
     pub fn tick(&mut self, now: Now, view: &View) {
-        self.excuse_outages(now, view);
+        self.postpone_repairs_in_outages(now, view);
         self.find_slow_nodes(now);
         if now >= self.sample_at {
             self.sample_at = now + SAMPLE_EVERY;
@@ -149,9 +148,9 @@ impl ClusterMonitor {
         }
     }
 
-    /// Most of a zone, or a third of the cluster, is more likely cut off than broken. Copying all its data would
-    /// swamp the survivors just when they carry its load.
-    fn excuse_outages(&mut self, now: Now, view: &View) {
+    /// Postpones repairs during a large outage. If most of a zone or a third of the cluster is down, it is more likely
+    /// cut off than broken, and copying all its data would overload the survivors just when they carry its load.
+    fn postpone_repairs_in_outages(&mut self, now: Now, view: &View) {
         let mut zones: BTreeMap<&str, (usize, Vec<NodeId>)> = BTreeMap::new();
         for node in &view.nodes {
             if node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards() {
@@ -165,7 +164,7 @@ impl ClusterMonitor {
         for (size, down) in zones.into_values() {
             if (down.len() > 1 && 2 * down.len() > size) || (all_down > 1 && 3 * all_down > hosts) {
                 reached("directory: outage holds repairs back");
-                self.excused.extend(down.into_iter().map(|node| (node, now)));
+                self.last_in_outage.extend(down.into_iter().map(|node| (node, now)));
             }
         }
     }
@@ -188,7 +187,7 @@ impl ClusterMonitor {
         let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
         for GroupFigures { report, heat, .. } in self.groups.values_mut() {
             let expected = total * width(report.route.range) as f64 / width(IdRange::ALL) as f64;
-            heat.sample((f64::from(report.load) + LOAD_OF_CHANCE) / (expected + LOAD_OF_CHANCE));
+            heat.sample((f64::from(report.load) + NOISE_LOAD) / (expected + NOISE_LOAD));
         }
     }
 
@@ -225,7 +224,7 @@ impl ClusterMonitor {
     /// Whether its grace period has run out.
     pub fn is_overdue(&self, now: Now, node: NodeId, view: &View) -> bool {
         let grace = Duration::from_secs(view.settings.grace_s.into()).max(DOWN_AFTER);
-        self.silence(now, node) >= grace && self.excused.get(&node).is_none_or(|&at| now >= at + grace)
+        self.silence(now, node) >= grace && self.last_in_outage.get(&node).is_none_or(|&at| now >= at + grace)
     }
 
     pub fn figures(&self, group: GroupId) -> Option<&GroupFigures> {

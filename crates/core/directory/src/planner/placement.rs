@@ -1,7 +1,7 @@
-//! Where each group belongs.
+//! Chooses each group's goal: the nodes on which it belongs.
 //!
-//! It starts from the earlier goals and changes one only for a clear gain. Every such change leaves two teams
-//! or nodes lighter than the heavier of them was, so it comes to rest.
+//! It starts from the earlier goals and changes one only for a clear gain. Every such change leaves two teams or nodes
+//! lighter than the heavier of them was, so the search ends.
 
 use std::{cmp::Reverse, collections::BTreeSet, mem};
 
@@ -16,26 +16,26 @@ const KEEP_UP_TO_PERCENT: u64 = 80;
 /// A move must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
 const MARGIN_PERCENT: u64 = 6;
 
-pub(super) fn aim(cluster: &ClusterModel, teams: &[Team], earlier: &Goals) -> Goals {
+pub(super) fn choose_goals(cluster: &ClusterModel, teams: &[Team], earlier: &Goals) -> Goals {
     let mut draft = DraftPlacement::new(cluster, teams, earlier);
-    draft.seat_all();
+    draft.assign_all();
     if !teams.is_empty() {
-        draft.level_teams();
-        while draft.level_borrowed() {}
+        draft.balance_teams();
+        while draft.balance_borrowed() {}
     }
     cluster.groups.iter().map(|group| group.route.group).zip(draft.goals).collect()
 }
 
-/// Groups and teams are named by their positions.
+/// The goals while they are being chosen. Groups and teams are identified by their indexes.
 struct DraftPlacement<'a> {
     cluster: &'a ClusterModel<'a>,
     teams: &'a [Team],
     margin: u64,
-    /// For each group.
+    /// The goal of each group.
     goals: Vec<Vec<NodeId>>,
-    /// For each team.
-    portfolios: Vec<TeamLoad>,
-    /// By the goals, and leaving out who leads.
+    /// The groups given to each team.
+    team_loads: Vec<TeamLoad>,
+    /// The load that these goals put on each node, without the extra load of leading.
     loads: LeaderLoad,
     bytes: PerNode<u64>,
 }
@@ -53,7 +53,7 @@ impl<'a> DraftPlacement<'a> {
             teams,
             margin: cluster.mean_load() * MARGIN_PERCENT / 100,
             goals: vec![Vec::new(); cluster.groups.len()],
-            portfolios: vec![TeamLoad::default(); teams.len()],
+            team_loads: vec![TeamLoad::default(); teams.len()],
             loads: LeaderLoad::new(cluster),
             bytes: cluster.hosts.each(0),
         };
@@ -65,23 +65,23 @@ impl<'a> DraftPlacement<'a> {
     }
 
     /// Gives each group to the team that it is nearest to, or else to the lightest.
-    fn seat_all(&mut self) {
+    fn assign_all(&mut self) {
         let mut team_of = self.cluster.hosts.each(None);
         for (position, team) in self.teams.iter().enumerate() {
             team.iter().for_each(|&node| team_of[node] = Some(position));
         }
-        let mut homeless = Vec::new();
+        let mut unassigned = Vec::new();
         for (position, group) in self.cluster.groups.iter().enumerate() {
             let goal = &self.goals[position];
             let missing = |team: usize| self.teams[team].iter().filter(|node| !goal.contains(node)).count();
             let near = goal.iter().filter_map(|&node| team_of[node]);
             match near.min_by_key(|&team| (missing(team), self.leader_load(team, group))) {
-                Some(team) => self.seat(position, Some(team)),
-                None => homeless.push((position, group)),
+                Some(team) => self.assign(position, Some(team)),
+                None => unassigned.push((position, group)),
             }
         }
-        for (position, group) in homeless {
-            self.seat(position, (0..self.teams.len()).min_by_key(|&team| self.leader_load(team, group)));
+        for (position, group) in unassigned {
+            self.assign(position, (0..self.teams.len()).min_by_key(|&team| self.leader_load(team, group)));
         }
     }
 
@@ -91,14 +91,14 @@ impl<'a> DraftPlacement<'a> {
 
     /// Chooses a group's members: its team, then those that it has, then the lightest nodes. If that is not
     /// enough, a replica on a node that is not wanted is better than none.
-    fn seat(&mut self, position: usize, team: Option<usize>) {
+    fn assign(&mut self, position: usize, team: Option<usize>) {
         let (group, hosts) = (&self.cluster.groups[position], &self.cluster.hosts);
         let mut earlier = self.set_goal(position, Vec::new());
         earlier.sort_by_key(|&node| self.loads.total(node));
-        let mates = team.map_or(&[][..], |team| &self.teams[team]);
+        let team_nodes = team.map_or(&[][..], |team| &self.teams[team]);
 
         let mut goal = Vec::new();
-        for node in mates.iter().chain(&earlier).copied().chain(group.members()) {
+        for node in team_nodes.iter().chain(&earlier).copied().chain(group.members()) {
             let has_it = earlier.contains(&node) || group.members().any(|member| member == node);
             let fits = if has_it { self.may_keep(node, group) } else { self.may_take(node, group) };
             if fits && hosts.admits(&goal, node) {
@@ -115,28 +115,29 @@ impl<'a> DraftPlacement<'a> {
         }
         self.set_goal(position, goal);
         if let Some(team) = team {
-            self.portfolios[team].groups.push(position);
-            self.portfolios[team].weight += group.weight;
+            self.team_loads[team].groups.push(position);
+            self.team_loads[team].weight += group.weight;
         }
     }
 
     /// Passes groups from the heaviest teams to the lightest. A team with a node down neither gives nor takes.
-    fn level_teams(&mut self) {
+    fn balance_teams(&mut self) {
         let is_up = |&team: &usize| self.teams[team].iter().all(|&node| self.cluster.hosts[node].is_up());
         let mut ranks: BTreeSet<(u64, usize)> =
-            (0..self.teams.len()).filter(is_up).map(|team| (self.portfolios[team].weight, team)).collect();
+            (0..self.teams.len()).filter(is_up).map(|team| (self.team_loads[team].weight, team)).collect();
         while let Some((_, giver)) = ranks.pop_last() {
             let Some(least) = self.weights(giver).filter(|&weight| weight > 0).min() else { continue };
             let burden = self.burden(giver, 0);
             let mut takers = ranks.iter().take_while(|(lighter, _)| lighter + least + self.margin < burden);
-            let found = takers.find_map(|&(_, taker)| Some((taker, self.best_gift(giver, burden, taker)?)));
+            let found =
+                takers.find_map(|&(_, taker)| Some((taker, self.best_group_to_pass(giver, burden, taker)?)));
             let Some((taker, group)) = found else { continue };
 
-            ranks.remove(&(self.portfolios[taker].weight, taker));
-            self.portfolios[giver].groups.retain(|&other| other != group);
-            self.portfolios[giver].weight -= self.cluster.groups[group].weight;
-            self.seat(group, Some(taker));
-            ranks.extend([giver, taker].map(|team| (self.portfolios[team].weight, team)));
+            ranks.remove(&(self.team_loads[taker].weight, taker));
+            self.team_loads[giver].groups.retain(|&other| other != group);
+            self.team_loads[giver].weight -= self.cluster.groups[group].weight;
+            self.assign(group, Some(taker));
+            ranks.extend([giver, taker].map(|team| (self.team_loads[team].weight, team)));
         }
     }
 
@@ -144,20 +145,20 @@ impl<'a> DraftPlacement<'a> {
     /// would be the busiest however the others were led.
     fn burden(&self, team: usize, extra: u64) -> u64 {
         let (weight, heaviest) =
-            (self.portfolios[team].weight + extra, self.weights(team).fold(extra, u64::max));
+            (self.team_loads[team].weight + extra, self.weights(team).fold(extra, u64::max));
         let seats = self.cluster.hosts.replication as u64;
         weight.max((weight + heaviest) * seats / (seats + 1))
     }
 
     fn weights(&self, team: usize) -> impl Iterator<Item = u64> {
-        self.portfolios[team].groups.iter().map(|&group| self.cluster.groups[group].weight)
+        self.team_loads[team].groups.iter().map(|&group| self.cluster.groups[group].weight)
     }
 
     /// The group that costs the fewest copies to pass on; among those, one for the taker's idlest lane and from
     /// the giver's busiest; and among those, the one that best closes the gap.
-    fn best_gift(&self, giver: usize, burden: u64, taker: usize) -> Option<usize> {
+    fn best_group_to_pass(&self, giver: usize, burden: u64, taker: usize) -> Option<usize> {
         let groups = &self.cluster.groups;
-        let gap = self.portfolios[giver].weight - self.portfolios[taker].weight;
+        let gap = self.team_loads[giver].weight - self.team_loads[taker].weight;
         let helps = |&&position: &&usize| {
             let group = &groups[position];
             let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group);
@@ -171,16 +172,17 @@ impl<'a> DraftPlacement<'a> {
             let lanes = (self.leader_load(taker, group), Reverse(self.leader_load(giver, group)));
             (held_by(giver) - held_by(taker), lanes, group.weight.abs_diff(gap / 2))
         };
-        self.portfolios[giver].groups.iter().filter(helps).min_by_key(merit).copied()
+        self.team_loads[giver].groups.iter().filter(helps).min_by_key(merit).copied()
     }
 
-    /// Spreads the seats that short teams borrow over the lightest nodes. Returns whether it changed any.
-    fn level_borrowed(&mut self) -> bool {
+    /// Spreads the replicas that short teams place on other nodes over the lightest nodes. Returns whether it moved
+    /// any.
+    fn balance_borrowed(&mut self) -> bool {
         let mut changed = false;
-        for (team, mates) in self.teams.iter().enumerate() {
-            for position in self.portfolios[team].groups.clone() {
+        for (team, team_nodes) in self.teams.iter().enumerate() {
+            for position in self.team_loads[team].groups.clone() {
                 let group = &self.cluster.groups[position];
-                let borrowed = self.goals[position].iter().filter(|node| !mates.contains(node));
+                let borrowed = self.goals[position].iter().filter(|node| !team_nodes.contains(node));
                 let swap = borrowed.filter(|&&node| self.cluster.hosts[node].is_up()).find_map(|&heavy| {
                     let mut goal: Vec<NodeId> =
                         self.goals[position].iter().copied().filter(|&n| n != heavy).collect();
@@ -223,7 +225,7 @@ impl<'a> DraftPlacement<'a> {
             && host.memory().allows(bytes, TAKE_UP_TO_PERCENT)
     }
 
-    /// Returns the goal that it replaces.
+    /// Sets a group's goal, and returns the previous one.
     fn set_goal(&mut self, position: usize, goal: Vec<NodeId>) -> Vec<NodeId> {
         let group = &self.cluster.groups[position];
         for &node in &self.goals[position] {
