@@ -44,6 +44,10 @@ pub enum Attack {
     DeathMidMove,
     /// A learner is cut off, and perhaps restarted, when it has copied some of the history
     UndoneMove,
+    /// Leadership is transferred to a new voter, which has so far exchanged messages only with the leader
+    TransferToNewcomer,
+    /// The message that tells a follower to take over the leadership is lost
+    LostTransfer,
     /// A deposed leader gets copies of the replies that confirmed an earlier read
     ReplayedRead,
     /// A leader's node sends a Hello to itself, while the leader needs its own log for a majority
@@ -95,6 +99,8 @@ impl Attack {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail => (5, 5),
+            Self::TransferToNewcomer => (5, 6),
+            Self::LostTransfer => (3, 3),
             Self::ZoneMidMove
             | Self::SlowReboot
             | Self::HiddenSwap
@@ -157,6 +163,8 @@ impl Attack {
             Self::HiddenSwap => moves::hidden_swap(&mut script),
             Self::DeathMidMove => moves::death_mid_move(&mut script),
             Self::UndoneMove => moves::undone_move(&mut script),
+            Self::TransferToNewcomer => moves::transfer_to_newcomer(&mut script),
+            Self::LostTransfer => moves::lost_transfer(&mut script),
             Self::ReplayedRead => replayed_read(&mut script),
             Self::SelfGreeting => self_greeting(&mut script),
             Self::CrowdedCrash => crowd::play(&mut script, LeaderEvent::Crash),

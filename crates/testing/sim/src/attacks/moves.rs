@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tollgate_directory::DirectoryCommand;
 use tollgate_lane::Phase;
+use tollgate_topology::timeouts::UNREACHABLE_AFTER;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
-use super::script::{AttackScript, SHARD};
+use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
 use crate::server::SimInput;
 
@@ -100,6 +101,34 @@ pub fn undone_move(script: &mut AttackScript) {
     script.wait_for("the move to be undone", |script| script.membership(SHARD).on(learner).is_none());
     script.wait(Duration::from_secs(5));
     assert!(!has_rows(script), "{learner} keeps history of a shard that it never held");
+}
+
+/// With five voters, the newcomer needs the vote of a follower whose incarnation it has yet to learn.
+pub fn transfer_to_newcomer(script: &mut AttackScript) {
+    let ([_, leaving, ..], [newcomer]) = (script.members::<5>(), script.outsiders());
+    script.silence_directory();
+    script
+        .order(SHARD, ChangeKind::Move { from: Some(leaving), to: newcomer }, |it| it.on(leaving).is_none());
+    script.wait(MOMENT);
+    script.world.order(SHARD, ChangeKind::Lead(newcomer));
+    expect_a_prompt_transfer(script, newcomer);
+}
+
+/// The leader proposes nothing during a transfer, so it must not wait for the transfer to time out.
+pub fn lost_transfer(script: &mut AttackScript) {
+    let [leader, successor, _] = script.members();
+    script.silence_directory();
+    script.cut_one_way(leader, successor);
+    script.world.order(SHARD, ChangeKind::Lead(successor));
+    script.wait(MOMENT);
+    script.world.cuts.pop();
+    expect_a_prompt_transfer(script, successor);
+}
+
+/// After a longer gap, validators would tell their clients that the shard has no majority.
+fn expect_a_prompt_transfer(script: &mut AttackScript, successor: NodeId) {
+    script.wait(UNREACHABLE_AFTER - MOMENT);
+    assert!(script.leads(successor), "the transfer to {successor} failed");
 }
 
 fn move_directory_away(script: &mut AttackScript) {
