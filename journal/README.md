@@ -33,6 +33,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and why runs lost their majority.
+- [leadership-transfers.md](leadership-transfers.md): why a transfer could leave a healthy shard without a leader for a second.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
 - [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.

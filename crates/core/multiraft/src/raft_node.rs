@@ -147,6 +147,11 @@ impl<D: Disk> RaftNode<D> {
         self.has_pending_conf() || self.0.raft.lead_transferee.is_some()
     }
 
+    /// Whether a candidate has had an answer from this voter.
+    pub fn has_answered(&self, voter: u64) -> bool {
+        self.0.raft.prs().votes().contains_key(&voter)
+    }
+
     /// Ticks since the election timer was last reset.
     pub fn election_elapsed(&self) -> usize {
         self.0.raft.election_elapsed
@@ -273,6 +278,16 @@ impl<D: Disk> RaftNode<D> {
         {
             progress.become_probe();
             (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next_index);
+        }
+    }
+
+    /// If a transfer of leadership is under way and the successor has the whole log, tells it again to campaign.
+    ///
+    /// Safe because `raft` has sent the same message already, and the network may duplicate any message.
+    pub fn repeat_timeout_now(&mut self) {
+        let is_caught_up = |&id: &u64| self.matched(ReplicaId::from_raft(id)) == self.last_index();
+        if let Some(successor) = self.0.raft.lead_transferee.filter(is_caught_up) {
+            self.0.raft.send_timeout_now(successor);
         }
     }
 

@@ -67,6 +67,8 @@ pub(crate) struct Replica<M, D: Disk> {
     leaders_commit: u64,
     /// For this many more ticks, it campaigns without waiting for an election timeout.
     eager_ticks: u32,
+    /// A candidate's unanswered vote requests, at most one for each voter.
+    vote_requests: Vec<eraftpb::Message>,
     /// The checkpoint is not replaced before this time, since another replica is fetching it.
     retain_checkpoint_until: Now,
 }
@@ -161,6 +163,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             last_led: (0, 0),
             leaders_commit: 0,
             eager_ticks: 0,
+            vote_requests: Vec::new(),
             retain_checkpoint_until: Now::ZERO,
         };
         let own = replica.starts.of(replica.id);
@@ -292,7 +295,24 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
         self.campaign_if_eager();
+        self.repeat_vote_requests(io);
+        self.raft.repeat_timeout_now();
         self.tick_moves(io);
+    }
+
+    /// `raft` asks each voter once, but the first messages between two nodes are always lost, while they learn each
+    /// other's incarnations. Each copy restarts the voter's election timer, so copies stop well before the timeout.
+    fn repeat_vote_requests(&mut self, io: &mut HostContext<D>) {
+        let raft = &self.raft;
+        let is_asking =
+            raft.role() == StateRole::Candidate && raft.election_elapsed() <= io.tuning.election_ticks / 2;
+        self.vote_requests.retain(|it| is_asking && it.term == raft.term() && !raft.has_answered(it.to));
+        // During a sync, the first requests may not have left yet.
+        if self.unsynced.is_empty() {
+            for request in std::mem::take(&mut self.vote_requests) {
+                self.send_raft(io, request, true);
+            }
+        }
     }
 
     fn campaign_if_eager(&mut self) {
@@ -364,6 +384,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if message.msg_type == MessageType::MsgSnapshot {
             // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need keep no state.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
+        }
+        if message.msg_type == MessageType::MsgRequestVote {
+            self.vote_requests.retain(|it| it.to != message.to);
+            self.vote_requests.push(message.clone());
         }
         // A heartbeat's reply promises nothing about the disk. It goes at once, so a slow sync causes no election.
         let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
