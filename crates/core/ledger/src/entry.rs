@@ -1,6 +1,7 @@
 //! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
 use tollgate_payment::{Packer, Unpacker};
+use tollgate_topology::Timestamp;
 
 use crate::{Ticket, Write};
 
@@ -10,6 +11,7 @@ const ABORT: u64 = 2;
 const SETTLE: u64 = 3;
 const RELEASE: u64 = 4;
 const RAISE_FLOOR: u64 = 5;
+const ADVANCE_TIME: u64 = 6;
 
 /// `bytes` is a guess at the size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -22,12 +24,13 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 ticket.pack(&mut to, &mut last);
                 to.input(input);
             }
-            Write::Commit { payment, ticket, claimed } => {
+            Write::Commit { payment, ticket, claimed, after } => {
                 to.number(COMMIT);
                 to.payment(payment);
                 ticket.pack(&mut to, &mut last);
                 to.number(claimed.len() as u64);
                 claimed.iter().for_each(|&position| to.number(position.into()));
+                to.number(shorten(after.0, *ticket));
             }
             Write::Abort { payment, ticket } => {
                 to.number(ABORT);
@@ -47,6 +50,10 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
             }
+            Write::AdvanceTime(time) => {
+                to.number(ADVANCE_TIME);
+                to.number(time.0);
+            }
         }
     }
     to.finish()
@@ -65,13 +72,21 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
             payment: from.payment(),
             ticket: Ticket::unpack(from, last),
             claimed: (0..from.number()).map(|_| from.number() as u16).collect(),
+            after: Timestamp(shorten(from.number(), *last)),
         },
         ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
+        ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
     }
+}
+
+/// A Commit's `after` is either zero or near its ticket's time. Exchanging it with the bits in which the two
+/// differ makes both cases short, and doing so again undoes it.
+fn shorten(after: u64, ticket: Ticket) -> u64 {
+    if after == 0 || after == ticket.time_us { after } else { after ^ ticket.time_us }
 }
 
 /// A ticket is written as the bits in which it differs from the last: few, since requests come in batches.
@@ -127,16 +142,20 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..6, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..7, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
                 0 => Write::Claim { payment: payment.id(), ticket, input },
-                1 => Write::Commit { payment, ticket, claimed },
+                1 => {
+                    let after = Timestamp([0, time_us, validator][claimed.len()]);
+                    Write::Commit { payment, ticket, claimed, after }
+                }
                 2 => Write::Abort { payment: payment.id(), ticket },
                 3 => Write::Settle { coin: input.coin },
                 4 => Write::Release { coin: input.coin, ticket },
-                _ => Write::RaiseFloor(ticket),
+                5 => Write::RaiseFloor(ticket),
+                _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })
     }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::{CoinId, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
-use tollgate_topology::{ClientId, NodeId};
+use tollgate_topology::{ClientId, NodeId, Timestamp};
 
 /// Names one attempt at a payment. Later attempts by one validator have higher tickets.
 #[derive(
@@ -24,8 +24,9 @@ pub enum Write {
     /// To the coin's shard: hold it for this payment, unless another has it.
     Claim { payment: PaymentId, ticket: Ticket, input: Input },
     /// To the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions,
-    /// which ascend. All the others must be at home.
-    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16> },
+    /// which ascend. All the others must be at home. `after` is the highest watermark at which one of the claims
+    /// was granted, or zero if there are none.
+    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp },
     /// To the home: unless the payment is accepted, make sure that this ticket never commits.
     Abort { payment: PaymentId, ticket: Ticket },
     /// To the coin's shard: the payment that holds it was accepted. There is no reply.
@@ -34,6 +35,8 @@ pub enum Write {
     Release { coin: CoinId, ticket: Ticket },
     /// The leader's own: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
+    /// The leader's own: the ledger time is now at least this.
+    AdvanceTime(Timestamp),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -60,7 +63,7 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::RaiseFloor(_) => None,
+            Self::RaiseFloor(_) | Self::AdvanceTime(_) => None,
         }
     }
 
@@ -100,7 +103,12 @@ impl Op {
     }
 
     pub fn expects_reply(&self) -> bool {
-        !matches!(self, Self::Write(Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_)))
+        match self {
+            Self::Write(write) => {
+                matches!(write, Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. })
+            }
+            Self::DryRun(_) | Self::Read(_) => true,
+        }
     }
 }
 
@@ -143,8 +151,10 @@ pub struct Requester {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ShardReply {
-    /// The reply to a Claim or a dry run that succeeded.
+    /// To a dry run that succeeded.
     Granted,
+    /// To a Claim that succeeded. The coin's parent has a timestamp no later than this watermark of its shard.
+    Claimed { watermark: Timestamp },
     /// The payment is accepted, by this attempt or another.
     Accepted,
     /// To a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.

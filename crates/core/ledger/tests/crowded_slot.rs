@@ -43,6 +43,7 @@ fn commit(payment: &Payment) -> Write {
         payment: payment.clone(),
         ticket: Ticket { time_us: 1, validator: 1 },
         claimed: Vec::new(),
+        after: Default::default(),
     }
 }
 

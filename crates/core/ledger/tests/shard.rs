@@ -10,7 +10,7 @@ mod work;
 
 use std::time::Duration;
 
-use support::{TestLeader, abort, claim, commit, mint, pay, release, ticket};
+use support::{TestLeader, abort, claim, commit, is_claimed, mint, pay, release, ticket};
 use tollgate_ledger::{LedgerTuning, Obstacle, Op, Read, Shard, ShardReply, StaleTicket, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Input, PublicKey, RejectReason, RetryReason};
@@ -48,8 +48,8 @@ fn a_false_statement_about_a_coin_is_refused_for_good() {
 fn a_coin_is_held_until_its_last_ticket_is_released() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
-    assert_eq!(leader.call(claim(&pay(coin, 0), 2)), Some(ShardReply::Granted));
-    assert_eq!(leader.call(claim(&pay(coin, 0), 3)), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.call(claim(&pay(coin, 0), 2))));
+    assert!(is_claimed(leader.call(claim(&pay(coin, 0), 3))));
     let rival = leader.send(commit(&pay(coin, 1), 4), true);
 
     leader.call(release(coin, 2));

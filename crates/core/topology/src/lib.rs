@@ -9,12 +9,14 @@ mod membership;
 mod order;
 mod scope;
 pub mod timeouts;
+mod timestamp;
 
 pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
 pub use map::{RangeMap, Route};
 pub use membership::{Member, Membership, Position};
 pub use order::{ChangeKind, GroupChange};
 pub use scope::{Scope, Scopes};
+pub use timestamp::Timestamp;
 
 /// A reading of the node's monotonic clock: the time since some moment in this start of the node.
 pub type Now = std::time::Duration;

@@ -18,6 +18,7 @@ use tollgate_payment::{
     CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
 };
 use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::Timestamp;
 
 /// What an attempt needs from the validator that runs it.
 pub trait AttemptContext {
@@ -66,6 +67,8 @@ pub struct Attempt {
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
     awaited: u16,
+    /// The highest watermark at which this ticket was granted a claim. The payment's timestamp will be above it.
+    after: Timestamp,
     stage: AttemptStage,
     /// True if the attempt has lost time waiting for another payment's claim.
     met_holder: bool,
@@ -106,8 +109,16 @@ enum Next {
 impl Attempt {
     pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), AttemptStage::Claiming);
-        let mut attempt =
-            Self { payment, ticket, seniority: None, inputs, awaited: 0, stage, met_holder: false };
+        let mut attempt = Self {
+            payment,
+            ticket,
+            seniority: None,
+            inputs,
+            awaited: 0,
+            after: Timestamp::ZERO,
+            stage,
+            met_holder: false,
+        };
         attempt.start(None, world);
         attempt
     }
@@ -140,7 +151,9 @@ impl Attempt {
         }
         match (call, reply, self.stage) {
             (CallKind::DryRun { input, .. }, ShardReply::Granted, _) => self.passed(input, world),
-            (CallKind::Claim { input, .. }, ShardReply::Granted, _) => self.granted(input, world),
+            (CallKind::Claim { input, .. }, ShardReply::Claimed { watermark }, _) => {
+                self.granted(input, watermark, world)
+            }
             (_, ShardReply::Accepted, _) => self.accepted(world),
             (
                 CallKind::Claim { input, .. } | CallKind::DryRun { input: Some(input), .. },
@@ -220,7 +233,12 @@ impl Attempt {
                 world,
             );
         }
-        let commit = Write::Commit { payment: self.payment.clone(), ticket, claimed: (0..count).collect() };
+        let commit = Write::Commit {
+            payment: self.payment.clone(),
+            ticket,
+            claimed: (0..count).collect(),
+            after: self.after,
+        };
         self.ask(CallKind::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
     }
 
@@ -250,7 +268,7 @@ impl Attempt {
             self.stage = AttemptStage::Committing;
             let (payment, ticket, claimed) =
                 (self.payment.clone(), self.ticket, self.granted_inputs().collect());
-            let op = Op::Write(Write::Commit { payment, ticket, claimed });
+            let op = Op::Write(Write::Commit { payment, ticket, claimed, after: self.after });
             self.ask(CallKind::Commit(ticket), op, claims == 0, world);
         }
     }
@@ -274,7 +292,8 @@ impl Attempt {
         world.emit(Effect::Ask { call, op, empty_handed, seniority: self.seniority });
     }
 
-    fn granted(&mut self, input: u16, world: &mut impl AttemptContext) {
+    fn granted(&mut self, input: u16, watermark: Timestamp, world: &mut impl AttemptContext) {
+        self.after = self.after.max(watermark);
         self.inputs[usize::from(input)] = Hold::Granted;
         self.awaited -= 1;
         if self.awaited == 0 {
@@ -333,6 +352,7 @@ impl Attempt {
             }));
         }
         self.inputs.fill(Hold::Wanted);
+        self.after = Timestamp::ZERO;
         match next {
             Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
             Next::Again(stray) => self.start(stray, world),

@@ -156,8 +156,10 @@ impl<T> ShardClient<T> {
         }
         if *reply != ShardReply::Elsewhere {
             let Outstanding { purpose, request, sent, copied, parked, .. } = self.calls.remove(place);
-            let logged =
-                matches!((&request.op, reply), (Op::Write(_), ShardReply::Granted | ShardReply::Accepted));
+            let logged = matches!(
+                (&request.op, reply),
+                (Op::Write(_), ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted)
+            );
             self.replies.count((logged && !parked).then(|| now - sent));
             if logged && !copied {
                 self.replies.reach(sent);
@@ -438,7 +440,12 @@ mod tests {
         let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
         let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
         let bytes = payment.body().len();
-        let commit = Op::Write(Write::Commit { payment, ticket: Ticket::default(), claimed: Vec::new() });
+        let commit = Op::Write(Write::Commit {
+            payment,
+            ticket: Ticket::default(),
+            claimed: Vec::new(),
+            after: Default::default(),
+        });
         (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
 
         let mut calls = Vec::new();

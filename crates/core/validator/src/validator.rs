@@ -196,7 +196,9 @@ impl Validator {
             }
             if is_wanted(&self.tasks, &purpose) {
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
-            } else if let (Op::Write(Write::Claim { ticket, input, .. }), ShardReply::Granted) = (op, reply) {
+            } else if let (Op::Write(Write::Claim { ticket, input, .. }), ShardReply::Claimed { .. }) =
+                (op, reply)
+            {
                 // The ticket was given up while this claim was outstanding, so no Commit was sent for it.
                 reached("validator: a late grant released");
                 self.shard_client.tell(Op::Write(Write::Release { coin: input.coin, ticket }));

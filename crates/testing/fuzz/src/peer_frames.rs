@@ -12,8 +12,12 @@ use tollgate_topology::{ClientId, GroupId, NodeId};
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let commit = |signed: tollgate_payment::SignedPayment| {
-        let write =
-            Write::Commit { payment: signed.into_payment(), ticket: Ticket::default(), claimed: vec![0] };
+        let write = Write::Commit {
+            payment: signed.into_payment(),
+            ticket: Ticket::default(),
+            claimed: vec![0],
+            after: Default::default(),
+        };
         ShardRequest { call: 1, client: ClientId(1), waiting: Waiting::default(), op: Op::Write(write) }
     };
     let (group, from) =

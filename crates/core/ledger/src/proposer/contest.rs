@@ -54,7 +54,7 @@ impl Contests {
     /// Records the holder's seniority. Call it only once the write is applied, or the release of an earlier
     /// claim could erase the record.
     pub fn note_holder(&mut self, pending: &PendingWrite, reply: ShardReply) {
-        if let (Write::Claim { input, .. }, Some(seniority), ShardReply::Granted) =
+        if let (Write::Claim { input, .. }, Some(seniority), ShardReply::Claimed { .. }) =
             (&pending.write, pending.waiting.seniority, reply)
         {
             let holder = self.mark(input.coin);

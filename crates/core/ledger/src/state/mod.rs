@@ -11,6 +11,7 @@ mod capture;
 mod coins;
 mod index;
 mod slot;
+mod time;
 
 use std::collections::BTreeSet;
 
@@ -20,10 +21,11 @@ use smallvec::SmallVec;
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{CoinId, Input, Payment, PaymentId, PaymentKind, RejectReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{IdRange, Now};
+use tollgate_topology::{IdRange, Now, Timestamp};
 
 pub use self::audit::ShardAudit;
 use self::coins::CoinTable;
+use self::time::ShardTime;
 use crate::{Obstacle, Read, ShardReply, Ticket, Write};
 
 #[derive(Clone)]
@@ -50,6 +52,7 @@ struct Claim {
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Totals {
     floor: Ticket,
+    time: ShardTime,
     /// Payments accepted by this shard and its ancestors: the serial of the last.
     accepted: u64,
     accepted_digest: u64,
@@ -79,9 +82,12 @@ impl<H: History> ShardState<H> {
             return reply;
         }
         match *write {
-            Write::Claim { payment, ticket, input } => self.claim(input.coin, payment, ticket),
-            Write::Commit { ref payment, .. } => {
-                self.accept(payment);
+            Write::Claim { payment, ticket, input } => {
+                self.claim(input.coin, payment, ticket);
+                return ShardReply::Claimed { watermark: self.watermark() };
+            }
+            Write::Commit { ref payment, after, .. } => {
+                self.accept(payment, after);
                 return ShardReply::Accepted;
             }
             Write::Abort { payment, ticket } => {
@@ -94,6 +100,7 @@ impl<H: History> ShardState<H> {
                 assert_eq!(claimed, present, "an accepted payment's input {coin} was not held");
             }
             Write::Release { coin, ticket } => self.release(coin, ticket),
+            Write::AdvanceTime(time) => self.totals.time.advance(time),
             Write::RaiseFloor(floor) => {
                 reached("ledger: floor raised");
                 self.aborts.retain(|(_, ticket)| *ticket > floor);
@@ -143,12 +150,14 @@ impl<H: History> ShardState<H> {
                 Ok(_) => Ok(()),
                 Err(obstacle) => Err(ShardReply::Refused { input: 0, obstacle }),
             },
-            Write::Commit { payment, ticket, claimed } => {
+            Write::Commit { payment, ticket, claimed, .. } => {
                 self.judge_commit(payment, *ticket, claimed, &expected)
             }
             Write::Abort { payment, .. } if self.record(payment).is_some() => Err(ShardReply::Accepted),
             Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
-            Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_) => Ok(()),
+            Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_) | Write::AdvanceTime(_) => {
+                Ok(())
+            }
         }
     }
 
@@ -303,7 +312,7 @@ impl<H: History> ShardState<H> {
         }
     }
 
-    fn accept(&mut self, payment: &Payment) {
+    fn accept(&mut self, payment: &Payment, after: Timestamp) {
         assert!(self.range.contains(&payment.id()), "an accepted payment is outside the range");
         for input in payment.inputs().filter(|input| self.range.contains(&input.coin.payment)) {
             let holder = self.claims.remove(&input.coin).map(|claim| claim.holder);
@@ -317,6 +326,8 @@ impl<H: History> ShardState<H> {
             PaymentKind::Mint => totals.minted += u128::from(payment.output_sum()),
             PaymentKind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
         }
+        let timestamp = totals.time.stamp(after);
+        assert!(timestamp > after, "a payment must be later than its parents");
         totals.accepted += 1;
         totals.accepted_digest = totals.accepted_digest.wrapping_add(audit::digest(&payment.id().0));
         self.history

@@ -6,7 +6,7 @@ use tollgate_ledger::{Obstacle, Op, ShardReply, Waiting};
 use tollgate_payment::Payment;
 
 use crate::refused;
-use crate::support::{TestLeader, claim, commit, mint, pay, release, ticket};
+use crate::support::{TestLeader, claim, commit, is_claimed, mint, pay, release, ticket};
 
 /// An attempt that has passed a dry run and may hold other claims.
 fn after_dry_run(seniority: u64) -> Waiting {
@@ -28,7 +28,7 @@ fn a_dry_run_logs_nothing_and_ends_the_giving_of_its_coin_on_trust() {
 
     leader.wait(10_000);
     leader.wait(10_000);
-    assert_eq!(leader.call(claim(&pay(coin, 1), 4)), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.call(claim(&pay(coin, 1), 4))));
 }
 
 #[test]
@@ -36,9 +36,9 @@ fn resending_does_not_prolong_a_claim() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let holder = pay(coin, 0);
-    assert_eq!(leader.call(claim(&holder, 2)), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.call(claim(&holder, 2))));
     let rival = leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(4));
-    assert_eq!(leader.call(claim(&holder, 2)), Some(ShardReply::Granted), "the network may copy a request");
+    assert!(is_claimed(leader.call(claim(&holder, 2))), "the network may copy a request");
     assert_eq!(leader.call(claim(&holder, 3)), refused(Obstacle::Contested));
 
     // Even after a dry run, a new ticket does not overtake a rival that waits.
@@ -48,7 +48,7 @@ fn resending_does_not_prolong_a_claim() {
     leader.wait(200);
     leader.call(release(coin, 2));
     leader.round();
-    assert_eq!(leader.reply(rival), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.reply(rival)));
 }
 
 /// Otherwise a chain that is sent again after a failover would need a dry run for each link in turn.
@@ -59,7 +59,7 @@ fn resending_alone_does_not_make_a_coin_contested() {
     let holder = pay(coin, 0);
     leader.call(claim(&holder, 2));
     leader.wait(1);
-    assert_eq!(leader.call(claim(&holder, 3)), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.call(claim(&holder, 3))));
 
     // A claim that is being resolved must end first.
     leader.wait(3000);
@@ -68,7 +68,7 @@ fn resending_alone_does_not_make_a_coin_contested() {
     assert_eq!(leader.reply(late), None);
     leader.call(release(coin, 3));
     leader.round();
-    assert_eq!(leader.reply(late), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.reply(late)));
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
     let held = refused(Obstacle::Held { holder: pay(coin, 8).id() });
     assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held, held]);
     leader.round();
-    assert_eq!(leader.reply(senior), Some(ShardReply::Granted));
+    assert!(is_claimed(leader.reply(senior)));
 }
 
 #[test]

@@ -64,7 +64,12 @@ impl FullShard {
         let inputs: Vec<Input> = foreign.chain(self.coins.drain(..here)).collect();
         let sum = inputs.iter().map(|input| input.amount.get()).sum();
         let payment = self.at_home(Draft::transfer(inputs, outputs(made, sum)));
-        Op::Write(Write::Commit { payment, ticket: ticket(1), claimed: (0..elsewhere).collect() })
+        Op::Write(Write::Commit {
+            payment,
+            ticket: ticket(1),
+            claimed: (0..elsewhere).collect(),
+            after: Default::default(),
+        })
     }
 
     fn coin_count(&self) -> u64 {

@@ -132,7 +132,12 @@ pub fn ticket(time_us: u64) -> Ticket {
 }
 
 pub fn commit(payment: &Payment, time_us: u64) -> Op {
-    Op::Write(Write::Commit { payment: payment.clone(), ticket: ticket(time_us), claimed: Vec::new() })
+    Op::Write(Write::Commit {
+        payment: payment.clone(),
+        ticket: ticket(time_us),
+        claimed: Vec::new(),
+        after: Default::default(),
+    })
 }
 
 pub fn claim(payment: &Payment, time_us: u64) -> Op {
@@ -145,4 +150,8 @@ pub fn abort(payment: &Payment, time_us: u64) -> Op {
 
 pub fn release(input: Input, time_us: u64) -> Op {
     Op::Write(Write::Release { coin: input.coin, ticket: ticket(time_us) })
+}
+
+pub fn is_claimed(reply: Option<ShardReply>) -> bool {
+    matches!(reply, Some(ShardReply::Claimed { .. }))
 }

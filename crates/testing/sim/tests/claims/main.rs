@@ -46,7 +46,12 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     let mints = [mint(A), mint(B)];
     for payment in &mints {
         let ticket = Ticket { time_us: 1, validator: 0 };
-        let commit = Write::Commit { payment: payment.clone(), ticket, claimed: Vec::new() };
+        let commit = Write::Commit {
+            payment: payment.clone(),
+            ticket,
+            claimed: Vec::new(),
+            after: Default::default(),
+        };
         shards.iter_mut().for_each(|shard| _ = shard.change(|shard_state| shard_state.apply(&commit)));
     }
 

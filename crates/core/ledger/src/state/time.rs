@@ -1,0 +1,48 @@
+//! A shard's replicated time: the ledger time, by which payments expire, and the watermark, which orders them.
+//!
+//! The watermark is a hybrid logical clock. It is the timestamp of the last payment that the shard accepted, or
+//! the ledger time if that is later. Each accepted payment gets a timestamp above the home's watermark and above
+//! those that its claims were granted at. So a payment is later than all its parents, and the payments at or
+//! below the lowest watermark of all shards form a consistent ledger.
+//!
+//! Invariants:
+//! 1. Neither value ever falls, and a split's new shard inherits both.
+//! 2. The watermark is at least the ledger time, and at least the timestamp of every payment in the range.
+//! 3. Only [`Write::AdvanceTime`](crate::Write::AdvanceTime) moves the ledger time. Were timestamps to move it,
+//!    one shard with wrong clocks would expire payments on all the others.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::Timestamp;
+
+use super::ShardState;
+
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ShardTime {
+    ledger_time: Timestamp,
+    watermark: Timestamp,
+}
+
+impl ShardTime {
+    pub fn advance(&mut self, to: Timestamp) {
+        self.ledger_time = self.ledger_time.max(to);
+        self.watermark = self.watermark.max(to);
+    }
+
+    /// Draws the timestamp of a payment whose parents on other shards are no later than `after`.
+    pub fn stamp(&mut self, after: Timestamp) -> Timestamp {
+        self.watermark = Timestamp(self.watermark.max(after).0 + 1);
+        self.watermark
+    }
+}
+
+impl<H> ShardState<H> {
+    /// The time by which this shard judges expiry. It is zero until the shard's first leader has set it.
+    pub fn ledger_time(&self) -> Timestamp {
+        self.totals.time.ledger_time
+    }
+
+    /// Neither this shard nor one that later splits from it will accept another payment at or below this.
+    pub fn watermark(&self) -> Timestamp {
+        self.totals.time.watermark
+    }
+}
