@@ -45,6 +45,7 @@ def test_a_payment_can_be_spelled_out(cluster: Cluster) -> None:
         "kind": "mint",
         "placement": "scatter",
         "nonce": str(mint.payment.nonce),
+        "expiry": mint.payment.expiry,
         "outputs": [{"owner": owner, "amount": "18446744073709551615"}],
         "reference": "6869",
         "signatures": [mint.signatures[0].hex()],

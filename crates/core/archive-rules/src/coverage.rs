@@ -16,7 +16,7 @@ const SPAN_FACTOR: u32 = 16;
 
 /// When the payment expires, in Unix seconds.
 pub fn expiry(id: &PaymentId) -> u32 {
-    u32::from_be_bytes(*id.0.last_chunk().expect("an ID has 32 bytes"))
+    id.expiry().0
 }
 
 /// One row of a sealed file: what a node's history knows of an accepted payment.

@@ -107,7 +107,7 @@ impl Ticket {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey};
+    use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey};
 
     use super::*;
 
@@ -127,8 +127,8 @@ mod tests {
     }
 
     fn payment() -> impl Strategy<Value = Payment> {
-        let parts = (vec(input(), 1..5), any::<u64>(), vec(any::<u8>(), 0..=64), 0..4);
-        parts.prop_filter_map("a repeated input", |(inputs, nonce, reference, kind)| {
+        let parts = (vec(input(), 1..5), any::<u64>(), vec(any::<u8>(), 0..=64), 0..4, any::<u32>());
+        parts.prop_filter_map("a repeated input", |(inputs, nonce, reference, kind, expiry)| {
             let outputs =
                 inputs.iter().map(|&Input { owner, amount, .. }| Output { owner, amount }).collect();
             let draft = match kind {
@@ -137,7 +137,7 @@ mod tests {
                 2 => Draft::transfer(inputs, outputs),
                 _ => Draft { placement: Placement::Scatter, ..Draft::transfer(inputs, outputs) },
             };
-            Draft { nonce, reference, ..draft }.seal().ok()
+            Draft { nonce, reference, ..draft }.expiring(Expiry(expiry)).seal().ok()
         })
     }
 

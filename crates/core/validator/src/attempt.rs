@@ -381,7 +381,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::InputHeld | RetryReason::ParentUnseen => 50,
         RetryReason::ShuttingDown | RetryReason::NotValidating => 50,
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
-        RetryReason::LedgerFull => 5000,
+        RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
     };
     Retry { reason, after_ms }
 }

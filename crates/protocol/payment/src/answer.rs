@@ -56,11 +56,18 @@ pub enum Verdict {
     Retry(Retry),
 }
 
+impl Verdict {
+    /// Final for the payment's ID, whoever signed it: it was not accepted, and now it never can be.
+    pub const EXPIRED: Self = Self::Rejected(Rejection { reason: RejectReason::Expired, input: None });
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PaymentStatus {
     Accepted,
     /// Not accepted so far. An attempt may still be under way.
     NotFound,
+    /// Final: it was not accepted, and the ledger's time is past its expiry.
+    Expired,
     Unavailable(Retry),
 }
 
@@ -150,6 +157,7 @@ reasons!(RejectReason {
     WrongOwner = "wrong_owner", "the coin has another owner";
     WrongAmount = "wrong_amount", "the coin has another amount";
     InputSpent = "input_spent", "another accepted payment spent the coin";
+    Expired = "expired", "the payment expired without being accepted";
 });
 
 reasons!(RetryReason {
@@ -161,6 +169,7 @@ reasons!(RetryReason {
     LedgerFull = "ledger_full", "a node is near its memory limit and refuses to hold more coins";
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
     NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
+    ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
 });
 
 impl RetryReason {

@@ -3,7 +3,7 @@
 use bytes::BufMut;
 
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
-use crate::{Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
+use crate::{Expiry, Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
 
 /// A payment with more outputs than this is placed by its digest, so that one slot does not gather all the
 /// coins.
@@ -16,6 +16,8 @@ pub struct Draft {
     pub placement: Placement,
     /// Tells apart payments that are otherwise alike, above all mints.
     pub nonce: u64,
+    /// Set it with [`Draft::expiring`]. It starts as [`Expiry::MAX`], which a cluster refuses as too far ahead.
+    pub expiry: Expiry,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     /// For the payer's own use.
@@ -27,7 +29,15 @@ impl Draft {
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         let wide = outputs.len() > MOST_OUTPUTS_THAT_FOLLOW;
         let placement = if wide { Placement::Scatter } else { Placement::Follow };
-        Self { kind: PaymentKind::Transfer, placement, nonce: 0, inputs, outputs, reference: Vec::new() }
+        Self {
+            kind: PaymentKind::Transfer,
+            placement,
+            nonce: 0,
+            expiry: Expiry::MAX,
+            inputs,
+            outputs,
+            reference: Vec::new(),
+        }
     }
 
     pub fn mint(nonce: u64, outputs: Vec<Output>) -> Self {
@@ -44,6 +54,11 @@ impl Draft {
         Self { kind: PaymentKind::Redeem, ..Self::transfer(inputs, change) }
     }
 
+    /// The same draft with another expiry is a different payment, and both could be accepted.
+    pub fn expiring(self, expiry: Expiry) -> Self {
+        Self { expiry, ..self }
+    }
+
     /// Encodes the payment and checks the rules.
     pub fn seal(&self) -> Result<Payment, InvalidPayment> {
         Payment::read(&self.encode()?.into()).map(|(payment, _)| payment)
@@ -58,6 +73,7 @@ impl Draft {
         body.put_u16(self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?);
         body.put_u16(self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?);
         body.put_u64(self.nonce);
+        body.put_u32(self.expiry.0);
         self.inputs.iter().for_each(|input| input.encode(&mut body));
         self.outputs.iter().for_each(|output| output.encode(&mut body));
         body.put_slice(&self.reference);

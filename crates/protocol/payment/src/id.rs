@@ -6,7 +6,7 @@ use std::{fmt, num::NonZeroU64, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ParseError;
+use crate::{Expiry, ParseError};
 
 /// Makes serde and `Debug` use the type's text form.
 macro_rules! as_text {
@@ -69,7 +69,8 @@ macro_rules! hex_bytes {
 }
 
 hex_bytes!(
-    /// A payment's digest, with its first two bytes chosen by its placement.
+    /// A payment's digest, with its first two bytes chosen by its placement and its last four replaced by its
+    /// expiry.
     PaymentId, 32, "a payment ID"
 );
 hex_bytes!(
@@ -90,6 +91,17 @@ impl PaymentId {
     /// The first four bytes, by which shards divide the IDs among them.
     pub fn prefix(&self) -> u32 {
         u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+
+    /// The last four bytes. So an ID alone tells where in time to look for its payment.
+    pub fn expiry(&self) -> Expiry {
+        Expiry(u32::from_be_bytes([self.0[28], self.0[29], self.0[30], self.0[31]]))
+    }
+
+    /// This ID, but for its last four bytes.
+    pub fn with_expiry(mut self, expiry: Expiry) -> Self {
+        self.0[28..].copy_from_slice(&expiry.0.to_be_bytes());
+        self
     }
 
     /// The coin that this payment's output number `index` creates.

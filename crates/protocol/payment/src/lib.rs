@@ -8,6 +8,7 @@ mod address;
 mod answer;
 mod draft;
 mod error;
+mod expiry;
 mod id;
 mod keys;
 mod packing;
@@ -22,6 +23,7 @@ pub use answer::{
 };
 pub use draft::Draft;
 pub use error::{InvalidPayment, ParseError};
+pub use expiry::{DEFAULT_LIFETIME, Expiry};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
 pub use keys::{Ledger, SecretKey, Signature};
 pub use packing::{Packer, Unpacker};

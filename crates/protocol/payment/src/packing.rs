@@ -1,14 +1,15 @@
 //! A short form of payments and their parts, for nodes and their disks, which trust each other.
 //!
 //! Numbers take only the bytes that they need. An ID or a key that has just been written takes one byte.
-//! A payment's ID is left out, and worked out again. The rest is digests and keys, which nothing can shorten.
+//! An expiry is written as its distance from the one before. A payment's ID is left out, and worked out
+//! again. The rest is digests and keys, which nothing can shorten.
 
 use bytes::{BufMut, BytesMut};
 
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
-use crate::{Amount, CoinId, Input, Output, Payment, PaymentId, PublicKey};
+use crate::{Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PublicKey};
 
-/// Packer and unpacker both cache this many names, each at the index that its last byte picks.
+/// Packer and unpacker both cache this many names, each at the index that its middle byte picks.
 const PLACES: usize = 64;
 /// Written instead of a cache index, to say that the name follows in full.
 const NEW_NAME: u8 = 0xff;
@@ -23,11 +24,12 @@ type IdOrKey = [u8; 32];
 pub struct Packer {
     bytes: Vec<u8>,
     names: [IdOrKey; PLACES],
+    last_expiry: u32,
 }
 
 impl Packer {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES] }
+        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES], last_expiry: 0 }
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -62,9 +64,16 @@ impl Packer {
         self.number(payment.input_count().into());
         self.number(payment.output_count().into());
         self.number(payment.nonce());
+        self.expiry(payment.expiry());
         payment.inputs().for_each(|input| self.input(&input));
         payment.outputs().for_each(|output| self.output(&output));
         self.bytes.extend_from_slice(payment.reference());
+    }
+
+    /// Zigzag-encodes the distance, so that a small step either way takes one byte.
+    fn expiry(&mut self, Expiry(expiry): Expiry) {
+        let step = expiry.wrapping_sub(std::mem::replace(&mut self.last_expiry, expiry)).cast_signed();
+        self.number(((step << 1) ^ (step >> 31)).cast_unsigned().into());
     }
 
     fn output(&mut self, output: &Output) {
@@ -87,12 +96,13 @@ impl Packer {
 pub struct Unpacker<'a> {
     bytes: &'a [u8],
     names: [IdOrKey; PLACES],
+    last_expiry: u32,
     bodies: BytesMut,
 }
 
 impl<'a> Unpacker<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: [IdOrKey::default(); PLACES], bodies: BytesMut::new() }
+        Self { bytes, names: [IdOrKey::default(); PLACES], last_expiry: 0, bodies: BytesMut::new() }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -137,12 +147,19 @@ impl<'a> Unpacker<'a> {
         body.put_u16(inputs as u16);
         body.put_u16(outputs as u16);
         body.put_u64(self.number());
+        body.put_u32(self.expiry().0);
         (0..inputs).for_each(|_| self.input().encode(&mut body));
         (0..outputs).for_each(|_| self.output().encode(&mut body));
         body.put_slice(self.bytes.split_off(..usize::from(reference_bytes)).expect("it was packed whole"));
         let payment = Payment::of_valid_body(body.split().freeze());
         self.bodies = body;
         payment
+    }
+
+    fn expiry(&mut self) -> Expiry {
+        let zigzag = self.number() as u32;
+        self.last_expiry = self.last_expiry.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg());
+        Expiry(self.last_expiry)
     }
 
     fn output(&mut self) -> Output {
@@ -168,6 +185,7 @@ impl<'a> Unpacker<'a> {
     }
 }
 
-fn place_of([.., last]: &IdOrKey) -> usize {
-    usize::from(*last) % PLACES
+/// Both ends of an ID are shared by many: the first bytes are its slot, and the last its expiry.
+fn place_of(name: &IdOrKey) -> usize {
+    usize::from(name[16]) % PLACES
 }

@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
-use crate::{Amount, CoinId, InvalidPayment, PaymentId, PublicKey};
+use crate::{Amount, CoinId, Expiry, InvalidPayment, PaymentId, PublicKey};
 
 pub const MAX_INPUTS: usize = 2048;
 pub const MAX_OUTPUTS: usize = 2048;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 
 pub(crate) const VERSION: u8 = 1;
-pub(crate) const HEADER_BYTES: usize = 16;
+pub(crate) const HEADER_BYTES: usize = 20;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
 const KINDS: [PaymentKind; 3] = [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem];
@@ -97,11 +97,16 @@ impl Payment {
             let slot = self.input(0).coin.payment.slot();
             self.id.0[..2].copy_from_slice(&slot.to_be_bytes());
         }
+        self.id = self.id.with_expiry(Expiry(u32::from_be_bytes(field(&self.body, 16))));
         self
     }
 
     pub fn id(&self) -> PaymentId {
         self.id
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.id.expiry()
     }
 
     /// The canonical encoding.

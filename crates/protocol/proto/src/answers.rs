@@ -87,6 +87,7 @@ impl From<PaymentStatus> for v1::PaymentStatus {
         let is = match status {
             PaymentStatus::Accepted => payment_status::Is::Accepted(Empty {}),
             PaymentStatus::NotFound => payment_status::Is::NotFound(Empty {}),
+            PaymentStatus::Expired => payment_status::Is::Expired(Empty {}),
             PaymentStatus::Unavailable(retry) => payment_status::Is::Unavailable(retry.into()),
         };
         Self { is: Some(is) }
@@ -100,6 +101,7 @@ impl TryFrom<v1::PaymentStatus> for PaymentStatus {
         Ok(match status.is.ok_or(UNKNOWN)? {
             payment_status::Is::Accepted(_) => Self::Accepted,
             payment_status::Is::NotFound(_) => Self::NotFound,
+            payment_status::Is::Expired(_) => Self::Expired,
             payment_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })
     }

@@ -19,6 +19,7 @@ fn any_answer() -> impl Strategy<Value = ClientResponse> {
         ClientResponse::Submit(Verdict::Accepted),
         ClientResponse::Status(PaymentStatus::Accepted),
         ClientResponse::Status(PaymentStatus::NotFound),
+        ClientResponse::Status(PaymentStatus::Expired),
         ClientResponse::Coin(CoinStatus::Spent),
         ClientResponse::Coin(CoinStatus::NotFound),
     ];

@@ -53,6 +53,7 @@ pub enum RequestLabel {
 pub enum OutcomeLabel {
     Accepted,
     NotFound,
+    Expired,
     Unspent,
     Spent,
     Rejected(RejectReason),
@@ -71,6 +72,7 @@ impl OutcomeLabel {
         match self {
             Self::Accepted => ("accepted", None),
             Self::NotFound => ("not_found", None),
+            Self::Expired => ("expired", None),
             Self::Unspent => ("unspent", None),
             Self::Spent => ("spent", None),
             Self::Rejected(reason) => ("rejected", Some(reason.code())),
@@ -90,6 +92,7 @@ fn classify(answer: &ClientResponse) -> (RequestLabel, OutcomeLabel) {
         }
         ClientResponse::Status(PaymentStatus::Accepted) => (RequestLabel::Status, OutcomeLabel::Accepted),
         ClientResponse::Status(PaymentStatus::NotFound) => (RequestLabel::Status, OutcomeLabel::NotFound),
+        ClientResponse::Status(PaymentStatus::Expired) => (RequestLabel::Status, OutcomeLabel::Expired),
         ClientResponse::Status(PaymentStatus::Unavailable(retry)) => {
             (RequestLabel::Status, OutcomeLabel::Retry(retry.reason))
         }

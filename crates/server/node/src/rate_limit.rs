@@ -78,7 +78,7 @@ mod tests {
     /// Only its header and its length are right.
     fn payment(kind: PaymentKind, inputs: u16, outputs: u16) -> TaggedRequest {
         let mut bytes = [[1, kind as u8], [0, 0], inputs.to_be_bytes(), outputs.to_be_bytes()].concat();
-        bytes.resize(16 + 74 * usize::from(inputs) + 40 * usize::from(outputs), 0);
+        bytes.resize(20 + 74 * usize::from(inputs) + 40 * usize::from(outputs), 0);
         (0, ClientRequest::Submit(bytes.into()))
     }
 

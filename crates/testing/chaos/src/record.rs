@@ -150,6 +150,7 @@ impl From<Option<ClientResponse>> for RecordedReply {
                 ClientResponse::Submit(Verdict::Accepted) | ClientResponse::Status(PaymentStatus::Accepted),
             ) => Self::Accepted,
             Some(ClientResponse::Submit(Verdict::Rejected(rejection))) => Self::Rejected(rejection),
+            Some(ClientResponse::Status(PaymentStatus::Expired)) => Self::NotFound,
             Some(
                 ClientResponse::Status(PaymentStatus::NotFound) | ClientResponse::Coin(CoinStatus::NotFound),
             ) => Self::NotFound,

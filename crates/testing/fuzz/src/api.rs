@@ -87,7 +87,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (owner, amount) = (input.owner, input.amount.get().to_string());
         let encoded = json!({ "encoded": hex::encode(signed.bytes()) });
         let fields = json!({ "fields": {
-            "kind": "transfer", "placement": "follow", "nonce": "1", "reference": "00",
+            "kind": "transfer", "placement": "follow", "nonce": "1", "expiry": 1, "reference": "00",
             "inputs": [{ "coin": input.coin, "owner": owner, "amount": amount }],
             "outputs": [{ "owner": owner, "amount": amount }],
             "signatures": [hex::encode([1; 64])],

@@ -41,6 +41,7 @@ pub fn check(data: &[u8]) {
         kind: payment.kind(),
         placement: payment.placement(),
         nonce: payment.nonce(),
+        expiry: payment.expiry(),
         inputs: payment.inputs().collect(),
         outputs: payment.outputs().collect(),
         reference: payment.reference().into(),

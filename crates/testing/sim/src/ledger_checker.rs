@@ -71,6 +71,7 @@ impl LedgerChecker {
             (&ClientRequest::Status(id), ClientResponse::Status(status)) => match status {
                 PaymentStatus::Accepted => self.was_accepted(id, now),
                 PaymentStatus::NotFound => !self.was_accepted(id, asked),
+                PaymentStatus::Expired => !self.was_accepted(id, now),
                 PaymentStatus::Unavailable(_) => true,
             },
             (&ClientRequest::Coin(coin), ClientResponse::Coin(status)) => match status {

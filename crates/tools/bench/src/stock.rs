@@ -10,7 +10,7 @@ use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256, Sha512};
 use tollgate_payment::{
-    Amount, CoinId, Draft, Input, Ledger, Output, Payment, PaymentId, PublicKey, SecretKey,
+    Amount, CoinId, Draft, Expiry, Input, Ledger, Output, Payment, PaymentId, PublicKey, SecretKey,
 };
 
 use crate::Workload;
@@ -88,6 +88,7 @@ impl Stock {
     /// A mint scatters, so its ID is its digest. Every input needs one, and sealing would cost twice as much.
     pub(crate) fn mint_id(&self, number: u64) -> PaymentId {
         PaymentId(Sha256::digest(self.draft(number).encode().expect("two outputs fit")).into())
+            .with_expiry(Expiry::MAX)
     }
 
     fn draft(&self, number: u64) -> Draft {

@@ -65,7 +65,7 @@ impl FaultyLedger {
         match self.fault {
             _ if payment.kind() == PaymentKind::Mint => {}
             PlantedFault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
-            PlantedFault::NeverDecidesSome if id.0[31] < 64 => return Verdict::Retry(RETRY),
+            PlantedFault::NeverDecidesSome if id.0[16] < 64 => return Verdict::Retry(RETRY),
             _ => {}
         }
         if self.accepted.contains(&id) && self.fault != PlantedFault::RejectsResubmissions {

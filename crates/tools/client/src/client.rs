@@ -139,7 +139,7 @@ impl Client {
         let look_up = |turn| {
             self.ask(turn, ClientRequest::Status(payment), |answer| match answer {
                 ClientResponse::Status(PaymentStatus::Accepted) => Some(true),
-                ClientResponse::Status(PaymentStatus::NotFound) => Some(false),
+                ClientResponse::Status(PaymentStatus::NotFound | PaymentStatus::Expired) => Some(false),
                 _ => None,
             })
         };

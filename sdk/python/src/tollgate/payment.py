@@ -4,8 +4,9 @@ import hashlib
 import re
 import secrets
 import struct
+import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
 from typing import Self
@@ -18,9 +19,10 @@ MAX_INPUTS = 2048
 MAX_OUTPUTS = 2048
 MAX_REFERENCE_BYTES = 64
 MAX_AMOUNT = 2**64 - 1
+DEFAULT_LIFETIME_S = 300
 
 _VERSION = 1
-_HEADER = struct.Struct(">BBBBHHQ")
+_HEADER = struct.Struct(">BBBBHHQI")
 _INPUT = struct.Struct(">32sH32sQ")
 _OUTPUT = struct.Struct(">32sQ")
 _SIGNATURE_BYTES = 64
@@ -98,6 +100,7 @@ class Payment:
     outputs: tuple[Output, ...]
     nonce: int = 0
     reference: bytes = b""
+    expiry: int = field(default_factory=lambda: int(time.time()) + DEFAULT_LIFETIME_S)
 
     @classmethod
     def transfer(cls, inputs: Iterable[Coin], outputs: Iterable[Output], reference: bytes = b"") -> Self:
@@ -130,7 +133,7 @@ class Payment:
     def body(self) -> bytes:
         """The canonical encoding."""
         sizes = len(self.reference), len(self.inputs), len(self.outputs)
-        parts = [_HEADER.pack(_VERSION, self.kind, self.placement, *sizes, self.nonce)]
+        parts = [_HEADER.pack(_VERSION, self.kind, self.placement, *sizes, self.nonce, self.expiry)]
         for coin in self.inputs:
             parent, owner = bytes.fromhex(coin.id.payment), bytes.fromhex(coin.owner)
             parts.append(_INPUT.pack(parent, coin.id.index, owner, coin.amount))
@@ -143,9 +146,8 @@ class Payment:
 
     @cached_property
     def id(self) -> str:
-        if self.placement == Placement.FOLLOW:
-            return self.inputs[0].id.payment[:4] + self.digest[2:].hex()
-        return self.digest.hex()
+        slot = self.inputs[0].id.payment if self.placement == Placement.FOLLOW else self.digest.hex()
+        return f"{slot[:4]}{self.digest[2:28].hex()}{self.expiry:08x}"
 
     @cached_property
     def coins(self) -> tuple[Coin, ...]:
@@ -239,7 +241,8 @@ def _check_sizes(reference_bytes: int, inputs: int, outputs: int) -> None:
 def _decode_body(data: bytes) -> Payment:
     if len(data) < _HEADER.size:
         raise InvalidPayment("malformed", "the payment is cut short")
-    version, kind, placement, reference_bytes, input_count, output_count, nonce = _HEADER.unpack_from(data)
+    header = _HEADER.unpack_from(data)
+    version, kind, placement, reference_bytes, input_count, output_count, nonce, expiry = header
     if version != _VERSION:
         raise InvalidPayment("unsupported_version", f"encoding version {version} is not supported")
     if kind > max(Kind) or placement > max(Placement):
@@ -259,4 +262,5 @@ def _decode_body(data: bytes) -> Payment:
         tuple(Output(owner.hex(), amount) for owner, amount in outputs),
         nonce,
         data[reference_at : reference_at + reference_bytes],
+        expiry,
     )

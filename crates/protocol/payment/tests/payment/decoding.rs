@@ -12,6 +12,7 @@ fn fields(payment: &Payment) -> Draft {
         kind: payment.kind(),
         placement: payment.placement(),
         nonce: payment.nonce(),
+        expiry: payment.expiry(),
         inputs: payment.inputs().collect(),
         outputs: payment.outputs().collect(),
         reference: payment.reference().to_vec(),
@@ -50,6 +51,7 @@ fn any_draft() -> impl Strategy<Value = Draft> {
             kind,
             placement,
             nonce,
+            expiry: Expiry((nonce >> 16) as u32),
             inputs,
             outputs,
             reference,
@@ -76,7 +78,7 @@ fn any_damage() -> impl Strategy<Value = Vec<u8>> {
     (prop::sample::select(samples()), vec(edit, 1..4)).prop_map(|(sample, edits)| {
         let mut bytes = sample.bytes().to_vec();
         for (at, in_header, removed, byte, inserted) in edits {
-            let at = at.index(if in_header { bytes.len().min(16) } else { bytes.len() } + 1);
+            let at = at.index(if in_header { bytes.len().min(20) } else { bytes.len() } + 1);
             bytes.splice(at..bytes.len().min(at + removed), vec![byte; inserted]);
         }
         bytes

@@ -7,13 +7,15 @@ mod signatures;
 mod vectors;
 
 use tollgate_payment::{
-    Amount, Backend, Draft, Input, Ledger, LedgerId, Output, PaymentId, Rejection, SecretKey, SignedPayment,
-    Verifier,
+    Amount, Backend, Draft, Expiry, Input, Ledger, LedgerId, Output, PaymentId, Rejection, SecretKey,
+    SignedPayment, Verifier,
 };
 
 const ISSUER: u8 = 0;
 const ALICE: u8 = 1;
 const BOB: u8 = 2;
+/// 2030-01-01 00:00:00 UTC.
+const EXPIRY: Expiry = Expiry(1_893_456_000);
 
 fn key(who: u8) -> SecretKey {
     SecretKey::from_seed(&[who; 32])
@@ -35,7 +37,7 @@ fn input(index: u16, who: u8, amount: u64) -> Input {
 
 /// Alice pays Bob 70 of her 100.
 fn transfer() -> Draft {
-    Draft::transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)])
+    Draft::transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)]).expiring(EXPIRY)
 }
 
 fn sign(draft: &Draft) -> SignedPayment {

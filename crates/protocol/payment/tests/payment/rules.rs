@@ -89,9 +89,16 @@ fn the_largest_payment_is_allowed_and_nothing_larger() {
 #[test]
 fn follow_takes_the_first_inputs_slot_and_scatter_keeps_the_digest() {
     let follow = transfer().seal().unwrap();
-    assert_eq!((follow.id().slot(), &follow.id().0[2..]), (0xabab, &follow.digest()[2..]));
+    assert_eq!((follow.id().slot(), &follow.id().0[2..28]), (0xabab, &follow.digest()[2..28]));
     let scatter = Draft { placement: Placement::Scatter, ..transfer() }.seal().unwrap();
-    assert_eq!(scatter.id().0, scatter.digest());
+    assert_eq!(scatter.id().0[..28], scatter.digest()[..28]);
+}
+
+#[test]
+fn an_id_ends_in_the_expiry_and_another_expiry_makes_another_payment() {
+    let [first, second] = [0x0102_0304, 0x0102_0305].map(|s| transfer().expiring(Expiry(s)).seal().unwrap());
+    assert_eq!((&first.id().0[28..], first.expiry()), (&[1, 2, 3, 4][..], Expiry(0x0102_0304)));
+    assert_ne!(first.id().0[..28], second.id().0[..28]);
 }
 
 #[test]

@@ -12,8 +12,8 @@ use super::*;
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors.json");
 
 /// Where the fields of [`transfer`] lie.
-const INPUT_AMOUNT: usize = 16 + 66;
-const SECOND_OUTPUT: usize = 16 + 74 + 40;
+const INPUT_AMOUNT: usize = 20 + 66;
+const SECOND_OUTPUT: usize = 20 + 74 + 40;
 const SECOND_OUTPUT_AMOUNT: usize = SECOND_OUTPUT + 32;
 
 fn valid_drafts() -> Vec<(&'static str, Draft)> {
@@ -25,13 +25,20 @@ fn valid_drafts() -> Vec<(&'static str, Draft)> {
             "a nonce and a reference",
             Draft { nonce: u64::MAX - 1, reference: b"invoice 42".into(), ..transfer() },
         ),
-        ("two owners, one of them twice", Draft::transfer(shared, vec![output(ALICE, 6)])),
-        ("the largest amount", Draft::transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)])),
-        ("a mint", Draft::mint(1, vec![output(ALICE, 1000), output(BOB, 1)])),
-        ("a redemption with change", Draft::redeem(vec![input(0, ALICE, 100)], vec![output(ALICE, 40)])),
+        ("the first transfer, expiring a second later", transfer().expiring(Expiry(EXPIRY.0 + 1))),
+        ("two owners, one of them twice", Draft::transfer(shared, vec![output(ALICE, 6)]).expiring(EXPIRY)),
+        (
+            "the largest amount and expiry",
+            Draft::transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)]),
+        ),
+        ("a mint", Draft::mint(1, vec![output(ALICE, 1000), output(BOB, 1)]).expiring(EXPIRY)),
+        (
+            "a redemption with change",
+            Draft::redeem(vec![input(0, ALICE, 100)], vec![output(ALICE, 40)]).expiring(EXPIRY),
+        ),
         (
             "the issuer redeems its own coin, and signs twice",
-            Draft::redeem(vec![input(0, ISSUER, 5)], vec![]),
+            Draft::redeem(vec![input(0, ISSUER, 5)], vec![]).expiring(EXPIRY),
         ),
     ]
 }
@@ -51,6 +58,7 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
     let two_owners = Draft::transfer(vec![input(0, ALICE, 1), input(1, BOB, 1)], vec![output(BOB, 2)]);
     vec![
         ("nothing", vec![], Reason::Malformed, None),
+        ("a header cut short", good[..19].to_vec(), Reason::Malformed, None),
         ("a body cut short", good[..100].to_vec(), Reason::Malformed, None),
         ("version 2", with(0, &[2]), Reason::UnsupportedVersion, None),
         ("kind 3", with(1, &[3]), Reason::Malformed, None),
@@ -77,6 +85,7 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
         ("no signature", unsigned(transfer()), Reason::SignatureCount, None),
         ("a byte too many", [&good[..], &[0]].concat(), Reason::SignatureCount, None),
         ("a nonce changed after signing", with(15, &[1]), Reason::BadSignature, Some(0)),
+        ("an expiry changed after signing", with(19, &[0xff]), Reason::BadSignature, Some(0)),
         (
             "the second owner's signature forged",
             signed_by(two_owners, &[ALICE, ALICE]),
@@ -97,6 +106,7 @@ fn valid_vector((name, draft): (&str, Draft)) -> Value {
             "kind": draft.kind,
             "placement": draft.placement,
             "nonce": draft.nonce.to_string(),
+            "expiry": draft.expiry,
             "inputs": draft.inputs,
             "outputs": draft.outputs,
             "reference": hex::encode(&draft.reference),

@@ -144,7 +144,7 @@ async fn submit_batch(
 
 /// Has this payment been accepted?
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = text::Id32, Path)), responses(
-    (status = 200, body = PaymentReply, description = "`accepted` is final. `not_found` holds only so far."),
+    (status = 200, body = PaymentReply, description = "`accepted` and `expired` are final. `not_found` holds only so far."),
     Failures,
 ))]
 async fn get_payment(
@@ -155,6 +155,7 @@ async fn get_payment(
     match shared.service.ask_one(caller, ClientRequest::Status(id)).await {
         ClientResponse::Status(PaymentStatus::Accepted) => Ok(Json(PaymentReply::accepted(id))),
         ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
+        ClientResponse::Status(PaymentStatus::Expired) => Ok(Json(PaymentReply::expired(id))),
         ClientResponse::Status(PaymentStatus::Unavailable(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another question"),
     }

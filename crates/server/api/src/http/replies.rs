@@ -55,6 +55,7 @@ pub struct PaymentReply {
 enum PaymentStatus {
     Accepted,
     NotFound,
+    Expired,
 }
 
 impl PaymentReply {
@@ -64,6 +65,10 @@ impl PaymentReply {
 
     pub fn not_found(id: PaymentId) -> Self {
         Self { id, status: PaymentStatus::NotFound }
+    }
+
+    pub fn expired(id: PaymentId) -> Self {
+        Self { id, status: PaymentStatus::Expired }
     }
 }
 

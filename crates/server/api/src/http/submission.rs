@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 use tollgate_payment::{
-    Amount, CoinId, Draft, Input, InvalidPayment, Output, PaymentKind, Placement, PublicKey, RejectReason,
-    Rejection, SignedPayment,
+    Amount, CoinId, Draft, Expiry, Input, InvalidPayment, Output, PaymentKind, Placement, PublicKey,
+    RejectReason, Rejection, SignedPayment,
 };
 use utoipa::ToSchema;
 use utoipa::openapi::schema::{AdditionalProperties, ObjectBuilder, OneOfBuilder, Schema};
@@ -38,6 +38,9 @@ pub struct Fields {
     placement: Placement,
     #[serde(default)]
     nonce: Decimal,
+    /// The last second in which the payment may be accepted, in Unix time.
+    #[schema(value_type = u64, maximum = 4_294_967_295u64, example = 1_893_456_000)]
+    expiry: Expiry,
     #[serde(default)]
     inputs: Vec<InputFields>,
     #[serde(default)]
@@ -99,6 +102,7 @@ impl Fields {
             kind: self.kind,
             placement: self.placement,
             nonce: self.nonce.0.try_into().map_err(|_| malformed().at_field("fields.nonce"))?,
+            expiry: self.expiry,
             inputs: inputs.collect::<Result<_, ApiError>>()?,
             outputs: outputs.collect::<Result<_, ApiError>>()?,
             reference: self.reference.0,
@@ -155,6 +159,7 @@ mod tests {
         json!({ "fields": {
             "kind": "transfer",
             "placement": "follow",
+            "expiry": 1_893_456_000,
             "inputs": [{ "coin": coin, "owner": key, "amount": "18446744073709551615" }],
             "outputs": [{ "owner": key, "amount": "18446744073709551614" }, { "owner": key, "amount": "1" }],
             "signatures": ["33".repeat(64)],
@@ -182,6 +187,7 @@ mod tests {
             ("/fields/inputs/0/amount", json!("18446744073709551616"), "overflow", "fields.inputs[0].amount"),
             ("/fields/inputs/0/coin", json!("22"), "bad_request", "fields.inputs[0].coin"),
             ("/fields/signatures/0", json!("33"), "bad_request", "fields.signatures[0]"),
+            ("/fields/expiry", json!(1u64 << 32), "bad_request", "fields.expiry"),
             ("/fields/kind", json!("gift"), "bad_request", "fields.kind"),
         ] {
             let mut json = transfer();

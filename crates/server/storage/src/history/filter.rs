@@ -1,8 +1,8 @@
 //! A blocked Bloom filter: a look-up reads one cache line, and about one absent ID in a thousand is a false
 //! positive.
 //!
-//! An ID is already a digest, so its second half serves as the hash. A client that searches for IDs that fool
-//! the filter causes only one wasted read with each.
+//! An ID is already a digest, so its middle serves as the hash; its ends are a slot and an expiry. A client
+//! that searches for IDs that fool the filter causes only one wasted read with each.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,7 +50,7 @@ impl Filter {
 
 #[inline]
 fn bits_of(key: Key) -> [u64; 8] {
-    key[3].to_le_bytes().map(|byte| 1 << (byte % 64))
+    key[1].to_le_bytes().map(|byte| 1 << (byte % 64))
 }
 
 #[cfg(test)]
@@ -62,7 +62,7 @@ mod tests {
     #[test]
     fn it_knows_what_was_added_and_little_else() {
         let mut random = SmallRng::seed_from_u64(0);
-        let keys: Vec<Key> = (0..200_000).map(|_| random.random()).collect();
+        let keys: Vec<Key> = (0..200_000).map(|_| [0, random.random(), random.random(), 0]).collect();
         let (added, absent) = keys.split_at(100_000);
         let mut filter = Filter::new(added.len() as u64);
         filter.add(added.iter().copied());

@@ -69,5 +69,5 @@ impl Sample {
 }
 
 fn final_zeros(payment: &Payment) -> u32 {
-    u32::from_be_bytes(*payment.id().0.last_chunk().expect("an ID has 32 bytes")).trailing_zeros()
+    u32::from_be_bytes(*payment.id().0[16..].first_chunk().expect("an ID has 32 bytes")).trailing_zeros()
 }
