@@ -26,7 +26,7 @@ pub enum CredentialCommand {
         /// `admin` does everything
         #[arg(long, value_delimiter = ',', default_value = "pay")]
         scope: Vec<Scope>,
-        /// How long it lasts; say, 90days [default: until it is revoked]
+        /// How long it lasts, such as 90days [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         valid_for: Option<Duration>,
         /// What its requests may cost in a second, at each node. A look-up costs 1. A payment costs 1 for each

@@ -1,4 +1,4 @@
-//! `tollgate init`: forms a cluster on paper, without touching any of its machines.
+//! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,7 +17,7 @@ use toml::{Table, Value};
 use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node};
 
 const ADMIN: &str = "admin";
-/// Enough that one of them is up, whatever else is down.
+/// How many seeds each node is given: enough that one of them is very likely to be up.
 const SEEDS: usize = 9;
 
 const EXAMPLES: &str = r#"Examples:

@@ -83,7 +83,7 @@ fn end_quietly_when_the_reader_does() {
     }));
 }
 
-/// Not around all of `main`, because a node sizes a runtime of its own.
+/// Each command gets its own runtime, because `tollgate node` sizes its runtimes from its settings.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(command)
 }

@@ -1,4 +1,4 @@
-//! `tollgate node`: runs one node, or looks after one.
+//! `tollgate node`: runs a node, and has the subcommands that add, drain and remove one.
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -38,9 +38,9 @@ enum NodeCommand {
     New(Box<folders::NewArgs>),
     Renew(folders::RenewArgs),
     Drain(DrainArgs),
-    /// Call off a drain, so that the node gets work again
+    /// Cancel a drain, so that the node gets work again
     Undrain(NodeArgs),
-    /// Forget a node that is drained or dead for good, and revoke its certificate
+    /// Remove a node that is drained or permanently dead, and revoke its certificate
     Remove(NodeArgs),
 }
 
@@ -72,7 +72,8 @@ fn serve(args: Args) -> Result<()> {
 }
 
 fn start_logging(config: &NodeConfig) -> Result<()> {
-    // The log's library tells of every file that it opens, and calls the unwritten end of the last one corrupt.
+    // `raft-engine` logs every file that it opens, and warns that the unwritten end of the last one is
+    // corrupt.
     let filter = format!("raft_engine=error,{}", config.log_level);
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);

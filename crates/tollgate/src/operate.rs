@@ -100,7 +100,7 @@ pub async fn remove(args: NodeArgs) -> Result<()> {
     Ok(())
 }
 
-/// Let a stalled shard go on, on your word that disks have not gone back in time
+/// Let a stalled shard continue, on your assurance that disks have not been rolled back
 #[derive(clap::Args)]
 #[command(after_long_help = VOUCH_RISK, group(clap::ArgGroup::new("whom").required(true)))]
 pub struct VouchArgs {
@@ -150,7 +150,7 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     Ok(())
 }
 
-/// Check the books of a quiet ledger
+/// Check that the ledger's totals add up, while no payments are being made
 ///
 /// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
 /// the shards must cover every ID. Exits with an error if not.

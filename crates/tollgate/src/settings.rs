@@ -46,13 +46,13 @@ pub struct SettingFlags {
     /// How many cores to size the threads for [default: all]
     #[arg(long)]
     cores: Option<u16>,
-    /// Near this, the node refuses to hold more coins; say, 16GiB [default: all]
+    /// Memory use near which the node refuses to hold more coins, such as 16GiB [default: all]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
     /// How to write the log, which goes to standard error [default: text]
     #[arg(long, value_parser = ["text", "json"])]
     log_format: Option<String>,
-    /// Any other key; say, --set mesh.routing=grid
+    /// Any other key, such as --set mesh.routing=grid. `tollgate node --help` lists them
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     #[serde(skip)]
     set: Vec<Table>,

@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// All that can be said while the directory is silent.
+/// What the endpoints report about themselves while the directory does not answer.
 #[derive(Default, Serialize)]
 struct PartialStatus {
     directory_unavailable: String,

@@ -24,23 +24,23 @@ pub struct NodeStats {
     pub signature_backend: String,
     pub replicas: u64,
     pub leaders: u64,
-    /// Unspent, in all its replicas.
+    /// The number of unspent coins in all of its replicas.
     pub coins: u64,
     pub claims: u64,
     /// The age of the oldest claim in a shard that it leads.
     pub oldest_claim_s: f64,
     /// The greatest age that such a claim has reached.
     pub longest_claim_s: f64,
-    /// The oldest few of those that it is trying to resolve. They show which shard it is waiting for.
+    /// The oldest few claims that it is trying to resolve. They show which shard it is waiting for.
     pub old_claims: Vec<OldClaimReport>,
     /// Answers to submissions: `accepted`, or the code of a reason.
     pub verdicts: BTreeMap<String, u64>,
     /// For each shard, the requests that this node has put into its log while leading it.
     pub shard_writes: BTreeMap<String, u64>,
-    /// To other nodes.
+    /// Packets sent to other nodes.
     pub packets_sent: u64,
     pub bytes_sent: u64,
-    /// From other nodes.
+    /// Messages received from other nodes.
     pub messages_received: u64,
     pub bytes_received: u64,
     pub disk_bytes: u64,
@@ -56,7 +56,7 @@ pub struct OldClaimReport {
     pub age_s: f64,
 }
 
-/// The books of a quiet ledger.
+/// The result of an audit: the ledger's totals, which add up only while no payments are in progress.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
     #[serde(with = "as_text")]
@@ -73,7 +73,7 @@ pub struct Audit {
     pub problems: Vec<String>,
 }
 
-/// See [`tollgate_directory::Command::Vouch`].
+/// See [`tollgate_directory::DirectoryCommand::Vouch`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vouch {
@@ -82,7 +82,7 @@ pub struct Vouch {
     pub seconds: u32,
 }
 
-/// All of a credential but its token.
+/// A credential without its token.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CredentialInfo {
@@ -98,7 +98,7 @@ fn default_rate_limit() -> Option<NonZeroU32> {
     Some(Credential::DEFAULT_RATE_LIMIT)
 }
 
-/// The only time that a token is shown.
+/// A new credential with its token, which is never shown again.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Issued {
     pub name: String,

@@ -1,4 +1,5 @@
-//! Whose a connection is, and what it counts against: a client's quotas, or else the allowance of an anonymous one.
+//! Tracks which client owns a connection, and so which limits apply to it: that client's quotas, or the
+//! allowance of an anonymous connection.
 //!
 //! This comes before routing, so it bounds every route alike.
 
@@ -22,7 +23,7 @@ pub(crate) struct ClientQuotas {
     response_bytes: Quota<ClientId>,
 }
 
-/// One for each connection.
+/// The accounting state of one connection.
 pub(crate) struct Account<'a> {
     service: &'a Arc<dyn Service>,
     quotas: &'a ClientQuotas,
@@ -46,7 +47,8 @@ pub(crate) struct Admitted {
 
 pub(crate) enum Refused {
     Answer(ApiError),
-    /// Even an error would stay in memory for as long as the client does not read it.
+    /// Reset the stream. Even an error response would stay in memory for as long as the client does not read
+    /// it.
     Reset,
 }
 
@@ -94,7 +96,8 @@ impl<'a> Account<'a> {
         Ok(Admitted { client, response_bytes: self.quotas.response_bytes.clone(), request })
     }
 
-    /// A connection must not stay free of the limits on anonymous ones after its token has been revoked.
+    /// Returns once the owner's token is no longer valid. The connection must then close, since it is exempt
+    /// from the limits on anonymous ones.
     pub async fn until_lapsed(&self) {
         let is_valid =
             |owner: &Owner| self.service.authorize(owner.last_token.as_deref(), Scope::Pay).is_ok();
@@ -105,7 +108,8 @@ impl<'a> Account<'a> {
 }
 
 impl Admitted {
-    /// A small request can have a large response, which a client that does not read would leave in our memory.
+    /// Counts the response against the client's quota until it is sent. A small request can have a large
+    /// response, which stays in our memory while the client does not read it.
     pub fn hold_until_sent(self, response: Response) -> Response {
         let Some(client) = self.client else { return response };
         // A gRPC response has no length, and is produced only as fast as it is read.

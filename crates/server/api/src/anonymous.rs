@@ -1,4 +1,4 @@
-//! Connections that have not yet shown a credential with the `pay` scope, and the little that they may use.
+//! Limits on anonymous connections: those that have not yet shown a credential with the `pay` scope.
 //!
 //! Every connection starts as one, since its TLS handshake comes before any token. Whatever they send, and whatever
 //! route they ask for, they are bound in the same three ways:
@@ -43,7 +43,7 @@ pub(crate) struct AnonymousPool {
     limit: usize,
     grace: Duration,
     members: Mutex<Members>,
-    /// Whoever holds it may run. It guards the CPU time that was used since the last rest.
+    /// A connection runs only while it holds this lock. The value is the CPU time used since the last rest.
     turn: FairMutex<Duration>,
 }
 
@@ -58,7 +58,7 @@ struct Members {
 struct Network {
     /// Only its holder waits for the pool's turn, so a network with many connections gets no more turns.
     turn: Arc<FairMutex<()>>,
-    /// When each connection came and the way to drop it, oldest first.
+    /// Each connection's arrival time and the token that closes it, oldest first.
     connections: BTreeMap<u64, (Instant, CancellationToken)>,
 }
 
@@ -72,7 +72,7 @@ pub(crate) struct Allowance {
     requests: AtomicUsize,
     bytes: AtomicUsize,
     has_read_this_turn: AtomicBool,
-    /// The connection should finish its requests and close.
+    /// Cancelled when the allowance is used up. The connection should then finish its requests and close.
     pub spent: CancellationToken,
     dropped: CancellationToken,
 }
@@ -135,7 +135,7 @@ impl Members {
     }
 }
 
-/// One IPv6 host commonly has a whole /64 to choose from.
+/// Groups IPv6 addresses by /64, since one host commonly has a whole /64 to choose from.
 fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -144,7 +144,7 @@ fn network_of(address: IpAddr) -> IpAddr {
 }
 
 impl Allowance {
-    /// The connection has shown a credential.
+    /// Removes the limits, because the connection has shown a credential.
     pub fn lift(&self) {
         if !self.is_lifted.swap(true, Relaxed) {
             self.pool.members.lock().remove(self.network, self.number);
@@ -213,7 +213,7 @@ impl Drop for Allowance {
     }
 }
 
-/// Not the time that has passed, or a busy machine would make every turn look long.
+/// Turns are measured in CPU time. On a busy machine, elapsed time would make every turn look long.
 fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -1,4 +1,4 @@
-//! The one shape of every HTTP error.
+//! The JSON body that every HTTP error has.
 
 use std::{fmt::Display, time::Duration};
 

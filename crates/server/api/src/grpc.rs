@@ -20,7 +20,7 @@ use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
 /// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
-/// Health and reflection need no credential, so they get little room.
+/// Health checks and reflection need no credential, so their messages must be small.
 const MAX_OPEN_MESSAGE_BYTES: usize = 4096;
 
 struct Grpc {
@@ -52,7 +52,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
     let counted =
         from_fn_with_state((service.clone(), Quota::new(limits.body_bytes_per_client)), count_bytes);
-    // An interceptor, so that a stranger is turned away before any message is read.
+    // This is an interceptor, so that a caller without a credential is refused before any message is read.
     let authenticate = move |mut request: Request<()>| {
         let caller = service.authorize(bearer_token(request.metadata().as_ref()), Scope::Pay)?;
         request.extensions_mut().insert(caller);
@@ -99,7 +99,7 @@ async fn count_bytes(
 ) -> axum::response::Response {
     let caller = service.authenticate(bearer_token(request.headers()));
     let Some(share) = caller.ok().and_then(|caller| quota.take(caller.client, 0)) else {
-        // The interceptor turns it away unread.
+        // The interceptor will refuse this call without reading it.
         return next.run(request).await;
     };
     let share = Arc::new(Mutex::new(share));
@@ -130,26 +130,26 @@ impl Tollgate for Grpc {
     }
 
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {
-        let question = ClientRequest::Submit(request.get_ref().payment.clone());
-        match self.service.ask_one(caller(&request), question).await {
+        let client_request = ClientRequest::Submit(request.get_ref().payment.clone());
+        match self.service.ask_one(caller(&request), client_request).await {
             ClientResponse::Submit(verdict) => Ok(Response::new(verdict.into())),
-            other => unreachable!("{other:?} answers another question"),
+            other => unreachable!("{other:?} answers another request"),
         }
     }
 
     async fn get_status(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentStatus> {
-        let question = ClientRequest::Status(payment_id(&request.get_ref().payment_id)?);
-        match self.service.ask_one(caller(&request), question).await {
+        let client_request = ClientRequest::Status(payment_id(&request.get_ref().payment_id)?);
+        match self.service.ask_one(caller(&request), client_request).await {
             ClientResponse::Status(status) => Ok(Response::new(status.into())),
-            other => unreachable!("{other:?} answers another question"),
+            other => unreachable!("{other:?} answers another request"),
         }
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
-        let question = ClientRequest::Coin(coin_id(&request.get_ref().coin_id)?);
-        match self.service.ask_one(caller(&request), question).await {
+        let client_request = ClientRequest::Coin(coin_id(&request.get_ref().coin_id)?);
+        match self.service.ask_one(caller(&request), client_request).await {
             ClientResponse::Coin(coin) => Ok(Response::new(coin.into())),
-            other => unreachable!("{other:?} answers another question"),
+            other => unreachable!("{other:?} answers another request"),
         }
     }
 
@@ -165,7 +165,7 @@ impl Tollgate for Grpc {
             stopping: self.stopping.clone(),
             caller,
             token: bearer_token(request.metadata().as_ref()).map(String::from),
-            questions: request.into_inner(),
+            requests: request.into_inner(),
         };
         Ok(Response::new(opening.into_answers()))
     }

@@ -1,8 +1,8 @@
 //! The public API: gRPC and HTTP/JSON on one port, in front of a [`Service`].
 //!
-//! This is the door, and decides nothing about payments. It checks credentials, bounds what a connection
-//! may hold, and turns requests into tagged questions. The node behind it decodes, admits and answers.
-//! A node adds routes of its own to the [`ApiServer`], and guards them with [`require`].
+//! This crate decides nothing about payments. It checks credentials, bounds what a connection may hold, and
+//! turns calls into tagged client requests. The node behind it decodes, admits and answers them. A node adds
+//! its own routes to the [`ApiServer`], and guards them with [`require`].
 
 mod account;
 mod anonymous;

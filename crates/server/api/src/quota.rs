@@ -14,7 +14,7 @@ pub(crate) struct Quota<K> {
     held: Arc<Mutex<HashMap<K, usize>>>,
 }
 
-/// Given back when dropped.
+/// A part of a quota, which is returned when this is dropped.
 pub(crate) struct Share<K: Copy + Eq + Hash> {
     quota: Quota<K>,
     party: K,
@@ -55,7 +55,7 @@ impl<K: Copy + Eq + Hash> Drop for Share<K> {
     }
 }
 
-/// A stream is under way until its last answer, so its response's body keeps what it holds.
+/// Keeps `held` alive until the response's body ends, since a stream lasts until its last response.
 pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
     Body::new(body.map_err(move |error| {
         let _kept = &held;
@@ -63,7 +63,8 @@ pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
     }))
 }
 
-/// HTTP/2 takes a body's last bytes and drops the body before it can send them, so here the bytes keep what is held.
+/// Keeps `held` alive until the body's bytes are sent. HTTP/2 drops a body before it has sent the last bytes,
+/// so `held` is attached to the bytes themselves.
 pub(crate) fn keep_until_sent(body: Body, held: impl Send + Sync + 'static) -> Body {
     Body::new(Keeping { inner: body, held: Arc::new(held) })
 }

@@ -1,4 +1,4 @@
-//! Connections: accepting them, bounding what they may hold, and closing them gently.
+//! Connections: accepting them, bounding what they may hold, and shutting them down gracefully.
 
 use std::{io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
@@ -25,7 +25,7 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
 const FRAME_BYTES: u32 = 256 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// Several streams' worth, so that one that is stalled leaves room for its neighbours.
+/// The windows of several streams, so that one stalled stream does not block the others on its connection.
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 const PING_PERIOD: Duration = Duration::from_secs(20);
 /// Accepting fails when file descriptors run out, and trying again at once would spin.
@@ -37,26 +37,29 @@ pub struct Limits {
     pub connections_per_address: usize,
     /// A connection counts against the first credential with the `pay` scope that it shows.
     pub connections_per_client: usize,
-    /// Those that have not yet shown a credential with the `pay` scope. Beyond this, they displace each other.
+    /// The most connections that have not yet shown a credential with the `pay` scope. Beyond this, they
+    /// displace each other.
     pub anonymous_connections: usize,
     /// For this long, an anonymous connection gives way only to one from a less crowded address.
     pub anonymous_grace: Duration,
     /// gRPC health needs no credential, so its calls are counted by address. A watch holds little.
     pub health_calls_per_address: usize,
-    /// Nor does reflection, whose streams may each hold a window of unread requests.
+    /// The same for gRPC reflection, whose streams may each hold a window of unread requests.
     pub reflections_per_address: usize,
-    /// On all of a client's connections, from their headers until their responses have been sent.
+    /// The most requests in progress on all of a client's connections, counted from their headers until their
+    /// responses have been sent.
     pub requests_per_client: usize,
     pub streams_per_client: usize,
-    /// A stream is not read while this many of its questions are unanswered.
-    pub stream_questions: usize,
-    /// Nor while the node holds this many bytes of its payments.
+    /// A stream is not read while this many of its requests are unanswered.
+    pub stream_requests: usize,
+    /// A stream is also not read while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
     /// For the HTTP bodies of one client that are being read, and again for its unary gRPC calls.
     pub body_bytes_per_client: usize,
     /// For the HTTP responses that one client has yet to read.
     pub response_bytes_per_client: usize,
-    /// A connection is closed after this long with no request under way. Headers that trickle in are none.
+    /// A connection is closed after this long with no request in progress. Incomplete headers do not count as
+    /// a request.
     pub idle_timeout: Duration,
     /// From a request's headers to its response's, so it covers reading the body.
     pub request_timeout: Duration,
@@ -76,7 +79,7 @@ impl Default for Limits {
             reflections_per_address: 8,
             requests_per_client: 16_384,
             streams_per_client: 256,
-            stream_questions: 1 << 17,
+            stream_requests: 1 << 17,
             stream_bytes: 64 << 20,
             body_bytes_per_client: 64 << 20,
             response_bytes_per_client: 64 << 20,
@@ -126,7 +129,7 @@ impl ApiServer {
             .merge(grpc::routes(service.clone(), limits, stopping.clone()))
             .fallback(http::no_such_route)
             .layer(Extension(service.clone()));
-        let door = ConnectionContext {
+        let context = ConnectionContext {
             service,
             routes,
             tls,
@@ -147,11 +150,11 @@ impl ApiServer {
                     Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1)
                         && let Some(allowance) = anonymous.admit(peer.ip())
                     {
-                        // Where no credential is asked for, nobody is anonymous.
-                        if door.service.authorize(None, Scope::Pay).is_ok() {
+                        // If the node requires no credential, no connection is treated as anonymous.
+                        if context.service.authorize(None, Scope::Pay).is_ok() {
                             allowance.lift();
                         }
-                        connections.spawn(door.clone().serve(socket, peer.ip(), allowance, share));
+                        connections.spawn(context.clone().serve(socket, peer.ip(), allowance, share));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client's connection");

@@ -19,9 +19,9 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
-    /// Each question must get exactly one answer, within seconds, even if that is "retry". Tags are the
+    /// Each request must get exactly one answer, within seconds, even if that is "retry". Tags are the
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
-    fn ask(&self, caller: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
+    fn ask(&self, caller: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
 }
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
@@ -29,7 +29,7 @@ pub trait Service: Send + Sync + 'static {
 pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, ClientResponse)>>>);
 
 impl Replier {
-    /// The channel needs no bound of its own: it holds no more answers than questions were let in.
+    /// The channel needs no bound of its own: it holds no more answers than requests were let in.
     pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, ClientResponse)>>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(Arc::new(sender)), receiver)
@@ -58,19 +58,19 @@ impl Hash for Replier {
 }
 
 impl dyn Service {
-    /// One answer for each question, in order.
+    /// One answer for each request, in order.
     pub(crate) async fn ask_all(
         &self,
         caller: Caller,
-        questions: Vec<ClientRequest<Bytes>>,
+        requests: Vec<ClientRequest<Bytes>>,
     ) -> Vec<ClientResponse> {
-        // What stands if the node stops, and drops a question unanswered.
+        // This is the response if the node stops and drops a request without answering it.
         let stopped = Retry { reason: RetryReason::ShuttingDown, after_ms: 100 };
         let mut answers: Vec<ClientResponse> =
-            questions.iter().map(|question| question.deferred(stopped)).collect();
+            requests.iter().map(|request| request.deferred(stopped)).collect();
 
         let (replier, mut replies) = Replier::channel();
-        self.ask(caller, (0..).zip(questions).collect(), replier);
+        self.ask(caller, (0..).zip(requests).collect(), replier);
         let mut unanswered = answers.len();
         while unanswered > 0
             && let Some(reply) = replies.recv().await
@@ -81,7 +81,7 @@ impl dyn Service {
         answers
     }
 
-    pub(crate) async fn ask_one(&self, caller: Caller, question: ClientRequest<Bytes>) -> ClientResponse {
-        self.ask_all(caller, vec![question]).await[0]
+    pub(crate) async fn ask_one(&self, caller: Caller, request: ClientRequest<Bytes>) -> ClientResponse {
+        self.ask_all(caller, vec![request]).await[0]
     }
 }

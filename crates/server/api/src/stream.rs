@@ -1,4 +1,5 @@
-//! The throughput path: batches of questions in, batches of answers out.
+//! The streaming gRPC call, which is the path for high throughput: batches of requests in, batches of
+//! responses out.
 //!
 //! One state machine reads and writes, and runs only while the client takes its output. It also stops
 //! reading when too much is unanswered. HTTP/2 flow control then holds back that client and no other.
@@ -21,9 +22,9 @@ use crate::quota::Share;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
-/// A write costs as much as hundreds of answers in it, so a stream with this many to come pauses after each:
-/// a millisecond for every so many, up to the longest pause.
-const BUSY_QUESTIONS: usize = 64;
+/// A write costs as much as hundreds of the responses in it. So after each write, a stream pauses one
+/// millisecond for every this many outstanding requests, up to a limit, to let responses gather.
+const BUSY_REQUESTS: usize = 64;
 const LONGEST_PAUSE_MS: usize = 3;
 
 /// What a stream is given when it opens.
@@ -33,7 +34,7 @@ pub(crate) struct StreamSetup {
     pub stopping: CancellationToken,
     pub caller: Caller,
     pub token: Option<String>,
-    pub questions: Streaming<v1::Questions>,
+    pub requests: Streaming<v1::Questions>,
     pub _share: Share<ClientId>,
 }
 
@@ -89,7 +90,7 @@ impl RequestStream {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
                 Some(reply) = next_reply(&mut self.replies, self.paused_until) => return Ok(Some(self.gather(reply))),
-                batch = self.opening.questions.message(), if open && has_room => {
+                batch = self.opening.requests.message(), if open && has_room => {
                     self.ending = match batch {
                         Ok(Some(batch)) => self.ask(batch).err().map(Err),
                         Ok(None) => Some(Ok(())),
@@ -102,15 +103,15 @@ impl RequestStream {
 
     fn has_room(&self) -> bool {
         let limits = &self.opening.limits;
-        self.unanswered < limits.stream_questions && self.held_bytes.load(Relaxed) < limits.stream_bytes
+        self.unanswered < limits.stream_requests && self.held_bytes.load(Relaxed) < limits.stream_bytes
     }
 
     fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
         batch.payments = BatchMemory::count(mem::take(&mut batch.payments), &self.held_bytes);
-        let questions = batch.unpack()?;
-        if !questions.is_empty() {
-            self.unanswered += questions.len();
-            self.opening.service.ask(self.opening.caller, questions, self.replier.clone());
+        let requests = batch.unpack()?;
+        if !requests.is_empty() {
+            self.unanswered += requests.len();
+            self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
         }
         Ok(())
     }
@@ -123,7 +124,7 @@ impl RequestStream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
-        let pause = Duration::from_millis((self.unanswered / BUSY_QUESTIONS).min(LONGEST_PAUSE_MS) as u64);
+        let pause = Duration::from_millis((self.unanswered / BUSY_REQUESTS).min(LONGEST_PAUSE_MS) as u64);
         self.paused_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         v1::Answers::pack(answers)
     }

@@ -14,13 +14,13 @@ use crate::{
 /// How one message travels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SendOptions {
-    /// Otherwise it rides along with an urgent one, or waits about 20 ms.
+    /// A message that is not urgent is sent with the next urgent one, or after about 20 ms.
     pub urgent: bool,
     /// Set for requests and replies, which go to many nodes; not for replication, which goes to few.
     pub may_relay: bool,
 }
 
-/// Messages that the flusher is told of once, when this is dropped. Drop it soon: other threads'
+/// A batch of messages. The flusher is notified once, when this is dropped. Drop it soon: other threads'
 /// messages to the same peers may wait for it.
 pub struct SendBatch<'a> {
     hub: &'a Hub,
@@ -73,7 +73,7 @@ impl<'a> SendBatch<'a> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
     }
 
-    /// The better of the corners that work, if the grid is in use.
+    /// Chooses the better working relay to `to`, if grid routing is in use.
     fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
         self.hub.chooser.count(self.now, &self.peer(to)?.paths);
         if !self.hub.chooser.using_grid() {
@@ -103,7 +103,7 @@ impl<'a> SendBatch<'a> {
                 return Some(relay);
             }
             // A cluster that is merely slow would only be slowed further by N² direct dials.
-            if rank == 0 && health.is_new || health.silence < self.hub.echo_patience.limit() {
+            if rank == 0 && health.is_new || health.silence < self.hub.echo_timeout.limit() {
                 last_resort.get_or_insert(relay);
             }
         }

@@ -1,4 +1,4 @@
-//! What a node tells its mesh.
+//! The mesh's configuration.
 
 use serde::{Deserialize, Serialize};
 use tollgate_payment::LedgerId;
@@ -41,6 +41,6 @@ impl MeshTuning {
 pub enum Routing {
     Direct,
     Grid,
-    /// By the grid while that saves packets that the budget lacks.
+    /// Uses the grid while direct links would exceed the packet budget and the grid needs fewer packets.
     Auto,
 }

@@ -1,4 +1,4 @@
-//! What travels on a link.
+//! The framing of messages on a link.
 //!
 //! | bytes | field |
 //! | --- | --- |
@@ -24,7 +24,7 @@ pub enum FrameKind {
     /// Asks for an echo by way of the same relay.
     Probe,
     Echo,
-    /// Tells a peer that its writes arrive, when there is nothing else to tell it.
+    /// A keepalive: tells a peer that its writes arrive, when there is nothing else to send.
     Heard,
 }
 

@@ -1,4 +1,5 @@
-//! The routing rule.
+//! Grid routing: a message goes through one relay, so that a node needs links only to its own row and column.
+//! The two possible relays are called *corners*.
 //!
 //! ```text
 //! from ──────▶ first corner

@@ -1,6 +1,6 @@
 //! How a connection to the peer port begins.
 //!
-//! After TLS, in which both sides prove a node certificate, the dialler sends an [`HandshakeRequest`] and gets a
+//! After TLS, in which both sides prove a node certificate, the dialler sends a [`HandshakeRequest`] and gets a
 //! [`HandshakeReply`]. Each is the wire version (2 bytes), a length (4 bytes) and that much borsh. Every version
 //! must begin so, for a mismatch to be reported as one.
 
@@ -45,9 +45,10 @@ pub enum HandshakeRequest {
 pub struct Hello {
     pub ledger: LedgerId,
     pub from: NodeId,
-    /// A machine that returned empty has a new ID at its old address, and must not hear the old one's mail.
+    /// The node that the dialler expects. A machine that rejoined with an empty disk has a new ID at its old
+    /// address, and must not receive messages for the old ID.
     pub to: NodeId,
-    /// Where to reach `from`, for a peer whose book lacks it.
+    /// The address of `from`, for a peer that does not know it yet.
     pub address: String,
 }
 
@@ -64,7 +65,7 @@ pub struct TlsSession {
     pub peer: Certificate,
 }
 
-/// Asks one question, of up to a mebibyte, of the node at `address`, with no more than a node
+/// Asks one request, of up to a mebibyte, of the node at `address`, with no more than a node
 /// certificate. It gives up after 30 s. `from` is the IP address of the caller's own listener, which may
 /// be unspecified.
 pub async fn call(identity: &Identity, from: IpAddr, address: &str, request: &[u8]) -> io::Result<Bytes> {
@@ -79,7 +80,7 @@ impl HandshakeReply {
     fn into_error(self) -> io::Error {
         match self {
             Self::Refused(reason) => io::Error::other(format!("refused: {reason}")),
-            _ => invalid("the reply does not fit the question"),
+            _ => invalid("the reply does not fit the request"),
         }
     }
 }
@@ -130,7 +131,7 @@ impl TlsSession {
     }
 }
 
-/// The peer's fault, not the network's.
+/// An error for a violation of the protocol, as opposed to a network failure.
 pub fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
 }

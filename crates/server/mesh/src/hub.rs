@@ -16,13 +16,13 @@ use tollgate_topology::{NodeId, Now};
 
 use crate::{
     Grid, Handler, MeshConfig, MeshStats,
+    adaptive_timeout::AdaptiveTimeout,
     lifecycle::Dials,
     link::Link,
     pacer::{Class, Pacer},
-    patience::AdaptiveTimeout,
     peer::{Flush, Peer},
     receive::Inbox,
-    relay::{ECHO_PATIENCE, RoutingChooser},
+    relay::{ECHO_TIMEOUT, RoutingChooser},
 };
 
 pub struct Hub {
@@ -31,8 +31,8 @@ pub struct Hub {
     pub handler: Arc<dyn Handler>,
     pub inbox: Inbox,
     pub chooser: RoutingChooser,
-    /// With silent corners, before a direct link is dialled instead.
-    pub echo_patience: AdaptiveTimeout,
+    /// How long to wait for an echo through the relays before a direct link is dialled instead.
+    pub echo_timeout: AdaptiveTimeout,
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
     pub own_ip: IpAddr,
@@ -47,7 +47,7 @@ pub struct Hub {
 /// Copied when it changes, so that a batch reads it without a lock.
 #[derive(Clone)]
 pub struct PeerTable {
-    /// The members, and the strangers that have dialled this node.
+    /// The members, and any non-members that have dialled this node.
     pub peers: HashMap<NodeId, Arc<Peer>>,
     /// The members only.
     pub grid: Grid,
@@ -66,7 +66,7 @@ impl Hub {
             handler,
             inbox: Inbox::new(),
             chooser: RoutingChooser::new(config.tuning),
-            echo_patience: AdaptiveTimeout::new(ECHO_PATIENCE),
+            echo_timeout: AdaptiveTimeout::new(ECHO_TIMEOUT),
             dials: Dials::new(),
             stats: Mutex::default(),
             own_ip,
@@ -116,7 +116,8 @@ impl Hub {
         *current = Arc::new(peer_table);
     }
 
-    /// The peer that has dialled this node. Its own word for its address counts only if it is a stranger.
+    /// Returns the peer that has dialled this node. The address that it states is used only if it is not a
+    /// member.
     pub fn meet(&self, node: NodeId, address: String) -> Arc<Peer> {
         let mut peer_table = self.peer_table.lock();
         if !peer_table.grid.contains(node) {
@@ -156,7 +157,7 @@ impl Hub {
     fn flush_round(self: &Arc<Self>, round: &mut Vec<(Class, NodeId)>) {
         let now = self.now();
         self.pacer.lock().take_round(now, round);
-        // Taken after the round, so that it is no older than the book of any sender in it.
+        // Read after the round is taken, so that it is no older than the table of any sender in that round.
         let peer_table = self.peer_table();
         for peer in round.drain(..).filter_map(|(_, node)| peer_table.peers.get(&node)) {
             match peer.flush() {

@@ -1,9 +1,9 @@
-//! Whether a link still lives.
+//! Detects dead links.
 //!
-//! A machine that loses power closes nothing, and TCP takes minutes to notice. So whoever hears messages
-//! soon writes something back, and whoever writes messages and hears nothing gives up. A busy link needs
-//! no extra packet for that, and a quiet one sends none. Time is counted in ticks, so that a node that
-//! was itself paused does not blame its peers.
+//! A machine that loses power closes no connection, and TCP takes minutes to notice. So a node that receives
+//! messages soon writes something back, and a node that writes messages and receives nothing closes the link.
+//! A busy link needs no extra packet for that, and an idle one sends none. Time is counted in ticks, so that
+//! a node that was itself paused does not blame its peers.
 
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ const SPARE_IDLE_TICKS: u32 = 8;
 
 #[derive(Default)]
 pub struct Keepalive {
-    /// Ticks since the first write that nothing has been heard after.
+    /// Ticks since the oldest write after which nothing has been received.
     awaiting: Option<u32>,
-    /// Ticks since the first read that nothing has been written after.
+    /// Ticks since the oldest read after which nothing has been written.
     owing: Option<u32>,
     /// Ticks since the last message either way.
     idle: u32,
@@ -27,7 +27,7 @@ pub struct Keepalive {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum KeepaliveVerdict {
     Fine,
-    /// Tell the peer that it was heard.
+    /// Send a keepalive frame.
     Answer,
     Silent,
     Idle,
@@ -56,12 +56,12 @@ impl Keepalive {
         self.awaiting = None;
     }
 
-    /// `patience` prolongs the silence that it bears, if it is the longer.
-    pub fn tick(&mut self, spare: bool, patience: Duration) -> KeepaliveVerdict {
+    /// Advances time by one tick. `timeout` replaces the usual limit on silence if it is longer.
+    pub fn tick(&mut self, spare: bool, timeout: Duration) -> KeepaliveVerdict {
         for ticks in self.awaiting.iter_mut().chain(&mut self.owing).chain([&mut self.idle]) {
             *ticks += 1;
         }
-        if self.awaiting >= Some(SILENT_TICKS.max(patience.div_duration_f32(TICK) as u32)) {
+        if self.awaiting >= Some(SILENT_TICKS.max(timeout.div_duration_f32(TICK) as u32)) {
             KeepaliveVerdict::Silent
         } else if self.idle >= if spare { SPARE_IDLE_TICKS } else { IDLE_TICKS } {
             KeepaliveVerdict::Idle

@@ -1,16 +1,17 @@
-//! Messages between nodes. They may be lost, copied or reordered, and their contents mean nothing here.
+//! The transport between nodes. Messages are opaque here, and may be lost, duplicated or reordered.
 //!
 //! A packet costs more than all the work on the payment inside it, so the mesh exists to send few:
 //!
 //! - A message is appended, as a `frame`, to the outbox of a `peer`.
 //! - The `pacer` says when to flush: at once while the packet budget lasts, and in rounds after that.
 //! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
-//!   with certificates on both sides, and watched by its `pulse`.
+//!   with certificates on both sides, and watched by its `keepalive`.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
 //! repeat what still matters.
 
+mod adaptive_timeout;
 mod batch;
 mod config;
 pub mod frame;
@@ -21,7 +22,6 @@ mod keepalive;
 mod lifecycle;
 mod link;
 mod pacer;
-mod patience;
 mod peer;
 mod port;
 mod receive;
@@ -45,7 +45,7 @@ use tollgate_topology::NodeId;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MeshMessage {
     pub from: NodeId,
-    /// Then no certificate proves `from`: it is only the relay's word.
+    /// If true, no certificate proves `from`: only the relay asserts it.
     pub relayed: bool,
     pub lane_key: u8,
     /// The mesh stops reading while 64 MiB of payloads are alive, so a queue of messages needs no bound

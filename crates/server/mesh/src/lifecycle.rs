@@ -8,12 +8,12 @@ use tollgate_topology::NodeId;
 
 use crate::{
     MeshConfig,
+    adaptive_timeout::AdaptiveTimeout,
     frame::{FrameHeader, FrameKind},
     handshake::{Hello, STEP_WITHIN, TlsSession, invalid},
     hub::Hub,
     keepalive::{KeepaliveVerdict, TICK},
     link::Link,
-    patience::AdaptiveTimeout,
     peer::Peer,
     receive::receive,
 };
@@ -21,18 +21,19 @@ use crate::{
 const DIALS_AT_ONCE: usize = 4;
 const SHORTEST_TURN: Duration = Duration::from_millis(10);
 
-/// Dials take turns, so that on a busy machine some end in time, instead of all ending late.
+/// Limits how many dials run at once, so that on a busy machine some finish in time instead of all timing
+/// out.
 pub struct Dials {
     turns: Semaphore,
     /// A dial that outlasts this has probably met a dead peer. It goes on, but gives up its turn.
-    patience: AdaptiveTimeout,
+    adaptive_timeout: AdaptiveTimeout,
 }
 
 impl Dials {
     pub fn new() -> Self {
         Self {
             turns: Semaphore::new(DIALS_AT_ONCE),
-            patience: AdaptiveTimeout::new(SHORTEST_TURN..=STEP_WITHIN / 2),
+            adaptive_timeout: AdaptiveTimeout::new(SHORTEST_TURN..=STEP_WITHIN / 2),
         }
     }
 
@@ -48,10 +49,10 @@ impl Dials {
             return None;
         }
         let (began, mut dial) = (Instant::now(), pin!(dial));
-        let prompt = timeout(self.patience.limit(), &mut dial).await;
+        let prompt = timeout(self.adaptive_timeout.limit(), &mut dial).await;
         drop(turn);
         let dialled = if let Ok(dialled) = prompt { dialled } else { dial.await };
-        Some(dialled.inspect(|_| self.patience.note(began.elapsed())))
+        Some(dialled.inspect(|_| self.adaptive_timeout.note(began.elapsed())))
     }
 }
 
@@ -126,10 +127,10 @@ impl Hub {
                 link.keepalive.lock().still_writing();
             }
             let spare = !peer.has_chosen(link);
-            // Where echoes are slow, so are answers, and a new link would be slower still.
-            let patience =
-                if self.chooser.using_grid() { 2 * self.echo_patience.limit() } else { Duration::ZERO };
-            let finding = link.keepalive.lock().tick(spare, patience);
+            // If probes are slow, keepalives are too, and replacing the link would only be slower.
+            let adaptive_timeout =
+                if self.chooser.using_grid() { 2 * self.echo_timeout.limit() } else { Duration::ZERO };
+            let finding = link.keepalive.lock().tick(spare, adaptive_timeout);
             match finding {
                 KeepaliveVerdict::Fine => {}
                 KeepaliveVerdict::Answer => {
@@ -137,7 +138,8 @@ impl Hub {
                     FrameHeader::signal(FrameKind::Heard, self.config.node, peer.node)
                         .append(&mut frame, |_| {});
                     self.write(link, &frame);
-                    // The link that was preferred to this one has died. The peer may have moved, so a dial won't do.
+                    // The preferred link has died. The peer may have changed its address, so this link is
+                    // used instead of dialling again.
                     if !peer.has_link() {
                         peer.link_up(self.now(), link, dialler);
                         self.resume(peer);

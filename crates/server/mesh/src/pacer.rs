@@ -1,16 +1,18 @@
-//! When to flush.
+//! Decides when to flush outboxes, so that the node stays within its packet budget.
 //!
-//! Each flush is paid for out of a budget. While there is credit, an urgent message goes at once. In
-//! debt, outboxes fill until the debt is paid, and then all go in one round, so that the flusher wakes
-//! once for many links. A payment meets many such waits, so debt beyond [`MAX_WAIT`] is forgiven: a node
-//! with too many busy links overspends, until it turns to the grid. But not without end, since a machine
-//! that spends itself on packets is slow at everything: a round of very many links earns a longer wait.
+//! Each flush is paid for out of the budget. While there is credit, an urgent message goes at once. In debt,
+//! outboxes fill until the debt is paid, and then all go in one round, so that the flusher wakes once for
+//! many links.
+//!
+//! A payment meets many such waits, so debt beyond [`MAX_WAIT`] is forgiven: a node with too many busy links
+//! overspends until it switches to grid routing. A round with very many links still earns a longer wait,
+//! since a machine that spends its CPU on packets is slow at everything.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_topology::{NodeId, Now};
 
-/// The runtime's timers add up to a millisecond.
+/// The longest wait for credit. The runtime's timers may add up to a millisecond.
 const MAX_WAIT: Duration = Duration::from_millis(4);
 const WAIT_PER_LINK: Duration = Duration::from_micros(330);
 const MAX_WAIT_OF_MANY: Duration = Duration::from_millis(10);
@@ -86,7 +88,8 @@ impl Pacer {
 
     /// When to take the next round, unless [`Pacer::add`] says sooner.
     pub fn set_alarm(&mut self, now: Now) -> Option<Now> {
-        // A share in debt will soon have outboxes waiting. Expecting them spares their senders a wake-up.
+        // A share that is in debt will soon have outboxes waiting. Setting the timer now saves their senders
+        // from waking the flusher.
         let debts = [self.replication_paid, self.requests_paid].into_iter().filter(|&paid| paid > now);
         self.alarm = self.waiting.values().map(|&(class, since)| self.due(class, since)).chain(debts).min();
         self.alarm

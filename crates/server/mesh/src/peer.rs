@@ -93,7 +93,7 @@ impl Peer {
         }
         if let Some(chosen) = state.chosen.as_ref().filter(|chosen| !chosen.link.is_congested()) {
             state.messages = 0;
-            // The next is likely to be as long, and growing it step by step would copy it again and again.
+            // The next outbox is likely to be as large, and growing it step by step would copy it repeatedly.
             let next = Vec::with_capacity(state.outbox.len().min(FULL_PACKET_BYTES).next_power_of_two());
             return Flush::Write(chosen.link.clone(), mem::replace(&mut state.outbox, next));
         }

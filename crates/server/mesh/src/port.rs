@@ -18,7 +18,8 @@ use crate::{
     hub::Hub,
 };
 
-/// One more pushes out the oldest, so that idle connections cannot lock out a node that is quick.
+/// The most handshakes in progress. One more evicts the oldest, so that idle connections cannot lock out a
+/// real node.
 const MAX_HANDSHAKES: usize = 256;
 const MAX_CALLS: usize = 256;
 const WARN_EVERY: Duration = Duration::from_secs(5);
@@ -103,7 +104,7 @@ impl Port {
         }
     }
 
-    /// Keeps strangers from flooding the log.
+    /// Rate-limits warnings, so that unauthenticated connections cannot flood the log.
     fn may_warn(&self) -> bool {
         let (now, mut next) = (self.hub.now(), self.next_warning.lock());
         let allowed = *next <= now;

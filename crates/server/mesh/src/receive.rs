@@ -1,4 +1,4 @@
-//! From a link to the handler, or on to another link.
+//! The receive path: reads frames from a link, and delivers them to the handler or relays them.
 
 use std::{convert::Infallible, io, mem, pin::pin, sync::Arc};
 
@@ -98,7 +98,8 @@ fn sort(
     for Frame { header, payload } in frames {
         let (from, lane_key) = (header.from, header.lane_key);
         if header.to != hub.config.node {
-            // Only for the node that wrote it, so that no frame takes a second relay.
+            // A frame is relayed only if it came straight from its sender, so that it never takes a second
+            // relay.
             if from == peer {
                 batch.relay(header, &burst[payload]);
             }
@@ -116,10 +117,11 @@ fn sort(
             (FrameKind::Probe, Some(_)) => batch.signal(FrameKind::Echo, peer, from),
             (FrameKind::Echo, Some(writer)) => {
                 if let Some(silence) = writer.paths.echoed(hub.now(), peer) {
-                    hub.echo_patience.note(silence);
+                    hub.echo_timeout.note(silence);
                 }
             }
-            // We could not reply to a stranger's requests. With no echo it will dial, and tell its address.
+            // A probe from an unknown node gets no echo, since we could not reply to its requests. It will
+            // then dial us directly, and so tell us its address.
             (FrameKind::Probe | FrameKind::Echo, None) | (FrameKind::Heard, _) => {}
         }
     }

@@ -1,4 +1,4 @@
-//! Whether to use the grid, and which of its corners work.
+//! Decides whether to use grid routing, and probes which relays work.
 
 use std::{
     ops::RangeInclusive,
@@ -14,8 +14,9 @@ use crate::{Grid, MeshTuning, Routing, handshake::STEP_WITHIN, pacer::SLOWEST_RO
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
-/// Only a node whose other echoes are prompt is that quick to give up on the grid altogether.
-pub const ECHO_PATIENCE: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
+/// The bounds of the adaptive timeout after which a destination is dialled directly. It is short only while
+/// other echoes are prompt.
+pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
 /// A corner that is not in use is probed only to learn whether it has become the quicker.
 const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
 /// The second corner is taken if the first is a tenth slower, and this much more. Either uses the same links.
@@ -24,8 +25,8 @@ const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;
 
-/// The ways to one destination. They are probed end to end, and only while messages take them, so it
-/// makes no difference whether the relay or either of its links is at fault.
+/// The two relayed paths to one destination. They are probed end to end, and only while messages use them, so
+/// it makes no difference whether the relay or one of its links is at fault.
 #[derive(Default)]
 pub struct Paths {
     corners: Mutex<[Option<RelayPath>; 2]>,
@@ -46,9 +47,9 @@ pub struct PathHealth {
     pub works: bool,
     /// How long a probe has gone without an echo.
     pub silence: Duration,
-    /// It has never echoed, but its links may still be shaking hands.
+    /// The path has never returned an echo, but its links may still be in their handshakes.
     pub is_new: bool,
-    /// The caller must send one.
+    /// If true, the caller must send a probe.
     pub wants_probe: bool,
 }
 
@@ -89,7 +90,8 @@ impl Paths {
         is_due && self.check(now, rank, relay).wants_probe
     }
 
-    /// Whether messages have gone this way lately. For the odd one, a spare's probes cost more than they gain.
+    /// Whether messages have gone to this destination recently. For occasional messages, probing the spare
+    /// relay costs more than it gains.
     pub fn is_busy(&self, now: Now) -> bool {
         let is_recent = |corner: &RelayPath| corner.delay.is_some() && now < corner.next_probe + PROBE_EVERY;
         self.corners.lock().iter().flatten().any(is_recent)

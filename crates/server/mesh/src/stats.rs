@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-/// Counts since the start, but for the last two.
+/// Totals since the start, except for the last two fields, which are current values.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct MeshStats {
     /// Writes to links. The network cuts a long one into several packets.
@@ -10,11 +10,12 @@ pub struct MeshStats {
     /// Before encryption, like `bytes_received`.
     pub bytes_sent: u64,
     pub bytes_received: u64,
-    /// This node's own, when they are queued.
+    /// This node's own messages, counted when they are queued.
     pub messages_sent: u64,
     pub messages_received: u64,
     pub messages_relayed: u64,
-    /// For want of room, an address or a link. What a link had taken when it died is not counted.
+    /// Messages dropped for lack of outbox space, an address or a link. Those already written to a link that
+    /// died are not counted.
     pub messages_dropped: u64,
     pub links_up: u64,
     pub using_grid: bool,

@@ -87,7 +87,8 @@ fn params(name: &str, hosts: Vec<String>, expires: SystemTime) -> Result<Certifi
     Ok(params)
 }
 
-/// Not rcgen's default, P-384, which makes a handshake many times dearer. Browsers refuse Ed25519.
+/// Avoids rcgen's default, P-384, which makes a handshake many times slower, and Ed25519, which browsers
+/// refuse.
 fn new_key() -> Result<KeyPair, Error> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }

@@ -8,7 +8,7 @@ use crate::{Error, NODE_FILE, files};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Certificate {
-    /// Stays when a node's certificate is replaced.
+    /// The node's name, which stays the same when its certificate is replaced.
     pub name: String,
     /// Unique to this certificate; 32 hex digits.
     pub serial: String,
@@ -37,7 +37,7 @@ impl Certificate {
     }
 }
 
-/// Also for a certificate of another authority's, which may have no name.
+/// Reads the expiry of any certificate, including one from another authority, which may have no name.
 pub(crate) fn expiry(der: &[u8]) -> Option<SystemTime> {
     Some(x509_parser::parse_x509_certificate(der).ok()?.1.validity().not_after.to_datetime().into())
 }

@@ -67,7 +67,7 @@ impl Credentials {
         &self.authority_pem
     }
 
-    /// The one that other nodes are shown.
+    /// The certificate that this node shows to other nodes.
     pub fn certificate(&self) -> Result<Certificate, Error> {
         Certificate::from_pem(&self.node.chain_pem)
     }

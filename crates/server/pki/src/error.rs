@@ -20,7 +20,7 @@ pub enum Error {
     Renamed { old: String, new: String },
 }
 
-/// Why a peer that finished the TLS handshake is not welcome.
+/// Why a peer that finished the TLS handshake is refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PeerRejection {
     #[error("the peer showed no node certificate")]

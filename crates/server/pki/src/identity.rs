@@ -36,7 +36,7 @@ struct Peers {
     names: BTreeMap<NodeId, String>,
 }
 
-/// All that follows from one set of credentials.
+/// The TLS configurations derived from one set of credentials.
 struct Configs {
     certificate: Certificate,
     expires: SystemTime,

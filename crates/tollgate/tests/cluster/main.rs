@@ -1,10 +1,10 @@
 //! Tests against real clusters: a process for each node, with real sockets and disks.
 
+mod access;
 mod bad_input;
 mod commands;
 mod crashes;
 mod damaged_log;
-mod doors;
 #[cfg(target_os = "linux")]
 mod failed_sync;
 mod guide;

@@ -46,7 +46,8 @@ impl<T: DeserializeOwned> FromRequest<HttpState> for JsonBody<T> {
             Err(denied) => Err(denied),
         };
         if sent.is_err() && is_http2 {
-            // The rest never comes on an anonymous connection that is no longer read.
+            // An anonymous connection stops being read when its allowance is used up, so the body may never
+            // end.
             spent.run_until_cancelled(discard(body)).await;
         }
         let (caller, json) = sent?;
@@ -69,7 +70,8 @@ async fn read(body: &mut RawBody, caller: Caller, shared: &HttpState) -> Result<
     }
 }
 
-/// Answering before the body has ended resets its HTTP/2 stream, and curl then drops the answer.
+/// Reads and discards the body. Responding before it has ended would reset the HTTP/2 stream, and curl then
+/// drops the response.
 async fn discard(body: RawBody) {
     let mut rest = Limited::new(body, MOST_DISCARDED_BYTES);
     while let Some(Ok(_)) = rest.frame().await {}

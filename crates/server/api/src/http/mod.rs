@@ -61,11 +61,11 @@ pub(crate) async fn wrong_method() -> ApiError {
     ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", "this route takes another method")
 }
 
-/// What may go wrong with any question.
+/// What may go wrong with any request.
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "it only describes")]
 enum Failures {
-    /// The request is misshapen. `field` says where.
+    /// The request is malformed. `field` says where.
     #[response(status = 400)]
     BadRequest(ApiError),
     /// The credential is missing, unknown, expired or revoked.
@@ -130,11 +130,11 @@ async fn submit_batch(
         return Err(ApiError::too_large(MAX_BATCH_QUESTIONS, "payments").at_field("payments"));
     }
     let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
-    let questions = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));
-    let mut answers = shared.service.ask_all(caller, questions.collect()).await.into_iter();
+    let requests = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));
+    let mut answers = shared.service.ask_all(caller, requests.collect()).await.into_iter();
     let outcomes = payments.into_iter().map(|payment| match payment {
         Ok(payment) => {
-            let answer = answers.next().expect("each question has an answer");
+            let answer = answers.next().expect("each request has an answer");
             Outcome::new(Some(payment.id()), replies::accepted(answer))
         }
         Err(invalid) => Outcome::new(None, Err(invalid)),
@@ -157,7 +157,7 @@ async fn get_payment(
         ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
         ClientResponse::Status(PaymentStatus::Expired) => Ok(Json(PaymentReply::expired(id))),
         ClientResponse::Status(PaymentStatus::Unavailable(retry)) => Err(retry.into()),
-        other => unreachable!("{other:?} answers another question"),
+        other => unreachable!("{other:?} answers another request"),
     }
 }
 
@@ -178,6 +178,6 @@ async fn get_coin(
         ClientResponse::Coin(CoinStatus::Spent) => Ok(Json(CoinReply::Spent { id })),
         ClientResponse::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
         ClientResponse::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
-        other => unreachable!("{other:?} answers another question"),
+        other => unreachable!("{other:?} answers another request"),
     }
 }

@@ -141,6 +141,6 @@ pub fn accepted(answer: ClientResponse) -> Result<(), ApiError> {
         ClientResponse::Submit(Verdict::Accepted) => Ok(()),
         ClientResponse::Submit(Verdict::Rejected(rejection)) => Err(rejection.into()),
         ClientResponse::Submit(Verdict::Retry(retry)) => Err(retry.into()),
-        other => unreachable!("{other:?} answers another question"),
+        other => unreachable!("{other:?} answers another request"),
     }
 }

@@ -122,7 +122,7 @@ fn from_name<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(deserializer
     T::deserialize(serde::de::IntoDeserializer::into_deserializer(String::deserialize(deserializer)?))
 }
 
-/// By hand, since the derived schema would allow other properties beside the one.
+/// Written by hand, since the derived schema would allow other properties beside `encoded` or `fields`.
 impl utoipa::PartialSchema for Submission {
     fn schema() -> RefOr<Schema> {
         let only = |property, schema, description| {

@@ -137,7 +137,7 @@ async fn another_node_or_ledger_at_the_address_hears_nothing() {
 }
 
 #[tokio::test]
-async fn a_node_that_moves_is_found_by_the_new_book() {
+async fn a_node_that_moves_is_found_at_its_new_address() {
     let (authority, [a, b]) = cluster(Routing::Direct).await;
     a.reach(&b, REPLICATION).await;
     // Started first, or it might be given the very port that the old one frees.
@@ -167,7 +167,7 @@ async fn a_node_that_moves_just_after_it_was_dialled_is_reached_by_its_own_link(
     a.reach(&hung, REPLICATION).await;
     hung.proxy.cut(a.listener.ip());
     until("a reply gets through", || {
-        moved.send(&a, REPLICATION, b"question");
+        moved.send(&a, REPLICATION, b"request");
         a.send(&moved, REPLICATION, b"answer");
         !moved.take_messages().is_empty()
     })

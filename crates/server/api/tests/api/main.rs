@@ -50,8 +50,8 @@ impl Service for StubService {
         }
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
-        let _ = self.asked.send((questions, replier));
+    fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
+        let _ = self.asked.send((requests, replier));
     }
 }
 
@@ -99,11 +99,11 @@ impl TestServer {
         self.asked.recv().await.unwrap()
     }
 
-    /// Gives the next questions these answers, in order.
+    /// Gives the next requests these answers, in order.
     async fn answer(&mut self, answers: &[ClientResponse]) {
-        let (questions, replier) = self.next_asked().await;
-        assert_eq!(questions.len(), answers.len());
-        replier.send(questions.iter().zip(answers).map(|((tag, _), answer)| (*tag, *answer)).rev().collect());
+        let (requests, replier) = self.next_asked().await;
+        assert_eq!(requests.len(), answers.len());
+        replier.send(requests.iter().zip(answers).map(|((tag, _), answer)| (*tag, *answer)).rev().collect());
     }
 
     async fn hears_nothing(&mut self) -> bool {

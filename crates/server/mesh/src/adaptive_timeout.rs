@@ -1,18 +1,19 @@
-//! How long to wait for something, learnt from how long it has lately taken.
+//! A timeout that adapts to how long the operation has recently taken.
 //!
-//! A fixed limit takes a slow cluster for a broken one. The remedies for a broken one are handshakes, which
-//! make it slower still, until no handshake ends in time and every node is dialling every other.
+//! A fixed timeout mistakes a slow cluster for a broken one. The remedy for a broken link is a new handshake,
+//! which makes the cluster slower still, until no handshake finishes in time and every node is dialling every
+//! other.
 
 use std::{ops::RangeInclusive, time::Duration};
 
 use parking_lot::Mutex;
 
-/// It waits this many times as long as is usual.
+/// The timeout is this many times the usual duration.
 const MARGIN: u32 = 4;
 
 pub struct AdaptiveTimeout {
     limits: RangeInclusive<Duration>,
-    /// Smoothed. It begins at the worst.
+    /// A moving average, which starts at its upper bound.
     usual: Mutex<Duration>,
 }
 

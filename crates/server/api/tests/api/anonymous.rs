@@ -23,17 +23,17 @@ async fn is_closed_by_server(socket: &mut TcpStream) -> bool {
 }
 
 /// With `window` bytes of room for each response that is not being read.
-async fn http2(door: &TestServer, window: u32) -> Channel {
-    let endpoint = tonic::transport::Endpoint::new(format!("http://{}", door.address)).unwrap();
+async fn http2(api: &TestServer, window: u32) -> Channel {
+    let endpoint = tonic::transport::Endpoint::new(format!("http://{}", api.address)).unwrap();
     endpoint.initial_stream_window_size(window).connect().await.unwrap()
 }
 
 #[tokio::test]
 async fn only_a_payers_connection_may_make_many_requests() {
-    let door = TestServer::with_limits(patient()).await;
+    let api = TestServer::with_limits(patient()).await;
     for (token, may) in [("guess", false), ("monitor", false), ("client", true)] {
         let last = "GET /none HTTP/1.1\r\nConnection: close\r\n\r\n";
-        let responses = exchange(door.address, &(get_line("/none", token).repeat(200) + last)).await;
+        let responses = exchange(api.address, &(get_line("/none", token).repeat(200) + last)).await;
         let served = responses.matches("404 Not Found").count();
         assert!(if may { served == 201 } else { served < 64 }, "{served} for {token}");
     }
@@ -41,8 +41,8 @@ async fn only_a_payers_connection_may_make_many_requests() {
 
 #[tokio::test]
 async fn a_poller_is_asked_to_reconnect_and_loses_no_request() {
-    let door = TestServer::open().await;
-    let http2 = http2(&door, 1 << 20).await;
+    let api = TestServer::open().await;
+    let http2 = http2(&api, 1 << 20).await;
     for _ in 0..200 {
         let request = Request::get("/none").body(tonic::body::Body::empty()).unwrap();
         assert_eq!(http2.clone().oneshot(request).await.unwrap().status(), 404);
@@ -51,8 +51,8 @@ async fn a_poller_is_asked_to_reconnect_and_loses_no_request() {
 
 #[tokio::test]
 async fn frames_that_make_no_request_are_not_read_for_long() {
-    let door = TestServer::with_limits(patient()).await;
-    let mut socket = TcpStream::connect(door.address).await.unwrap();
+    let api = TestServer::with_limits(patient()).await;
+    let mut socket = TcpStream::connect(api.address).await.unwrap();
     let (settings, of_unknown_type) = ([0, 0, 0, 4, 0, 0, 0, 0, 0], [0, 0, 0, 99, 0, 0, 0, 0, 0]);
     socket.write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &settings[..]].concat()).await.unwrap();
     let frames = of_unknown_type.repeat(100_000);
@@ -66,9 +66,9 @@ async fn frames_that_make_no_request_are_not_read_for_long() {
 
 #[tokio::test]
 async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
-    let door = TestServer::open().await;
+    let api = TestServer::open().await;
     let body = tonic::body::Body::new(Body::from(vec![b' '; 4 << 20]));
-    let response = http2(&door, 1 << 20).await.oneshot(Request::post("/v1/payments").body(body).unwrap());
+    let response = http2(&api, 1 << 20).await.oneshot(Request::post("/v1/payments").body(body).unwrap());
     assert_eq!(response.await.unwrap().status(), 401);
 }
 
@@ -76,33 +76,33 @@ async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
 async fn silent_connections_displace_each_other_and_no_client() {
     let limits =
         Limits { connections: 20, anonymous_connections: 4, anonymous_grace: Duration::ZERO, ..patient() };
-    let mut door = TestServer::with_limits(limits).await;
-    let (questions, _answers) = door.stream().await;
+    let mut api = TestServer::with_limits(limits).await;
+    let (requests, _answers) = api.stream().await;
     let mut silent = Vec::new();
     for _ in 0..40 {
-        silent.push(TcpStream::connect(door.address).await.unwrap());
+        silent.push(TcpStream::connect(api.address).await.unwrap());
     }
     assert!(is_closed_by_server(&mut silent[0]).await);
 
-    questions.send([submission(1, 10)]).await.unwrap();
-    assert_eq!(door.next_asked().await.0, [submission(1, 10)]);
-    assert_eq!(call(door.address, Some("client"), "GET /v1/ledger", "").await.status, 200);
+    requests.send([submission(1, 10)]).await.unwrap();
+    assert_eq!(api.next_asked().await.0, [submission(1, 10)]);
+    assert_eq!(call(api.address, Some("client"), "GET /v1/ledger", "").await.status, 200);
 }
 
 #[tokio::test]
 async fn a_connection_is_closed_when_its_token_is_revoked() {
-    let door = TestServer::with_limits(patient()).await;
-    let mut socket = TcpStream::connect(door.address).await.unwrap();
+    let api = TestServer::with_limits(patient()).await;
+    let mut socket = TcpStream::connect(api.address).await.unwrap();
     socket.write_all(get_line("/v1/ledger", "client").as_bytes()).await.unwrap();
     socket.read_u8().await.unwrap();
-    door.node.revoked.store(true, SeqCst);
+    api.node.revoked.store(true, SeqCst);
     assert!(is_closed_by_server(&mut socket).await);
 }
 
 #[tokio::test]
 async fn a_client_may_leave_only_so_many_bytes_of_responses_unread() {
-    let door = TestServer::with_limits(Limits { response_bytes_per_client: 100 << 10, ..patient() }).await;
-    let http2 = http2(&door, 1).await;
+    let api = TestServer::with_limits(Limits { response_bytes_per_client: 100 << 10, ..patient() }).await;
+    let http2 = http2(&api, 1).await;
     let ask = async |token: &str| {
         let request = Request::get("/v1/openapi.json").header("Authorization", format!("Bearer {token}"));
         http2.clone().oneshot(request.body(tonic::body::Body::empty()).unwrap()).await.unwrap()
@@ -121,15 +121,15 @@ async fn a_client_may_leave_only_so_many_bytes_of_responses_unread() {
 
 #[tokio::test]
 async fn unread_responses_count_against_a_connections_owner_though_their_requests_had_no_token() {
-    let door = TestServer::with_limits(Limits { requests_per_client: 3, ..patient() }).await;
-    let http2 = http2(&door, 1).await;
+    let api = TestServer::with_limits(Limits { requests_per_client: 3, ..patient() }).await;
+    let http2 = http2(&api, 1).await;
     let ask = async |authorization: &str| {
         let request = Request::get("/none").header("Authorization", authorization);
         http2.clone().oneshot(request.body(tonic::body::Body::empty()).unwrap()).await
     };
     let unread = [ask("Bearer client").await.unwrap(), ask("").await.unwrap(), ask("").await.unwrap()];
     assert!(ask("").await.is_err());
-    assert_eq!(call(door.address, Some("admin"), "GET /v1/ledger", "").await.status, 200);
+    assert_eq!(call(api.address, Some("admin"), "GET /v1/ledger", "").await.status, 200);
 
     drop(unread);
     while ask("Bearer client").await.is_err() {

@@ -15,62 +15,62 @@ fn impatient() -> Limits {
 
 #[tokio::test]
 async fn a_stream_is_not_read_while_too_much_is_unanswered() {
-    let mut door = TestServer::with_limits(Limits { stream_questions: 2, ..Limits::default() }).await;
-    let (greedy, _answers) = door.stream().await;
+    let mut api = TestServer::with_limits(Limits { stream_requests: 2, ..Limits::default() }).await;
+    let (greedy, _answers) = api.stream().await;
     greedy.send([submission(1, 10), submission(2, 10)]).await.unwrap();
     greedy.send([submission(3, 10)]).await.unwrap();
-    let (_, replier) = door.next_asked().await;
-    assert!(door.hears_nothing().await);
+    let (_, replier) = api.next_asked().await;
+    assert!(api.hears_nothing().await);
 
-    let (other, _answers) = door.stream().await;
+    let (other, _answers) = api.stream().await;
     other.send([submission(9, 10)]).await.unwrap();
-    assert_eq!(door.next_asked().await.0, [submission(9, 10)]);
+    assert_eq!(api.next_asked().await.0, [submission(9, 10)]);
 
     replier.send(vec![(1, ACCEPTED)]);
-    assert_eq!(door.next_asked().await.0, [submission(3, 10)]);
+    assert_eq!(api.next_asked().await.0, [submission(3, 10)]);
 }
 
 #[tokio::test]
 async fn one_parked_payment_counts_for_the_whole_batch_that_it_keeps_in_memory() {
-    let mut door = TestServer::with_limits(Limits { stream_bytes: 1000, ..Limits::default() }).await;
-    let (questions, _answers) = door.stream().await;
-    questions.send([submission(1, 10), submission(2, 990)]).await.unwrap();
-    questions.send([submission(3, 10)]).await.unwrap();
-    let (mut parked, replier) = door.next_asked().await;
+    let mut api = TestServer::with_limits(Limits { stream_bytes: 1000, ..Limits::default() }).await;
+    let (requests, _answers) = api.stream().await;
+    requests.send([submission(1, 10), submission(2, 990)]).await.unwrap();
+    requests.send([submission(3, 10)]).await.unwrap();
+    let (mut parked, replier) = api.next_asked().await;
     parked.truncate(1);
     replier.send(vec![(2, ACCEPTED)]);
-    assert!(door.hears_nothing().await);
+    assert!(api.hears_nothing().await);
 
     drop(parked);
-    assert_eq!(door.next_asked().await.0, [submission(3, 10)]);
+    assert_eq!(api.next_asked().await.0, [submission(3, 10)]);
 }
 
 #[tokio::test]
 async fn a_client_that_does_not_read_is_not_read_either() {
-    let mut door = TestServer::open().await;
-    let (questions, mut answers) = door.stream().await;
+    let mut api = TestServer::open().await;
+    let (requests, mut answers) = api.stream().await;
     tokio::spawn(
-        async move { while questions.send((0..10_000).map(|tag| submission(tag, 0))).await.is_ok() {} },
+        async move { while requests.send((0..10_000).map(|tag| submission(tag, 0))).await.is_ok() {} },
     );
 
     let mut answered = 0;
-    while let Ok((asked, replier)) = timeout(3 * A_WHILE, door.next_asked()).await {
+    while let Ok((asked, replier)) = timeout(3 * A_WHILE, api.next_asked()).await {
         answered += asked.len();
         assert!(answered < 1_000_000, "the answers must be piling up somewhere");
         replier.send(asked.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
     }
 
     tokio::spawn(async move { while answers.next().await.is_ok() {} });
-    door.next_asked().await;
+    api.next_asked().await;
 }
 
 #[tokio::test]
 async fn each_client_has_only_so_many_streams() {
-    let door = TestServer::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
-    let first = door.stream().await;
-    let connection = door.connect("client").await;
+    let api = TestServer::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
+    let first = api.stream().await;
+    let connection = api.connect("client").await;
     assert!(connection.stream().await.unwrap_err().to_string().contains("too many streams"));
-    assert!(door.connect("admin").await.stream().await.is_ok());
+    assert!(api.connect("admin").await.stream().await.is_ok());
 
     drop(first);
     while connection.stream().await.is_err() {
@@ -80,23 +80,23 @@ async fn each_client_has_only_so_many_streams() {
 
 #[tokio::test]
 async fn each_address_has_only_so_many_connections() {
-    let door = TestServer::with_limits(Limits { connections_per_address: 1, ..Limits::default() }).await;
-    let _first = door.stream().await;
-    assert_eq!(exchange(door.address, "GET /v1/ledger HTTP/1.1\r\n\r\n").await, "");
+    let api = TestServer::with_limits(Limits { connections_per_address: 1, ..Limits::default() }).await;
+    let _first = api.stream().await;
+    assert_eq!(exchange(api.address, "GET /v1/ledger HTTP/1.1\r\n\r\n").await, "");
 }
 
 #[tokio::test]
 async fn connections_that_never_finish_a_request_are_closed_and_make_room() {
-    let door = TestServer::with_limits(Limits { connections: 1, ..impatient() }).await;
+    let api = TestServer::with_limits(Limits { connections: 1, ..impatient() }).await;
     let http2_preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-    let stalled = ["", "GET /v1/led", POST, http2_preface].map(|start| exchange(door.address, start));
+    let stalled = ["", "GET /v1/led", POST, http2_preface].map(|start| exchange(api.address, start));
     futures::future::join_all(stalled).await;
 }
 
 #[tokio::test]
 async fn headers_that_trickle_in_do_not_keep_a_connection() {
-    let door = TestServer::with_limits(impatient()).await;
-    let mut socket = TcpStream::connect(door.address).await.unwrap();
+    let api = TestServer::with_limits(impatient()).await;
+    let mut socket = TcpStream::connect(api.address).await.unwrap();
     socket.write_all(b"GET / HTTP/1.1\r\nSlow: ").await.unwrap();
     for _ in 0..1000 {
         if socket.write_all(b"z").await.is_err() {
@@ -109,37 +109,37 @@ async fn headers_that_trickle_in_do_not_keep_a_connection() {
 
 #[tokio::test]
 async fn a_quiet_stream_keeps_its_connection() {
-    let mut door = TestServer::with_limits(Limits {
+    let mut api = TestServer::with_limits(Limits {
         idle_timeout: 3 * A_WHILE,
         stop_timeout: Duration::ZERO,
         ..Limits::default()
     })
     .await;
-    let (questions, _answers) = door.stream().await;
+    let (requests, _answers) = api.stream().await;
     sleep(6 * A_WHILE).await;
-    questions.send([submission(1, 10)]).await.unwrap();
-    assert_eq!(door.next_asked().await.0, [submission(1, 10)]);
+    requests.send([submission(1, 10)]).await.unwrap();
+    assert_eq!(api.next_asked().await.0, [submission(1, 10)]);
 }
 
 #[tokio::test]
 async fn a_body_that_never_comes_times_out() {
-    let door = TestServer::with_limits(Limits { request_timeout: A_WHILE, ..Limits::default() }).await;
-    let response = exchange(door.address, &format!("{POST}Content-Length: 10\r\n\r\n{{")).await;
+    let api = TestServer::with_limits(Limits { request_timeout: A_WHILE, ..Limits::default() }).await;
+    let response = exchange(api.address, &format!("{POST}Content-Length: 10\r\n\r\n{{")).await;
     assert_eq!(RawResponse::parse(&response).error(), (408, "timeout"));
 }
 
 #[tokio::test]
 async fn oversized_requests_are_refused() {
-    let door = TestServer::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
-    let announced = exchange(door.address, &format!("{POST}Content-Length: 5000000\r\n\r\n")).await;
+    let api = TestServer::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
+    let announced = exchange(api.address, &format!("{POST}Content-Length: 5000000\r\n\r\n")).await;
     assert_eq!(RawResponse::parse(&announced).error(), (413, "too_large"));
 
     let chunk = " ".repeat((4 << 20) + 1);
     let chunked = format!("{POST}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{chunk}", chunk.len());
-    assert_eq!(RawResponse::parse(&exchange(door.address, &chunked).await).error(), (413, "too_large"));
+    assert_eq!(RawResponse::parse(&exchange(api.address, &chunked).await).error(), (413, "too_large"));
 
     let long_header =
-        exchange(door.address, &format!("GET /v1/openapi.json HTTP/1.1\r\nLong: {chunk}\r\n\r\n")).await;
+        exchange(api.address, &format!("GET /v1/openapi.json HTTP/1.1\r\nLong: {chunk}\r\n\r\n")).await;
     assert!(!long_header.contains("200 OK"));
 }
 
@@ -155,8 +155,8 @@ async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
 
 /// Sends 16 chunks. Returns the status, unless the stream was reset first.
 async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
-    let door = TestServer::open().await;
-    let url = format!("http://{}/v1/payments", door.address);
+    let api = TestServer::open().await;
+    let url = format!("http://{}/v1/payments", api.address);
     let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
     let (mut chunks, body) = channel::<std::io::Result<Bytes>>(0);
     let body = tonic::body::Body::new(Body::from_stream(body));
@@ -172,8 +172,8 @@ async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
 
 #[tokio::test]
 async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
-    let door = TestServer::with_limits(Limits { body_bytes_per_client: 100, ..Limits::default() }).await;
-    let mut holder = TcpStream::connect(door.address).await.unwrap();
+    let api = TestServer::with_limits(Limits { body_bytes_per_client: 100, ..Limits::default() }).await;
+    let mut holder = TcpStream::connect(api.address).await.unwrap();
     holder
         .write_all(format!("{POST}Expect: 100-continue\r\nContent-Length: 100\r\n\r\n").as_bytes())
         .await
@@ -181,20 +181,20 @@ async fn a_client_may_have_only_so_many_bytes_of_bodies_under_way() {
     holder.read_u8().await.unwrap();
 
     assert_eq!(
-        call(door.address, Some("client"), "POST /v1/payments", "{}").await.error(),
+        call(api.address, Some("client"), "POST /v1/payments", "{}").await.error(),
         (429, "rate_limited")
     );
     assert_eq!(
-        call(door.address, Some("admin"), "POST /v1/payments", "{}").await.error(),
+        call(api.address, Some("admin"), "POST /v1/payments", "{}").await.error(),
         (400, "bad_request")
     );
 }
 
 #[tokio::test]
 async fn one_client_cannot_take_all_the_connections() {
-    let door = TestServer::with_limits(Limits { connections_per_client: 2, ..Limits::default() }).await;
-    let streams = [door.stream().await, door.stream().await];
-    let ask = async |token| call(door.address, Some(token), "GET /v1/ledger", "").await;
+    let api = TestServer::with_limits(Limits { connections_per_client: 2, ..Limits::default() }).await;
+    let streams = [api.stream().await, api.stream().await];
+    let ask = async |token| call(api.address, Some(token), "GET /v1/ledger", "").await;
     assert_eq!(ask("client").await.error(), (429, "rate_limited"));
     assert_eq!(ask("admin").await.status, 200);
 

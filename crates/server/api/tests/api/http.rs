@@ -12,22 +12,17 @@ fn retry(reason: RetryReason) -> Retry {
     Retry { reason, after_ms: 1200 }
 }
 
-async fn answered(
-    door: &mut TestServer,
-    line: &str,
-    body: &Value,
-    answers: &[ClientResponse],
-) -> RawResponse {
+async fn answered(api: &mut TestServer, line: &str, body: &Value, answers: &[ClientResponse]) -> RawResponse {
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    tokio::join!(call(door.address, Some("client"), line, &body), door.answer(answers)).0
+    tokio::join!(call(api.address, Some("client"), line, &body), api.answer(answers)).0
 }
 
 #[tokio::test]
 async fn each_verdict_has_its_status_and_says_whether_to_retry() {
-    let mut door = TestServer::open().await;
+    let mut api = TestServer::open().await;
     let (id, body) = mint(1);
     let mut submit = async |verdict| {
-        answered(&mut door, "POST /v1/payments", &body, &[ClientResponse::Submit(verdict)]).await
+        answered(&mut api, "POST /v1/payments", &body, &[ClientResponse::Submit(verdict)]).await
     };
 
     let accepted = submit(Verdict::Accepted).await;
@@ -48,11 +43,11 @@ async fn each_verdict_has_its_status_and_says_whether_to_retry() {
 
 #[tokio::test]
 async fn a_batch_has_an_outcome_for_each_payment_in_order() {
-    let mut door = TestServer::open().await;
+    let mut api = TestServer::open().await;
     let [(first, good), (last, held)] = [mint(1), mint(2)];
     let body = json!({ "payments": [good, { "encoded": "00" }, held] });
     let answers = [ACCEPTED, ClientResponse::Submit(Verdict::Retry(retry(RetryReason::InputHeld)))];
-    let outcomes = &answered(&mut door, "POST /v1/batches", &body, &answers).await.json["outcomes"];
+    let outcomes = &answered(&mut api, "POST /v1/batches", &body, &answers).await.json["outcomes"];
     assert_eq!(outcomes[0], json!({ "id": first, "status": "accepted" }));
     assert_eq!(
         (&outcomes[1]["status"], &outcomes[1]["error"]["code"]),
@@ -63,26 +58,26 @@ async fn a_batch_has_an_outcome_for_each_payment_in_order() {
 
 #[tokio::test]
 async fn unavailable_is_never_mistaken_for_not_found() {
-    let mut door = TestServer::open().await;
+    let mut api = TestServer::open().await;
     let line = format!("GET /v1/payments/{ID}");
     let absent =
-        answered(&mut door, &line, &Value::Null, &[ClientResponse::Status(PaymentStatus::NotFound)]).await;
+        answered(&mut api, &line, &Value::Null, &[ClientResponse::Status(PaymentStatus::NotFound)]).await;
     assert_eq!((absent.status, absent.json), (200, json!({ "id": ID, "status": "not_found" })));
 
     let unavailable = ClientResponse::Status(PaymentStatus::Unavailable(retry(RetryReason::NoMajority)));
-    assert_eq!(answered(&mut door, &line, &Value::Null, &[unavailable]).await.error(), (503, "no_majority"));
+    assert_eq!(answered(&mut api, &line, &Value::Null, &[unavailable]).await.error(), (503, "no_majority"));
 
     let dropped =
-        tokio::join!(call(door.address, Some("client"), &line, ""), async { drop(door.next_asked().await) });
+        tokio::join!(call(api.address, Some("client"), &line, ""), async { drop(api.next_asked().await) });
     assert_eq!(dropped.0.error(), (503, "shutting_down"));
 }
 
 #[tokio::test]
 async fn amounts_are_strings() {
-    let mut door = TestServer::open().await;
+    let mut api = TestServer::open().await;
     let coin = CoinStatus::Unspent(Output { owner: LEDGER.issuer, amount: Amount::new(u64::MAX).unwrap() });
     let response =
-        answered(&mut door, &format!("GET /v1/coins/{ID}:3"), &Value::Null, &[ClientResponse::Coin(coin)])
+        answered(&mut api, &format!("GET /v1/coins/{ID}:3"), &Value::Null, &[ClientResponse::Coin(coin)])
             .await;
     let expected = json!({ "id": ID.coin(3), "status": "unspent", "owner": LEDGER.issuer, "amount": "18446744073709551615" });
     assert_eq!(response.json, expected);
@@ -90,7 +85,7 @@ async fn amounts_are_strings() {
 
 #[tokio::test]
 async fn mistakes_get_a_specific_error_and_reach_nobody() {
-    let mut door = TestServer::open().await;
+    let mut api = TestServer::open().await;
     for (line, body, expected) in [
         ("GET /v1/payments/xyz", "", (400, "bad_request")),
         ("GET /v1/coins/%ff", "", (400, "bad_request")),
@@ -101,17 +96,17 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
         ("DELETE /v1/ledger", "", (405, "wrong_method")),
         ("GET /v2/ledger", "", (404, "no_such_route")),
     ] {
-        assert_eq!(call(door.address, Some("client"), line, body).await.error(), expected, "{line}");
+        assert_eq!(call(api.address, Some("client"), line, body).await.error(), expected, "{line}");
     }
-    let empty = call(door.address, Some("client"), "POST /v1/payments", "{}").await;
+    let empty = call(api.address, Some("client"), "POST /v1/payments", "{}").await;
     assert!(empty.json["message"].as_str().unwrap().contains("`encoded` or `fields`"));
-    assert!(door.hears_nothing().await);
+    assert!(api.hears_nothing().await);
 }
 
 #[tokio::test]
 async fn every_route_refuses_a_bad_credential() {
-    let door = TestServer::open().await;
-    let description = call(door.address, None, "GET /v1/openapi.json", "").await.json;
+    let api = TestServer::open().await;
+    let description = call(api.address, None, "GET /v1/openapi.json", "").await.json;
     let paths = description["paths"].as_object().unwrap();
     let line = |(path, item): (&String, &Value)| {
         format!("{} {path}", if item["get"].is_null() { "POST" } else { "GET" })
@@ -126,15 +121,15 @@ async fn every_route_refuses_a_bad_credential() {
         (Some("old"), false, "credential_expired"),
         (Some("admin"), true, "credential_revoked"),
     ] {
-        door.node.revoked.store(revoked, SeqCst);
+        api.node.revoked.store(revoked, SeqCst);
         for line in &lines {
-            assert_eq!(call(door.address, token, line, "").await.error(), (401, code), "{line}");
+            assert_eq!(call(api.address, token, line, "").await.error(), (401, code), "{line}");
         }
     }
-    door.node.revoked.store(false, SeqCst);
+    api.node.revoked.store(false, SeqCst);
     for line in &lines {
         assert_eq!(
-            call(door.address, Some("monitor"), line, "").await.error(),
+            call(api.address, Some("monitor"), line, "").await.error(),
             (403, "scope_missing"),
             "{line}"
         );
@@ -143,7 +138,7 @@ async fn every_route_refuses_a_bad_credential() {
 
 #[tokio::test]
 async fn a_client_cannot_make_admin_calls() {
-    let door = TestServer::open().await;
-    assert_eq!(call(door.address, Some("client"), "GET /admin", "").await.error(), (403, "scope_missing"));
-    assert_eq!(call(door.address, Some("admin"), "GET /admin", "").await.status, 200);
+    let api = TestServer::open().await;
+    assert_eq!(call(api.address, Some("client"), "GET /admin", "").await.error(), (403, "scope_missing"));
+    assert_eq!(call(api.address, Some("admin"), "GET /admin", "").await.status, 200);
 }

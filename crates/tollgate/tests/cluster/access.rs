@@ -1,4 +1,4 @@
-//! Who gets in: tokens at the public API, and certificates at the peer port.
+//! Access control: tokens at the public API, and certificates at the peer port.
 
 use std::fs;
 use std::num::NonZeroU32;
@@ -32,7 +32,7 @@ fn door(cluster: &TestCluster, token: Option<&str>) -> Endpoint {
     token.map_or(endpoint.clone(), |token| endpoint.with_token(token).unwrap())
 }
 
-/// Returns the token once the door knows it.
+/// Returns the token once the node knows it.
 async fn issue(
     cluster: &TestCluster,
     name: &str,
@@ -56,7 +56,7 @@ fn code<T>(result: Result<T, tollgate_admin::Error>) -> String {
 }
 
 #[tokio::test]
-async fn each_door_refuses_a_missing_wrong_expired_or_revoked_token() {
+async fn each_protocol_refuses_a_missing_wrong_expired_or_revoked_token() {
     let cluster = secure_cluster().await;
     let expired = issue(&cluster, "expired", Some(1), None).await;
     let revoked = issue(&cluster, "revoked", None, None).await;

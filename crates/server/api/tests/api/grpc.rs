@@ -13,8 +13,8 @@ use tonic_reflection::pb::v1::{ServerReflectionRequest, server_reflection_reques
 
 use super::*;
 
-async fn channel(door: &TestServer) -> Channel {
-    Channel::from_shared(door.endpoint().url().to_owned()).unwrap().connect().await.unwrap()
+async fn channel(api: &TestServer) -> Channel {
+    Channel::from_shared(api.endpoint().url().to_owned()).unwrap().connect().await.unwrap()
 }
 
 fn authorized<T>(message: T) -> Request<T> {
@@ -25,18 +25,18 @@ fn authorized<T>(message: T) -> Request<T> {
 
 #[tokio::test]
 async fn a_parked_payment_does_not_hold_up_its_batch() {
-    let mut door = TestServer::open().await;
-    let (questions, mut answers) = door.stream().await;
+    let mut api = TestServer::open().await;
+    let (requests, mut answers) = api.stream().await;
     let batch = vec![
         submission(10, 100),
         submission(11, 200),
         (12, ClientRequest::Status(ID)),
         (13, ClientRequest::Coin(ID.coin(7))),
     ];
-    questions.send(batch.clone()).await.unwrap();
-    drop(questions);
+    requests.send(batch.clone()).await.unwrap();
+    drop(requests);
 
-    let (asked, replier) = door.next_asked().await;
+    let (asked, replier) = api.next_asked().await;
     assert_eq!(asked, batch);
     let quick = vec![
         (13, ClientResponse::Coin(CoinStatus::Spent)),
@@ -53,10 +53,10 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
 
 #[tokio::test]
 async fn a_busy_stream_holds_no_answer_back_for_the_sake_of_later_ones() {
-    let mut door = TestServer::open().await;
-    let (questions, mut answers) = door.stream().await;
-    questions.send((0..100).map(|tag| submission(tag, 10))).await.unwrap();
-    let (_, replier) = door.next_asked().await;
+    let mut api = TestServer::open().await;
+    let (requests, mut answers) = api.stream().await;
+    requests.send((0..100).map(|tag| submission(tag, 10))).await.unwrap();
+    let (_, replier) = api.next_asked().await;
     for tag in 0..100 {
         replier.send(vec![(tag, ACCEPTED)]);
         assert_eq!(answers.next().await.unwrap(), [(tag, ACCEPTED)]);
@@ -65,23 +65,23 @@ async fn a_busy_stream_holds_no_answer_back_for_the_sake_of_later_ones() {
 
 #[tokio::test]
 async fn unary_calls_get_the_same_answers() {
-    let mut door = TestServer::open().await;
-    let mut grpc = TollgateClient::new(channel(&door).await);
+    let mut api = TestServer::open().await;
+    let mut grpc = TollgateClient::new(channel(&api).await);
 
     let request = authorized(v1::SubmitRequest { payment: vec![1; MAX_SIGNED_BYTES].into() });
-    let (reply, ()) = tokio::join!(grpc.submit(request), door.answer(&[ACCEPTED]));
+    let (reply, ()) = tokio::join!(grpc.submit(request), api.answer(&[ACCEPTED]));
     assert_eq!(reply.unwrap().into_inner(), Verdict::Accepted.into());
 
     let request = authorized(v1::StatusRequest { payment_id: vec![1; 32].into() });
     let (reply, ()) = tokio::join!(
         grpc.get_status(request),
-        door.answer(&[ClientResponse::Status(PaymentStatus::NotFound)])
+        api.answer(&[ClientResponse::Status(PaymentStatus::NotFound)])
     );
     assert_eq!(reply.unwrap().into_inner(), PaymentStatus::NotFound.into());
 
     let request = authorized(v1::CoinRequest { coin_id: vec![1; 34].into() });
     let (reply, ()) =
-        tokio::join!(grpc.get_coin(request), door.answer(&[ClientResponse::Coin(CoinStatus::Spent)]));
+        tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Coin(CoinStatus::Spent)]));
     assert_eq!(reply.unwrap().into_inner(), CoinStatus::Spent.into());
 
     let short = grpc.get_coin(authorized(v1::CoinRequest { coin_id: vec![1; 33].into() })).await;
@@ -92,41 +92,41 @@ async fn unary_calls_get_the_same_answers() {
 
 #[tokio::test]
 async fn a_clients_unary_calls_hold_only_so_many_bytes_until_they_are_answered() {
-    let mut door =
+    let mut api =
         TestServer::with_limits(Limits { body_bytes_per_client: 150 << 10, ..Limits::default() }).await;
-    let grpc = TollgateClient::new(channel(&door).await);
+    let grpc = TollgateClient::new(channel(&api).await);
     let submit = || {
         let (mut grpc, payment) = (grpc.clone(), vec![1; 100 << 10].into());
         tokio::spawn(async move { grpc.submit(authorized(v1::SubmitRequest { payment })).await })
     };
     for _ in 0..2 {
         let first = submit();
-        let (questions, replier) = door.next_asked().await;
+        let (requests, replier) = api.next_asked().await;
         assert_eq!(submit().await.unwrap().unwrap_err().code(), Code::ResourceExhausted);
-        replier.send(vec![(questions[0].0, ACCEPTED)]);
+        replier.send(vec![(requests[0].0, ACCEPTED)]);
         first.await.unwrap().unwrap();
     }
 }
 
 #[tokio::test]
-async fn a_misshapen_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
-    let mut door = TestServer::open().await;
+async fn a_malformed_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
+    let mut api = TestServer::open().await;
     let misshapen = v1::Questions { submit_tags: vec![1], ..Default::default() };
     let oversized =
         v1::Questions { payments: vec![0; tollgate_proto::MAX_BATCH_BYTES].into(), ..Default::default() };
     for (batch, code) in [(misshapen, Code::InvalidArgument), (oversized, Code::OutOfRange)] {
-        let mut grpc = TollgateClient::new(channel(&door).await);
+        let mut grpc = TollgateClient::new(channel(&api).await);
         let mut answers = grpc.ask(authorized(futures::stream::iter([batch]))).await.unwrap().into_inner();
         assert_eq!(answers.message().await.unwrap_err().code(), code);
     }
-    assert!(door.hears_nothing().await);
+    assert!(api.hears_nothing().await);
 }
 
 #[tokio::test]
 async fn a_bad_credential_opens_nothing() {
-    let door = TestServer::open().await;
-    let anonymous = Connection::open(&door.endpoint()).await.unwrap();
-    for connection in [anonymous, door.connect("guess").await, door.connect("old").await] {
+    let api = TestServer::open().await;
+    let anonymous = Connection::open(&api.endpoint()).await.unwrap();
+    for connection in [anonymous, api.connect("guess").await, api.connect("old").await] {
         assert!(matches!(connection.ledger().await, Err(ConnectionError::Denied(_))));
         assert!(matches!(connection.stream().await, Err(ConnectionError::Denied(_))));
     }
@@ -134,44 +134,44 @@ async fn a_bad_credential_opens_nothing() {
 
 #[tokio::test]
 async fn revoking_a_credential_ends_its_open_stream() {
-    let door = TestServer::open().await;
-    let (_questions, mut answers) = door.stream().await;
-    door.node.revoked.store(true, SeqCst);
+    let api = TestServer::open().await;
+    let (_questions, mut answers) = api.stream().await;
+    api.node.revoked.store(true, SeqCst);
     assert_eq!(answers.next().await, Err(ConnectionError::Denied(Denied::Revoked.to_string())));
 }
 
 #[tokio::test]
 async fn stopping_takes_no_new_work_and_answers_what_is_in_flight() {
-    let mut door =
+    let mut api =
         TestServer::with_limits(Limits { stop_timeout: Duration::from_secs(600), ..Limits::default() }).await;
-    let (questions, mut answers) = door.stream().await;
-    questions.send([submission(1, 10)]).await.unwrap();
-    let (_, replier) = door.next_asked().await;
+    let (requests, mut answers) = api.stream().await;
+    requests.send([submission(1, 10)]).await.unwrap();
+    let (_, replier) = api.next_asked().await;
 
-    door.stop.cancel();
-    while TcpStream::connect(door.address).await.is_ok() {}
-    questions.send([submission(2, 10)]).await.unwrap();
-    assert!(door.hears_nothing().await);
-    assert!(!door.serving.is_finished());
+    api.stop.cancel();
+    while TcpStream::connect(api.address).await.is_ok() {}
+    requests.send([submission(2, 10)]).await.unwrap();
+    assert!(api.hears_nothing().await);
+    assert!(!api.serving.is_finished());
 
     replier.send(vec![(1, ACCEPTED)]);
     assert_eq!(answers.next().await.unwrap(), [(1, ACCEPTED)]);
     assert!(answers.next().await.unwrap_err().to_string().contains("stopping"));
-    door.serving.await.unwrap();
+    api.serving.await.unwrap();
 }
 
 #[tokio::test]
 async fn health_and_reflection_need_no_credential() {
-    let door = TestServer::open().await;
+    let api = TestServer::open().await;
     let request = HealthCheckRequest { service: "tollgate.v1.Tollgate".into() };
-    let health = HealthClient::new(channel(&door).await).check(request).await.unwrap();
+    let health = HealthClient::new(channel(&api).await).check(request).await.unwrap();
     assert_eq!(health.get_ref().status(), ServingStatus::Serving);
 
     let list = ServerReflectionRequest {
         host: String::new(),
         message_request: Some(MessageRequest::ListServices(String::new())),
     };
-    let mut reflection = ServerReflectionClient::new(channel(&door).await);
+    let mut reflection = ServerReflectionClient::new(channel(&api).await);
     let mut replies =
         reflection.server_reflection_info(futures::stream::iter([list])).await.unwrap().into_inner();
     assert!(format!("{:?}", replies.message().await).contains("tollgate.v1.Tollgate"));
@@ -180,11 +180,11 @@ async fn health_and_reflection_need_no_credential() {
 #[tokio::test]
 async fn a_stranger_has_only_so_many_health_and_reflection_streams() {
     let limits = Limits { health_calls_per_address: 1, reflections_per_address: 1, ..Limits::default() };
-    let door = TestServer::with_limits(limits).await;
-    let watch = async || HealthClient::new(channel(&door).await).watch(HealthCheckRequest::default()).await;
+    let api = TestServer::with_limits(limits).await;
+    let watch = async || HealthClient::new(channel(&api).await).watch(HealthCheckRequest::default()).await;
     let hang_up = CancellationToken::new();
     let reflect = async || {
-        let mut reflection = ServerReflectionClient::new(channel(&door).await);
+        let mut reflection = ServerReflectionClient::new(channel(&api).await);
         let silence = futures::stream::pending().take_until(hang_up.clone().cancelled_owned());
         reflection.server_reflection_info(silence).await
     };
@@ -204,13 +204,13 @@ async fn with_tls_a_client_must_speak_it_and_trust_the_authority() {
     let authority = Authority::generate().unwrap();
     let expires = SystemTime::now() + Duration::from_secs(3600);
     let identity = Identity::new(&authority.issue("node", &["127.0.0.1".into()], expires).unwrap()).unwrap();
-    let door = TestServer::with(|server| server.tls(identity.api_server_config())).await;
+    let api = TestServer::with(|server| server.tls(identity.api_server_config())).await;
 
     let trusting = async |authority: &Authority| {
-        let endpoint = Endpoint::new(&format!("https://{}", door.address)).unwrap();
+        let endpoint = Endpoint::new(&format!("https://{}", api.address)).unwrap();
         Connection::open(&endpoint.with_ca(authority.certificate_pem()).with_token("client").unwrap()).await
     };
     assert_eq!(trusting(&authority).await.unwrap().ledger().await, Ok(LEDGER));
     assert!(trusting(&Authority::generate().unwrap()).await.is_err());
-    assert!(!exchange(door.address, "GET /v1/openapi.json HTTP/1.1\r\n\r\n").await.contains("HTTP"));
+    assert!(!exchange(api.address, "GET /v1/openapi.json HTTP/1.1\r\n\r\n").await.contains("HTTP"));
 }
