@@ -61,7 +61,7 @@ pub struct Args {
     /// Serve the public API without TLS and credentials: anyone who can connect is then an admin
     #[arg(long)]
     allow_insecure_api: bool,
-    /// A key of node.toml, for every node
+    /// A key of node.toml, for every node. `tollgate node --help` lists them
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     set: Vec<Table>,
 }

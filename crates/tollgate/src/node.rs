@@ -8,7 +8,10 @@ use tollgate_node::config::{LogFormat, NodeConfig};
 use tracing_subscriber::EnvFilter;
 
 use crate::operate::{self, DrainArgs, NodeArgs};
-use crate::{block_on, folders, settings::SettingFlags};
+use crate::{
+    block_on, folders,
+    settings::{OTHER_KEYS, SettingFlags},
+};
 
 const EXAMPLES: &str = "Examples:
   tollgate node --config node-1/node.toml
@@ -19,7 +22,7 @@ const EXAMPLES: &str = "Examples:
 /// A node with an empty data directory joins through its seeds. SIGTERM makes it hand over its leaderships
 /// and finish its work before it exits.
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, after_long_help = EXAMPLES)]
+#[command(args_conflicts_with_subcommands = true, after_long_help = format!("{OTHER_KEYS}\n\n{EXAMPLES}"))]
 pub struct Args {
     #[command(subcommand)]
     command: Option<NodeCommand>,

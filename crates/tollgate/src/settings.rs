@@ -7,6 +7,22 @@ use serde::Serialize;
 use tollgate_node::config::{merge, parse_setting};
 use toml::Table;
 
+/// The keys that have no flag of their own. A test checks that `--help` names every key.
+pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
+  api_address          where clients find the node, if not at its host and API port
+  lanes                threads that run shards and payments [default: 1 to 8, by cores]
+  signature_threads    threads that check signatures [default: the cores; a third of them with AVX-512 IFMA]
+  network_threads      threads for the links to other nodes [default: a quarter of the cores, at most 8]
+  api_threads          threads for the public API [default: a quarter of the cores, at most 8]
+  signature_backend    fastest, or fallback for the portable code [default: fastest]
+  log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
+  snapshot_rate        bytes a second that a lane may send as snapshots [default: 48MiB]
+  checkpoint_rate      bytes a second that a lane may write as checkpoints [default: 32MiB]
+  checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]
+  log_file_size        the size of one file of the Raft log [default: 32MiB]
+  mesh.routing         direct, grid (through one relay) or auto [default: auto]
+  mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
+
 #[derive(clap::Args, Serialize)]
 #[command(next_help_heading = "Settings (each overrides the key of the same name in node.toml)")]
 pub struct SettingFlags {
@@ -19,7 +35,8 @@ pub struct SettingFlags {
     /// Whether to validate payments, hold shards, or both [default: both]
     #[arg(long, value_parser = ["both", "validator", "shards"])]
     role: Option<String>,
-    /// The peer address of any node of the cluster, through which to join if the data directory is empty
+    /// The peer address of any node of the cluster, through which to join if the data directory is empty.
+    /// In node.toml, this is the list `seeds`
     #[arg(long = "seed", visible_alias = "join", value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Option<Vec<String>>,
     /// Where to keep the replicas [default: `data`, beside node.toml]

@@ -134,6 +134,15 @@ fn welcome(cluster: &LocalCluster, args: &Args) {
     for command in THINGS_TO_TRY {
         println!("  {program} {command}");
     }
+    let credentials = match cluster.spec().secure {
+        true => format!(r#"--cacert {admin}/ca.pem -H "Authorization: Bearer $(cat {admin}/admin.token)" "#),
+        false => String::new(),
+    };
+    println!("\nOver HTTP (the API is described at /v1/openapi.json):\n");
+    println!("  curl {credentials}{}/v1/ledger", first.endpoint());
+    println!("\nFrom Python, in the repository's folder (docs/guide.md goes on from here):\n");
+    println!("  python3 -m venv .venv && .venv/bin/pip install ./sdk/python");
+    println!("  .venv/bin/python -c 'import tollgate; print(tollgate.Client().ledger)'");
     println!("\nThe console is at {}/console/", first.endpoint());
     println!("Ctrl-C stops the cluster.");
 }

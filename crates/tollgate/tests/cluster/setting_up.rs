@@ -63,6 +63,23 @@ fn a_bad_plan_is_named_and_writes_nothing() {
 }
 
 #[test]
+fn the_help_names_every_setting() {
+    let dir = tempfile::tempdir().unwrap();
+    let help = succeeds(dir.path(), "node --help");
+    for section in ["", "mesh."] {
+        // The complaint about an unknown key lists the known ones.
+        let refusal = tollgate(dir.path(), &format!("node --set {section}unknown=1")).output().unwrap();
+        let refusal = String::from_utf8(refusal.stderr).unwrap();
+        let (_, keys) = refusal.split_once("expected").unwrap();
+        for key in keys.split('`').skip(1).step_by(2) {
+            let forms =
+                [format!("--{}", key.replace('_', "-")), format!("  {section}{key}"), format!("`{key}`")];
+            assert!(forms.iter().any(|form| help.contains(form)), "--help omits {section}{key}");
+        }
+    }
+}
+
+#[test]
 fn a_bad_setting_is_named() {
     let cluster = LocalCluster::temporary(Spec { binary: BINARY.into(), ..Spec::new(1) }).unwrap();
     let node = cluster.node(0);
