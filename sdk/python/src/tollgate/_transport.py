@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import httpx
+import tenacity
 
 from .errors import Denied, InDoubt, Rejected, RequestError, Unavailable
 
@@ -81,9 +82,12 @@ class Transport:
     def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
         """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
         deadline = time.monotonic() + self._deadline_s
-        backoff_s = _FIRST_PAUSE_S
+        backoff = tenacity.wait_exponential(multiplier=_FIRST_PAUSE_S, max=_LONGEST_PAUSE_S)
         answered: TryError | None = None
-        while True:
+        endpoint, asked_pause_s = "", 0.0
+
+        def try_once() -> T:
+            nonlocal answered, endpoint, asked_pause_s
             turn = self._turn
             endpoint = self._endpoints[turn % len(self._endpoints)]
             timeout_s = min(self._patience_s, max(deadline - time.monotonic(), _FIRST_PAUSE_S))
@@ -93,16 +97,24 @@ class Transport:
                 # Of all the threads that failed in this turn, only the first moves on.
                 if failed_try.move_on and self._turn == turn:
                     self._turn = turn + 1
-                pause_s = max(failed_try.pause_s, backoff_s) * random.uniform(1, 1.5)
                 answered = failed_try if failed_try.code else answered
-                if time.monotonic() + pause_s >= deadline:
-                    why = f"{endpoint}: {failed_try.why}"
-                    # The deadline usually cuts the last try short, and that alone would explain nothing.
-                    if answered and answered is not failed_try:
-                        why += f"; before that: {answered.why}"
-                    raise give_up(why, answered.code if answered else None) from None
-            time.sleep(pause_s)
-            backoff_s = min(2 * backoff_s, _LONGEST_PAUSE_S)
+                asked_pause_s = failed_try.pause_s
+                raise
+
+        retrying = tenacity.Retrying(
+            retry=tenacity.retry_if_exception_type(TryError),
+            wait=lambda state: max(asked_pause_s, backoff(state)) * random.uniform(1, 1.5),
+            stop=tenacity.stop_before_delay(self._deadline_s),
+            reraise=True,
+        )
+        try:
+            return retrying(try_once)
+        except TryError as failed_try:
+            why = f"{endpoint}: {failed_try.why}"
+            # The deadline usually cuts the last try short, and that alone would explain nothing.
+            if answered and answered is not failed_try:
+                why += f"; before that: {answered.why}"
+            raise give_up(why, answered.code if answered else None) from None
 
     def _sender(self, endpoint: str, timeout_s: float) -> Send:
         def send(path: str, body: Json | None) -> Json:
