@@ -6,7 +6,6 @@ import ssl
 import subprocess
 
 import httpx
-import pytest
 from conftest import ROOT, Cluster
 
 from tollgate import SecretKey
@@ -40,7 +39,7 @@ def test_the_runbook_has_an_entry_for_each_alert_and_alarm() -> None:
     assert sorted(entries) == sorted(alarms + re.findall(r"alert: (\w+)", RULES))
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
 def test_prometheus_accepts_the_rules_and_the_configuration() -> None:
+    assert shutil.which("promtool"), "install promtool, which comes with Prometheus"
     for check in (["rules", "alerts.yml"], ["config", "--syntax-only", "prometheus.yml"]):
         subprocess.run(["promtool", "check", *check], cwd=ROOT / "deploy", check=True)
