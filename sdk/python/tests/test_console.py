@@ -68,6 +68,7 @@ def test_payments_at_another_node_show_up(page: Page, cluster: Cluster) -> None:
         client.submit_all(mint.sign(client.ledger, cluster.issuer) for mint in mints)
         accepted, p99, *_ = figures.all_inner_texts()
         if accepted != "0" and p99.endswith(" ms"):
+            expect(page.locator("#latency svg")).to_contain_text(" ms")
             return
         page.wait_for_timeout(200)
     pytest.fail("the console shows no traffic")

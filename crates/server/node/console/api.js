@@ -12,8 +12,18 @@ export const token = {
 /** The token is missing, or not good enough. */
 export class Denied extends Error {}
 
+const authorization = () => (token.get() ? { Authorization: `Bearer ${encodeURIComponent(token.get())}` } : {});
+
+/** Returns an SVG element, or null if the node does not draw it. */
+export async function drawChart(chart) {
+  const headers = { ...authorization(), "Content-Type": "application/json" };
+  const request = { method: "POST", headers, body: JSON.stringify(chart), signal: AbortSignal.timeout(PATIENCE_MS) };
+  const svg = await fetch("/console/chart", request).then((it) => it.ok && it.text()).catch(() => null);
+  return svg ? new DOMParser().parseFromString(svg, "image/svg+xml").documentElement : null;
+}
+
 export async function get(path) {
-  const headers = token.get() ? { Authorization: `Bearer ${encodeURIComponent(token.get())}` } : {};
+  const headers = authorization();
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
     throw new Error(`${location.host} does not answer; any other node serves this console too`);
   });

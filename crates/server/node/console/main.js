@@ -14,12 +14,12 @@ const LATE_AFTER_MS = 3000;
 const GRAVE = ["rejoin_stalled", "no_leader"];
 
 const charts = [
-  new Chart($("#throughput"), short, [
+  new Chart($("#throughput"), { milliseconds: false }, [
     { key: "accepted", label: "accepted", color: "good" },
     { key: "deferred", label: "told to retry", color: "warn" },
     { key: "rejected", label: "rejected", color: "bad" },
   ]),
-  new Chart($("#latency"), millis, [
+  new Chart($("#latency"), { milliseconds: true }, [
     { key: "p99_ms", label: "p99", color: "move" },
     { key: "p50_ms", label: "median", color: "info" },
   ]),

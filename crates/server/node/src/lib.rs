@@ -19,6 +19,7 @@ mod admission;
 mod alarms;
 mod audit;
 mod backpressure;
+mod chart;
 mod coalesce;
 pub mod config;
 mod console;

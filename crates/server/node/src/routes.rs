@@ -37,6 +37,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/credentials", get(credentials).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/vouch", post(vouch))
+        .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
         .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
