@@ -48,7 +48,10 @@ def open_as_admin(page: Page, cluster: Cluster) -> None:
 
 def test_only_an_admin_gets_in(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.endpoints[0])
-    for token, refusal in [("guess", "does not know the credential"), (cluster.token, "with the `admin` scope")]:
+    for token, refusal in [
+        ("guess", "does not know the credential"),
+        (cluster.token, "with the `admin` scope"),
+    ]:
         sign_in(page, token)
         expect(page.get_by_role("alert")).to_contain_text(refusal)
         expect(page.locator("main")).to_be_hidden()

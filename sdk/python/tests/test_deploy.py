@@ -33,7 +33,12 @@ def test_every_metric_and_label_that_an_alert_names_exists(cluster: Cluster) -> 
 
 
 def test_the_runbook_has_an_entry_for_each_alert_and_alarm() -> None:
-    kinds = (ROOT / "crates/core/directory/src/status.rs").read_text().split("pub enum AlarmKind")[1].split("}")[0]
+    kinds = (
+        (ROOT / "crates/core/directory/src/status.rs")
+        .read_text()
+        .split("pub enum AlarmKind")[1]
+        .split("}")[0]
+    )
     alarms = [re.sub(r"\B([A-Z])", r"_\1", kind).lower() for kind in re.findall(r"\n    (\w+),", kinds)]
     entries = re.findall(r"^### (\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
     assert sorted(entries) == sorted(alarms + re.findall(r"alert: (\w+)", RULES))
