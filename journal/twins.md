@@ -50,6 +50,18 @@ start promised (`vouched-twin`).
   stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
   that has no link to write to now takes one on which it hears messages (f1dd1ad).
 
+## Two more double spends, found by a second reading
+
+Both were in the first version of the crash vector. Each attack failed in 50 seeds of 50 before its fix, and in none after it. The random runs had
+found neither, since each needs a hung process to wake while it can reach only the one peer that is behind.
+
+- **A replica dropped a member from its table too early** (`twin-after-removal`). It did so on *hearing* of the removal, from the directory. But its Raft
+  counts that member's votes until it has *applied* the removal, so it was elected with the vote of the superseded process. The table now follows the applied membership.
+- **A superseded process skipped the rejoin of a new shard** (`twin-after-split`). It began to rejoin a shard that had been split off while it hung, and so took a
+  generation above its replacement's. A late heartbeat then completed its catching up in the source shard, whose range seemed to prove that the new shard
+  had no earlier start. A range now proves nothing once any shard inside it has named a later start. Checking only that one shard's own generation would have left
+  the same hole in the shards split off from it.
+
 ## Vouching, and status
 
 The node that gets `tollgate vouch` asks the target which incarnation is running, and then vouches for that one by name. A late copy of

@@ -30,6 +30,8 @@ pub(crate) struct HostContext<D> {
     /// For each shard, a range that it has held undivided during this start of the node, and the start under which it
     /// rejoined. Any shard that begins inside such a range was split off during this start.
     pub unsplit: BTreeMap<GroupId, (IdRange, Start)>,
+    /// For each shard, the highest start of this node by another process that its replica here has heard of.
+    pub other_starts: BTreeMap<GroupId, Start>,
     pub outbox: Vec<(NodeId, ReplicaMessage)>,
     /// The writes that will make up log job number `sequence`.
     pub writes: Vec<LogWrite>,
@@ -88,9 +90,22 @@ impl<D> HostContext<D> {
     }
 
     /// If `group` was split off during this start of the node, returns the start under which its source had rejoined.
+    ///
+    /// A shard that knows of a later start was split off while this process hung, and that start may have made promises
+    /// in it. The source shard's range then proves nothing, though the replica there has yet to hear so.
     pub fn start_before_split(&self, group: GroupId) -> Option<Start> {
-        let source = self.unsplit.values().find(|(range, _)| range.split(group.first()).is_some());
-        source.filter(|_| group != GroupId::DIRECTORY).map(|&(_, start)| start)
+        let proves_new = |&&(range, own): &&(IdRange, Start)| {
+            let is_inside =
+                |group: GroupId| group != GroupId::DIRECTORY && range.split(group.first()).is_some();
+            is_inside(group)
+                && !self.other_starts.iter().any(|(&shard, &other)| other > own && is_inside(shard))
+        };
+        self.unsplit.values().find(proves_new).map(|&(_, start)| start)
+    }
+
+    pub fn note_other_start(&mut self, group: GroupId, start: Start) {
+        let highest = self.other_starts.entry(group).or_insert(start);
+        *highest = start.max(*highest);
     }
 
     pub fn post(&mut self, group: GroupId, envelope: Envelope) {

@@ -13,6 +13,7 @@
 //! A voter that is rolled back learns the table again as it rejoins, and a new member learns it with the log. A replica
 //! that need not rejoin takes generation zero if it was added during this start, or its source shard's if it was split
 //! off. A new shard's replica gets its table from the source shard, or from the envelope that creates it.
+//! A member stays in the table until the replica has applied its removal.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, ReplicaId};

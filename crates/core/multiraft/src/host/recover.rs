@@ -56,6 +56,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             non_members: Vec::new(),
             unreachable: Default::default(),
             unsplit: BTreeMap::new(),
+            other_starts: BTreeMap::new(),
             outbox: Vec::new(),
             writes: Vec::new(),
             sequence: 1,

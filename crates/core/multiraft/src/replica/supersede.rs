@@ -55,6 +55,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Returns whether the table has changed.
     fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, reported_by: ReplicaId) -> bool {
+        if start.incarnation != io.incarnation {
+            io.note_other_start(self.group, start);
+        }
         let own = self.own_start();
         if start == own || start.generation < own.generation {
             return false;
@@ -83,10 +86,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn learn_start(&mut self, io: &HostContext<D>, id: ReplicaId, start: Start) -> bool {
         let known = self.starts.of(id);
-        if Some(start) <= known || self.heard.has_removed(id) {
+        // Hearing of a removal is not enough: until this replica has applied it, Raft still counts that member's votes.
+        if Some(start) <= known || self.membership().is_some_and(|applied| applied.has_removed(id)) {
             return false;
         }
-        self.starts.retain(|id| id == self.id || !self.heard.has_removed(id));
+        let applied = self.membership().cloned().unwrap_or_default();
+        self.starts.retain(|id| id == self.id || !applied.has_removed(id));
         self.starts.set(id, start);
         if known.is_some_and(|known| known.incarnation != start.incarnation) {
             self.forget(io, id.node);

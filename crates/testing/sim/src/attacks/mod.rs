@@ -88,6 +88,10 @@ pub enum Attack {
     TwinAfterRollback,
     /// Like twin, but both peers have been replaced by nodes that never knew the first process
     TwinAmongStrangers,
+    /// Like twin, but the node is then removed from the shard, and one peer has only heard of that from the directory
+    TwinAfterRemoval,
+    /// Like twin, but the shard then splits, and a late heartbeat makes the first process believe it has caught up
+    TwinAfterSplit,
     /// A node that is vouched for hangs before it has rejoined, and wakes after its replacement has died
     VouchedTwin,
     /// A vouch for a sound disk is handed to a later start on an old one
@@ -108,7 +112,8 @@ impl Attack {
             | Self::UndoneMove => (3, 6),
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::Twin | Self::TwinAfterBlackout | Self::TwinAfterRollback | Self::VouchedTwin => (3, 3),
-            Self::TwinAmongStrangers | Self::LingeringVouch => (3, 6),
+            Self::TwinAmongStrangers | Self::TwinAfterRemoval | Self::LingeringVouch => (3, 6),
+            Self::TwinAfterSplit => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
@@ -153,6 +158,8 @@ impl Attack {
             Self::TwinAfterBlackout => twins::after_blackout(&mut script),
             Self::TwinAfterRollback => twins::after_rollback(&mut script),
             Self::TwinAmongStrangers => twins::among_strangers(&mut script),
+            Self::TwinAfterRemoval => twins::after_removal(&mut script),
+            Self::TwinAfterSplit => twins::after_split(&mut script),
             Self::VouchedTwin => twins::vouched(&mut script),
             Self::LingeringVouch => twins::lingering_vouch(&mut script),
             Self::SecondVote => second_vote(&mut script),

@@ -103,7 +103,11 @@ impl<'a> AttackScript<'a> {
 
     /// Returns a new mint whose home is [`SHARD`].
     pub fn new_mint(&mut self) -> Payment {
-        let range = self.world.raft_checker.groups[&SHARD].range;
+        self.new_mint_on(SHARD)
+    }
+
+    fn new_mint_on(&mut self, shard: GroupId) -> Payment {
+        let range = self.world.raft_checker.groups[&shard].range;
         let mut mints = std::iter::repeat_with(|| self.world.workload.new_mint());
         mints.find(|mint| range.contains(&mint.id())).expect("the iterator is endless")
     }
@@ -119,7 +123,11 @@ impl<'a> AttackScript<'a> {
     /// Submits a mint at `node` until the shard accepts it. The client's own retries would go to any node, even a stuck
     /// one.
     pub fn pay(&mut self, node: NodeId) -> PaymentId {
-        let mint = self.new_mint();
+        self.pay_on(SHARD, node)
+    }
+
+    pub fn pay_on(&mut self, shard: GroupId, node: NodeId) -> PaymentId {
+        let mint = self.new_mint_on(shard);
         let is_accepted = |Self { world }: &Self| {
             world.ledger_checker.was_accepted(mint.id(), world.ledger_checker.moment())
         };

@@ -3,12 +3,13 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tollgate_directory::DirectoryCommand;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{ClientRequest, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::clock::Clock;
 use crate::disk::Drive;
+use crate::network::Cut;
 use crate::server::Process;
 
 /// A process that hangs, with its disk.
@@ -124,6 +125,62 @@ pub fn among_strangers(script: &mut AttackScript) {
     script.link_only(&[(hung, laggard)]);
     hung_process.wake(script);
     expect_superseded(script, &[hung, laggard], payment);
+}
+
+/// The laggard's log still has the node as a voter, so it must go on refusing that node's earlier start.
+pub fn after_removal(script: &mut AttackScript) {
+    let ([leader, hung, laggard], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
+    let hung_process = HungProcess::replace(script, hung);
+    script.order(SHARD, ChangeKind::Move { from: Some(hung), to: newcomer }, |it| it.is_moving());
+    script.wait_for("the promotion", |script| script.has_reached("move: a promotion proposed"));
+    script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
+    script.wait_for("the removal", |script| script.membership(SHARD).on(hung).is_none());
+    let payment = script.pay(leader);
+
+    // The directory tells the laggard of the move, and then a restart makes it update its table of starts.
+    script.wait(Duration::from_secs(2));
+    restart(script, newcomer);
+    script.wait(2 * MOMENT);
+
+    script.silence_directory();
+    script.link_only(&[(hung, laggard)]);
+    hung_process.wake(script);
+    script.keep_asking_status(&[hung, laggard], payment);
+}
+
+/// To the first process, the new shard looks as if it was split off during its own start, and so needs no rejoin.
+pub fn after_split(script: &mut AttackScript) {
+    let [leader, hung, laggard] = script.members();
+    // A retry could go to the process that is about to hang, which would answer it after the client has hung up.
+    script.world.clients.paused = true;
+    script.link_only(&[(leader, hung), (hung, laggard)]);
+    script.cut_one_way(hung, leader);
+    let (mint, applied) = (script.new_mint(), script.applied(SHARD));
+    script.ask(leader, ClientRequest::Submit(mint));
+    script.wait(MOMENT);
+
+    // It rejoins with that entry in its log, and hangs before it hears of the commit.
+    restart(script, hung);
+    script.link_only(&[(leader, hung), (hung, laggard)]);
+    script.wait_for("the commit", |script| script.applied(SHARD) > applied);
+    script.link_only(&[]);
+    script.tap(&[leader], hung);
+    script.wait(2 * MOMENT);
+    let heartbeats = script.untap();
+    let hung_process = HungProcess::replace(script, hung);
+
+    let new_shard = script.split();
+    script.wait(Duration::from_secs(1));
+    script.link_only(&[(leader, hung)]);
+    let payment = script.pay_on(new_shard, leader);
+
+    script.silence_directory();
+    script.world.cuts.push(script.world.silence(SHARD));
+    script.link_only(&[(hung, laggard)]);
+    hung_process.wake(script);
+    script.wait(Duration::from_secs(3));
+    script.deliver(heartbeats);
+    script.keep_asking_status(&[hung, laggard], payment);
 }
 
 /// The vouch is true when it is given, but no longer when the hung process wakes.
