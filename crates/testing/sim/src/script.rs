@@ -66,11 +66,10 @@ impl World {
     /// dead just as another loses its disk. A new member counts only once some surviving replica knows of it.
     pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
-        let is_lost = |members: &Membership| {
-            !members.nodes().all(exists)
-                && !members.has_quorum(|node| exists(node) && self.raft_checker.is_current(node))
-        };
         let group = &self.raft_checker.groups[&id];
+        // The operator can vouch for single groups, so what a disk has forgotten of the others is no excuse.
+        let remembers = |node| exists(node) && group.stale.keys().all(|replica| replica.node != node);
+        let is_lost = |members: &Membership| !members.nodes().all(exists) && !members.has_quorum(remembers);
         let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
         let is_known = routes.any(|route| route.group == id && route.membership == group.membership);
         is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))

@@ -112,11 +112,13 @@ impl<'a> AttackScript<'a> {
         mints.find(|mint| range.contains(&mint.id())).expect("the iterator is endless")
     }
 
-    /// A node that is not running refuses the connection.
+    /// Only a node that may have been superseded is allowed to be down. It then refuses the connection.
     pub fn ask(&mut self, node: NodeId, client_request: ClientRequest<Payment>) {
         let server = self.server(node);
         if self.world.servers[server].process.is_some() {
             self.world.call(server, client_request);
+        } else {
+            assert!(self.world.copied.contains(&server), "the script asks {node}, which is not running");
         }
     }
 

@@ -292,7 +292,8 @@ impl SimulatedCluster {
             AgentEvent::Order(order) => {
                 let shard =
                     self.groups.get_mut(&order.group).filter(|shard| shard.route.leader == Some(node));
-                let new_shard = shard.and_then(|shard| shard.obey(self.now, order, &mut self.work));
+                let is_up = |node| self.agents.contains_key(&node) && !self.rejoining.contains_key(&node);
+                let new_shard = shard.and_then(|shard| shard.obey(self.now, order, is_up, &mut self.work));
                 self.groups.extend(new_shard.map(|new_shard| (new_shard.route.group, new_shard)));
             }
             AgentEvent::Outcome(_, outcome) => self.outcome = Some(outcome),

@@ -40,7 +40,13 @@ impl SimulatedShard {
     }
 
     /// Returns the new shard, if the order was a split.
-    pub fn obey(&mut self, now: Now, order: GroupChange, work: &mut WorkDone) -> Option<Self> {
+    pub fn obey(
+        &mut self,
+        now: Now,
+        order: GroupChange,
+        is_up: impl Fn(NodeId) -> bool,
+        work: &mut WorkDone,
+    ) -> Option<Self> {
         let membership = &mut self.route.membership;
         let learner = membership.learner().map(|learner| learner.id.node);
         let is_busy = match order.step {
@@ -53,8 +59,11 @@ impl SimulatedShard {
         }
         match order.step {
             ChangeKind::Move { from, to } if learner == Some(to) => {
-                membership.version += 1;
-                membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
+                // Like a real leader, it changes a move only to replace another voter, and only a silent one.
+                let silent = membership.on(from.filter(|&from| !is_up(from))?).expect("a member leaves").id;
+                if membership.leaving.replace(silent) != Some(silent) {
+                    membership.version += 1;
+                }
             }
             ChangeKind::Move { from, to } => {
                 assert!(membership.on(to).is_none(), "{order:?} names a member as the newcomer");
