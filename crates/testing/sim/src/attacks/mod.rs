@@ -72,6 +72,8 @@ pub enum Attack {
     SlowCheckpoint,
     /// The Commit of a payment with many claims waits in a slow log, until the resolver asks about it
     SlowLog,
+    /// A rival that passes every dry run, but can never get its other input, is resent while the owner waits
+    StuckRival,
     /// A new shard needs the vote of a follower that missed the split, and the source shard has no majority
     MissedSplit,
     /// A voter that stored the split starts the new shard uninitialized, and then the leader's disk is lost
@@ -105,6 +107,7 @@ impl Attack {
             Self::SecondVote | Self::StrandedTail => (5, 5),
             Self::TransferToNewcomer => (5, 6),
             Self::LostTransfer => (3, 3),
+            Self::StuckRival => (3, 6),
             Self::ZoneMidMove
             | Self::SlowReboot
             | Self::HiddenSwap
@@ -184,6 +187,7 @@ impl Attack {
             Self::LateBirth => splits::late_birth(&mut script),
             Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut script),
             Self::SlowLog => resolver::slow_log(&mut script),
+            Self::StuckRival => resolver::stuck_rival(&mut script),
             Self::MissedSplit => missed_split(&mut script),
             Self::DiscardedBirth => discarded_birth(&mut script),
             Self::OnlyChild => only_child(&mut script),

@@ -1,12 +1,13 @@
-//! A resolver that overtakes a live validator, because the logs are slow.
+//! Attacks in which the resolver overtakes a live validator, because a log is slow.
 
 use std::{iter::repeat_with, time::Duration};
 
 use tollgate_lane::LedgerTuning;
 use tollgate_payment::{Amount, ClientRequest, Draft, Output, Payment, PublicKey};
+use tollgate_topology::timeouts::CLAIM_LIMIT;
 
 use super::script::{AttackScript, MOMENT, SHARD};
-use crate::network::Cut;
+use crate::{disk::DiskQueue, network::Cut};
 
 const RESOLVE_AFTER: Duration = Duration::from_millis(250);
 const INPUTS: u16 = 12;
@@ -35,6 +36,40 @@ pub fn slow_log(script: &mut AttackScript) {
     assert_eq!(script.world.no_claims(), Ok(()));
     // A Claim and a Settle for each far input, the Commit and one Abort.
     assert_eq!(writes(script) - before, 2 * u64::from(INPUTS) + 2, "writes for one payment");
+}
+
+/// The other shard's logs hang, but its leader stays in office and passes dry runs, which need no log. The owner's
+/// payment needs only the healthy shard, which is also the rival's home.
+pub fn stuck_rival(script: &mut AttackScript) {
+    const RESEND_EVERY: Duration = Duration::from_millis(20);
+    let (far, near) = (mint(script, false), mint(script, true));
+    let transfer = |inputs, sum| Draft::transfer(inputs, vec![output(sum)]).seal().expect("the sums agree");
+    let (rival, own) = (transfer(vec![near.spend(0), far.spend(0)], 2), transfer(vec![near.spend(0)], 1));
+    let [one, other, _] = script.members();
+    script.silence_directory();
+    script.world.clients.paused = true;
+
+    // By then the rival's oldest attempts are as senior as attempts can be.
+    let owner_starts = script.world.event_queue.now() + Duration::from_secs(3);
+    for node in script.outsiders::<3>() {
+        let server = script.world.server_of(node).expect("the node exists");
+        for lane in &mut script.world.servers[server].process.as_mut().expect("it is running").threads {
+            lane.disk_busy_until[DiskQueue::Log as usize] = owner_starts + CLAIM_LIMIT;
+        }
+    }
+    let (server, mut call) = (script.world.server_of(other).expect("the node exists"), None);
+    while !script.world.ledger_checker.was_accepted(own.id(), script.world.ledger_checker.moment()) {
+        let now = script.world.event_queue.now();
+        assert!(now < owner_starts + CLAIM_LIMIT, "one rival kept a coin from its owner for {CLAIM_LIMIT:?}");
+        script.ask(one, ClientRequest::Submit(rival.clone()));
+        if now >= owner_starts && call.is_none_or(|call| !script.world.clients.calls.contains_key(&call)) {
+            call = Some(script.world.call(server, ClientRequest::Submit(own.clone())));
+        }
+        script.wait(RESEND_EVERY);
+    }
+    let until_logs_recover = (owner_starts + CLAIM_LIMIT).saturating_sub(script.world.event_queue.now());
+    script.wait(until_logs_recover);
+    script.world.wake_clients();
 }
 
 fn writes(script: &AttackScript) -> u64 {
