@@ -72,6 +72,19 @@ fn resending_alone_does_not_make_a_coin_contested() {
 }
 
 #[test]
+fn resending_with_no_rival_does_not_put_off_the_resolver() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    let mut stale = Vec::new();
+    for time in 2..=32 {
+        leader.call(claim(&holder, time));
+        stale = leader.wait(100);
+    }
+    assert_eq!(stale.len(), 31, "after 3 s every ticket of the claim is resolved, however young");
+}
+
+#[test]
 fn a_holder_keeps_its_seniority_when_its_new_claim_overlaps_its_old() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
@@ -102,7 +115,7 @@ fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
 }
 
 #[test]
-fn only_a_senior_waits_for_a_coin_while_it_holds_others() {
+fn a_first_attempt_gives_way_while_it_holds_other_coins() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let first_attempt = {
@@ -112,14 +125,21 @@ fn only_a_senior_waits_for_a_coin_while_it_holds_others() {
     leader.round();
     leader.wait(500);
     assert_eq!(leader.reply(first_attempt), refused(Obstacle::Held { holder: pay(coin, 0).id() }));
-    leader.call(release(coin, 15));
+}
 
-    let [_, senior, junior] =
-        [5, 4, 6].map(|n| leader.send_with(claim(&pay(coin, n), 20 + n), after_dry_run(n)));
-    leader.round();
-    leader.wait(500);
-    assert_eq!(leader.reply(senior), None);
-    assert_eq!(leader.reply(junior), refused(Obstacle::Held { holder: pay(coin, 5).id() }));
+/// Every order of payment IDs is tried, and the tickets run against seniority, so that only seniority can decide.
+#[test]
+fn seniority_alone_decides_who_waits() {
+    for [holder, senior, junior] in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut leader = TestLeader::new();
+        let coin = leader.mint(1);
+        let [_, senior, junior] = [(holder, 5), (senior, 4), (junior, 6)]
+            .map(|(nonce, age)| leader.send_with(claim(&pay(coin, nonce), 30 - age), after_dry_run(age)));
+        leader.round();
+        leader.wait(500);
+        assert_eq!(leader.reply(senior), None);
+        assert_eq!(leader.reply(junior), refused(Obstacle::Held { holder: pay(coin, holder).id() }));
+    }
 }
 
 #[test]

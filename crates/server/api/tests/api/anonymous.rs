@@ -67,7 +67,7 @@ async fn frames_that_make_no_request_are_not_read_for_long() {
 #[tokio::test]
 async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
     let api = TestServer::open().await;
-    let body = tonic::body::Body::new(Body::from(vec![b' '; 4 << 20]));
+    let body = tonic::body::Body::new(Body::from(vec![b' '; 16 << 20]));
     let response = http2(&api, 1 << 20).await.oneshot(Request::post("/v1/payments").body(body).unwrap());
     assert_eq!(response.await.unwrap().status(), 401);
 }

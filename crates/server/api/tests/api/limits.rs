@@ -145,23 +145,39 @@ async fn oversized_requests_are_refused() {
 
 #[tokio::test]
 async fn an_oversized_body_on_http2_is_refused_without_a_reset() {
-    assert_eq!(post_on_http2("Bearer client", 1 << 20).await, Some(413));
+    let api = TestServer::open().await;
+    assert_eq!(post_on_http2(&connect(&api).await, "Bearer client", 1 << 20).await, Some(413));
+}
+
+/// An anonymous connection is read only so far. A larger body on one is tested in `anonymous`.
+#[tokio::test]
+async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
+    let api = TestServer::open().await;
+    assert_eq!(post_on_http2(&connect(&api).await, "Bearer stranger", 4 << 10).await, Some(401));
 }
 
 #[tokio::test]
-async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
-    assert_eq!(post_on_http2("Bearer stranger", 4 << 10).await, Some(401));
+async fn a_strangers_large_body_on_a_clients_connection_is_refused_without_a_reset() {
+    let api = TestServer::open().await;
+    let http2 = connect(&api).await;
+    assert_eq!(post_on_http2(&http2, "Bearer client", 1).await, Some(400));
+    assert_eq!(post_on_http2(&http2, "Bearer stranger", 1 << 20).await, Some(401));
+}
+
+async fn connect(api: &TestServer) -> tonic::transport::Channel {
+    tonic::transport::Endpoint::new(format!("http://{}", api.address)).unwrap().connect().await.unwrap()
 }
 
 /// Sends 16 chunks. Returns the status, unless the stream was reset first.
-async fn post_on_http2(authorization: &str, chunk_bytes: usize) -> Option<u16> {
-    let api = TestServer::open().await;
-    let url = format!("http://{}/v1/payments", api.address);
-    let http2 = tonic::transport::Endpoint::new(url.clone()).unwrap().connect().await.unwrap();
+async fn post_on_http2(
+    http2: &tonic::transport::Channel,
+    authorization: &str,
+    chunk_bytes: usize,
+) -> Option<u16> {
     let (mut chunks, body) = channel::<std::io::Result<Bytes>>(0);
     let body = tonic::body::Body::new(Body::from_stream(body));
-    let request = Request::post(url).header("Authorization", authorization).body(body).unwrap();
-    let response = tokio::spawn(http2.oneshot(request));
+    let request = Request::post("/v1/payments").header("Authorization", authorization).body(body).unwrap();
+    let response = tokio::spawn(http2.clone().oneshot(request));
 
     for _ in 0..16 {
         chunks.send(Ok(vec![b' '; chunk_bytes].into())).await.ok()?;
