@@ -60,6 +60,10 @@ The simplest rule counts only the inputs at home. It would refuse a sweep that f
 are how a full cluster makes room. An exception for payments with one output would be the same hole, only slower. So a full shard may hold 4,096 more
 coins than the fewest that it has held since it became full. Outputs count from when they are queued, and inputs only once they are spent.
 
+At first only the leader kept this ceiling, and only the leader was told of a full follower. So every new leader allowed 4,096 more coins (20 changes of
+leader took a shard from 1,000 coins to 21,000 in a test), and accepted anything at all until its first tick. Now every member is told, and keeps a ceiling.
+It is still not replicated: a replica that restarts or is added measures from the coins that it then holds, which gives too low a ceiling if it is far behind.
+
 ## The other half of a slot (c662ca6)
 
 To find the shards that a payment needs, we skipped inputs in the home's slot. That is wrong once a split lies inside a slot, and a hot slot is just

@@ -340,9 +340,10 @@ impl<D: Disk + History + 'static> Lane<D> {
         let MemoryUsage { used_bytes, limit_bytes } = self.memory;
         let full_here = limit_bytes > 0 && used_bytes > limit_bytes / 100 * FULL_AT_PERCENT;
         if full_here {
-            let shards = self.routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
-            self.outbox
-                .extend(shards.filter_map(|route| Some((route.leader?, LaneMessage::Full(route.group)))));
+            for route in self.routes.iter().filter(|route| route.group != GroupId::DIRECTORY) {
+                self.outbox
+                    .extend(route.membership.nodes().map(|node| (node, LaneMessage::Full(route.group))));
+            }
         }
         self.full_elsewhere.retain(|_, until| now < *until);
         for (group, machine) in self.host.machines_mut() {

@@ -32,7 +32,7 @@ pub enum LaneMessage {
         route: Route,
         serving: bool,
     },
-    /// A follower sends this repeatedly to the shard's leader while it has no memory for more coins.
+    /// A node sends this repeatedly while it has no memory for more coins. Every member gets it, since any may lead next.
     Full(GroupId),
     Replica(tollgate_multiraft::ReplicaMessage),
     Directory {

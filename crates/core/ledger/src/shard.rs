@@ -7,7 +7,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
 use tollgate_topology::{IdRange, Now};
 
-use crate::proposer::{Proposer, Replies};
+use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::{
     LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, Ticket,
     Write, entry,
@@ -35,6 +35,7 @@ pub struct Shard<H> {
     proposer: Option<Proposer>,
     /// Replies left by an earlier proposer, which send their requesters to the next leader.
     redirects: Replies,
+    ceiling: Ceiling,
     stats: ShardStats,
     /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
@@ -57,6 +58,7 @@ impl<H: History> Shard<H> {
             tuning,
             proposer: None,
             redirects: Replies::new(),
+            ceiling: Ceiling::default(),
             stats: ShardStats::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
@@ -114,8 +116,9 @@ impl<H: History> Shard<H> {
     /// Call it every few tens of milliseconds. A leader returns the tickets that it wants resolved, again
     /// and again until they are. While it is `full`, the shard does not grow.
     pub fn tick(&mut self, now: Now, full: bool) -> Vec<StaleTicket> {
+        self.ceiling.update(full, self.state.coin_count());
         if let Some(proposer) = &mut self.proposer {
-            proposer.capacity.set_full(full, self.state.coin_count());
+            proposer.capacity.ceiling = self.ceiling;
             proposer.expire(now);
             if now >= self.next_floor.0 {
                 let next = (now + self.tuning.floor_interval, self.state.highest_aborted_ticket());
@@ -213,7 +216,7 @@ impl<H: History> StateMachine for Shard<H> {
     }
 
     fn split(&mut self, at: u32) -> Self {
-        let child = Self::of(self.state.split(at), self.tuning.clone());
+        let child = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
         if child.state.claim_count() > 0 {
             reached("split: claims went with the child");
         }
@@ -229,8 +232,10 @@ impl<H: History> StateMachine for Shard<H> {
             let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
             self.state.ticket_ages(now, since).for_each(drop);
         }
-        let closed =
-            std::mem::replace(&mut self.proposer, leading.then(|| Proposer::new(self.tuning.clone())));
+        let closed = std::mem::replace(
+            &mut self.proposer,
+            leading.then(|| Proposer::new(self.tuning.clone(), self.ceiling)),
+        );
         for (requester, replies) in closed.into_iter().flat_map(Proposer::close) {
             self.redirects.entry(requester).or_default().extend(replies);
         }

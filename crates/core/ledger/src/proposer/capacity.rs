@@ -12,22 +12,31 @@ use crate::{ShardState, Write};
 /// How far the ceiling lies above the fewest coins held. This many coins take about 300 kB.
 const HEADROOM_COINS: u64 = 2 * MAX_OUTPUTS as u64;
 
-#[derive(Default)]
+/// The most coins that the shard may hold. It is set only while the shard is full. Followers keep it too, or each
+/// new leader would allow more.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Ceiling(Option<u64>);
+
+impl Ceiling {
+    pub fn update(&mut self, is_full: bool, coin_count: u64) {
+        self.0 = is_full.then(|| self.0.unwrap_or(u64::MAX).min(coin_count + HEADROOM_COINS));
+    }
+}
+
 pub(crate) struct Capacity {
-    /// The most coins that the shard may hold. It is set only while the shard is full.
-    ceiling: Option<u64>,
+    pub ceiling: Ceiling,
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.
     queued_outputs: u64,
 }
 
 impl Capacity {
-    pub fn set_full(&mut self, is_full: bool, coin_count: u64) {
-        self.ceiling = is_full.then(|| self.ceiling.unwrap_or(u64::MAX).min(coin_count + HEADROOM_COINS));
+    pub fn new(ceiling: Ceiling) -> Self {
+        Self { ceiling, queued_outputs: 0 }
     }
 
     pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {
-        let Some(ceiling) = self.ceiling else { return true };
+        let Ceiling(Some(ceiling)) = self.ceiling else { return true };
         let freed_here = payment.inputs().filter(|input| state.range().contains(&input.coin.payment)).count();
         let growth = u64::from(payment.output_count()).saturating_sub(freed_here as u64);
         let fits = state.coin_count() + self.queued_outputs + growth <= ceiling;

@@ -23,6 +23,7 @@ use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
+pub(crate) use self::capacity::Ceiling;
 use self::contest::Contests;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
@@ -156,7 +157,7 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(tuning: LedgerTuning) -> Self {
+    pub fn new(tuning: LedgerTuning, ceiling: Ceiling) -> Self {
         Self {
             spenders: Spenders::new(tuning.remembered_spenders),
             tuning,
@@ -175,7 +176,7 @@ impl Proposer {
             screened: 0,
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
-            capacity: Capacity::default(),
+            capacity: Capacity::new(ceiling),
         }
     }
 

@@ -1,6 +1,6 @@
 //! A shard on a node that is near its memory limit stops growing, and can still be emptied.
 
-use std::iter::repeat_with;
+use std::{iter::repeat_with, time::Duration};
 
 use tollgate_ledger::{Op, ShardReply, Write};
 use tollgate_multiraft::StateMachine;
@@ -72,6 +72,13 @@ impl FullShard {
         })
     }
 
+    /// The replica follows for a while, and then leads with nothing left of its earlier term.
+    fn elect_again(&mut self) {
+        self.leader.shard.lead(Duration::ZERO, false);
+        self.leader.wait(50);
+        self.leader.shard.lead(Duration::ZERO, true);
+    }
+
     fn coin_count(&self) -> u64 {
         self.leader.shard.state().coin_count()
     }
@@ -117,4 +124,32 @@ fn what_has_been_emptied_is_not_filled_again_while_the_node_is_full() {
     (0..10).for_each(|_| assert_eq!(shard.pay(1000, 0, 1), ACCEPTED));
     (0..10).for_each(|_| _ = shard.pay(0, 1000, 1000));
     assert!(shard.coin_count() <= 10 + 4096, "it holds {} coins", shard.coin_count());
+}
+
+/// Validators resend all that is outstanding to a new leader at once, before its first tick.
+#[test]
+fn a_new_leader_knows_at_once_that_the_shard_is_full() {
+    let mut shard = FullShard::with_coins(1);
+    shard.elect_again();
+    let dust = shard.commit(1, 1000, 2000);
+    assert_eq!(shard.leader.call(dust), FULL);
+}
+
+#[test]
+fn a_change_of_leader_does_not_raise_the_ceiling() {
+    let mut shard = FullShard::with_coins(1);
+    for _ in 0..20 {
+        shard.elect_again();
+        shard.pay(0, 1000, 1000);
+    }
+    assert_eq!(shard.coin_count(), 1000 + 4000);
+}
+
+#[test]
+fn a_shard_that_is_split_off_a_full_one_is_full_from_the_start() {
+    let mut shard = FullShard::with_coins(1);
+    shard.leader.shard = shard.leader.shard.split(1);
+    shard.leader.shard.lead(Duration::ZERO, true);
+    let dust = shard.commit(1, 1000, 2000);
+    assert_eq!(shard.leader.call(dust), FULL);
 }
