@@ -50,10 +50,10 @@ start promised (`vouched-twin`).
   stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
   that has no link to write to now takes one on which it hears messages (f1dd1ad).
 
-## Two more double spends, found by a second reading
+## Three more double spends, found by a second reading
 
-Both were in the first version of the crash vector. Each attack failed in 50 seeds of 50 before its fix, and in none after it. The random runs had
-found neither, since each needs a hung process to wake while it can reach only the one peer that is behind.
+All were in the first version of the crash vector. Before their fixes the attacks failed in 50, 50 and 31 seeds of 50, and afterwards in none. The random runs had
+found none of them, since each needs a hung process to wake while it can reach only the one peer that is behind.
 
 - **A replica dropped a member from its table too early** (`twin-after-removal`). It did so on *hearing* of the removal, from the directory. But its Raft
   counts that member's votes until it has *applied* the removal, so it was elected with the vote of the superseded process. The table now follows the applied membership.
@@ -61,6 +61,9 @@ found neither, since each needs a hung process to wake while it can reach only t
   generation above its replacement's. A late heartbeat then completed its catching up in the source shard, whose range seemed to prove that the new shard
   had no earlier start. A range now proves nothing once any shard inside it has named a later start. Checking only that one shard's own generation would have left
   the same hole in the shards split off from it.
+- **A superseded process took over its own later generation** (`twin-half-rejoined`). It had hung after rejoining a new shard but not its source, and on waking
+  outranked its replacement in the source. A peer that was rolled back applied the split again, and so copied that generation into the new shard. A replica that has
+  rejoined now exits when it meets a higher generation, even its own process's. The price is that a node on a restored disk may, rarely, have to be started again.
 
 ## Vouching, and status
 

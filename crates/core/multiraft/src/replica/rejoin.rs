@@ -80,6 +80,11 @@ impl Recovery {
         Self::Rejoining(RecoveryRound::new(io))
     }
 
+    /// Whether it joined through a recovery round, as a replica that an earlier start may have held.
+    pub fn has_rejoined(&self) -> bool {
+        self.horizon().is_some_and(|horizon| horizon > 0)
+    }
+
     fn horizon(&self) -> Option<u64> {
         match *self {
             Self::Rejoining(_) => None,

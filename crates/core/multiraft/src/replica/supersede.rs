@@ -62,9 +62,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if start == own || start.generation < own.generation {
             return false;
         }
-        if start.incarnation == io.incarnation {
-            // This process took that generation in the source shard, and another node copied it to the new shard.
+        // This process took that generation in the source shard, and another node copied it to the new shard. A replica
+        // that has rejoined must not take it over, since another start may have rejoined between the two generations.
+        if start.incarnation == io.incarnation && !self.recovery.has_rejoined() {
             self.starts.set(self.id, start);
+            self.restart_recovery_round(io);
             return true;
         }
         if self.recovery.has_joined() {

@@ -94,6 +94,8 @@ pub enum Attack {
     TwinAfterRemoval,
     /// Like twin, but the shard then splits, and a late heartbeat makes the first process believe it has caught up
     TwinAfterSplit,
+    /// The first process has rejoined only a new shard, and a peer that is rolled back splits the source shard again
+    TwinHalfRejoined,
     /// A node that is vouched for hangs before it has rejoined, and wakes after its replacement has died
     VouchedTwin,
     /// A vouch for a sound disk is handed to a later start on an old one
@@ -116,7 +118,7 @@ impl Attack {
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
             Self::Twin | Self::TwinAfterBlackout | Self::TwinAfterRollback | Self::VouchedTwin => (3, 3),
             Self::TwinAmongStrangers | Self::TwinAfterRemoval | Self::LingeringVouch => (3, 6),
-            Self::TwinAfterSplit => (3, 3),
+            Self::TwinAfterSplit | Self::TwinHalfRejoined => (3, 3),
             Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
@@ -163,6 +165,7 @@ impl Attack {
             Self::TwinAmongStrangers => twins::among_strangers(&mut script),
             Self::TwinAfterRemoval => twins::after_removal(&mut script),
             Self::TwinAfterSplit => twins::after_split(&mut script),
+            Self::TwinHalfRejoined => twins::half_rejoined(&mut script),
             Self::VouchedTwin => twins::vouched(&mut script),
             Self::LingeringVouch => twins::lingering_vouch(&mut script),
             Self::SecondVote => second_vote(&mut script),

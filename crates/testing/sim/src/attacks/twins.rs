@@ -183,6 +183,45 @@ pub fn after_split(script: &mut AttackScript) {
     script.keep_asking_status(&[hung, laggard], payment);
 }
 
+/// The first process outranks its replacement in the source shard. That must not make it count again in the new one.
+pub fn half_rejoined(script: &mut AttackScript) {
+    let [laggard, hung, holder] = script.members();
+    script.world.clients.paused = true;
+    script.link_only(&[(laggard, holder)]);
+    let new_shard = script.split_unannounced(laggard, holder);
+    let backup = script.back_up(holder);
+    script.world.cuts.clear();
+    script.wait(Duration::from_secs(5));
+
+    script.world.cuts.push(script.world.silence(SHARD));
+    restart(script, hung);
+    script.wait(Duration::from_secs(2));
+    let hung_process = HungProcess::replace(script, hung);
+    script.link_only(&[(holder, hung)]);
+    let payment = script.pay_on(new_shard, holder);
+
+    let (server, replacement_drive) =
+        (hung_process.server, script.world.servers[hung_process.server].drive.clone());
+    script.world.cuts = vec![script.world.silence(new_shard), script.world.silence(GroupId::DIRECTORY)];
+    hung_process.wake(script);
+    script.wait(Duration::from_secs(3));
+    script.roll_back(holder, backup);
+    script.wait(Duration::from_secs(3));
+
+    // The holder has applied the split again, so its table for the new shard is a copy of the source shard's.
+    script.world.cuts = vec![script.world.silence(GroupId::DIRECTORY)];
+    script.link_only(&[(holder, hung)]);
+    // A restart on the first process's disk would be a second old disk, so it is cut off the moment that it exits.
+    let end = script.world.event_queue.now() + Duration::from_secs(1);
+    while script.world.servers[server].process.is_some() && script.world.step(end) {}
+    script.link_only(&[(holder, laggard)]);
+    script.keep_asking_status(&[holder, laggard], payment);
+
+    // The only disk that holds the payment comes back.
+    script.world.crash(server);
+    script.world.servers[server].drive = replacement_drive;
+}
+
 /// The vouch is true when it is given, but no longer when the hung process wakes.
 pub fn vouched(script: &mut AttackScript) {
     let [leader, hung, laggard] = script.members();
