@@ -41,4 +41,5 @@ mod world;
 mod zone_loss;
 
 pub use attacks::Attack;
+pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
 pub use report::{SimReport, Violation, run, run_all, run_attack};

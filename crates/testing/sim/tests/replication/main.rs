@@ -1,0 +1,134 @@
+//! Narrated scripts that show how Raft groups rejoin, move and split. Read the files in `scripts/` as examples.
+//!
+//! Each script is a series of commands, with their expected output below a line of `---`. The commands drive the
+//! real `MultiRaft` over the simulator's disk. There are no payments: a shard holds a set of words, and its range
+//! is a range of initial letters.
+//!
+//! The output should change only when replication behaves differently. So it holds no times, terms or log indexes,
+//! and does not say who won an election. After an intended change, regenerate it and read the difference:
+//!
+//! ```sh
+//! UPDATE_GOLDENFILES=1 cargo test --release -p tollgate-sim --test replication
+//! ```
+
+mod cluster;
+mod words;
+
+use std::error::Error;
+
+use tollgate_topology::{ChangeKind, NodeId};
+
+use crate::cluster::Cluster;
+
+/// The commands of a script. Only `write` and `run` let time pass.
+#[derive(goldenscript::Command)]
+pub enum Command {
+    /// Starts this many nodes. The first three hold the only shard.
+    Cluster(u32),
+    /// Proposes a word to its shard, and waits until it is committed or the time is up.
+    Write(String),
+    /// Lets the cluster settle, or stops at the first event that contains `until`. Prints the events and the state.
+    Run {
+        #[arg(key)]
+        until: Option<String>,
+    },
+    /// Cuts a node's power.
+    Stop(Node),
+    Start(Node),
+    /// Copies a node's disk.
+    Backup(Node),
+    /// Gives a node that is not running a disk with the contents of its backup.
+    Restore(Node),
+    /// Sets a node's process aside with its disk, so that another can start as the same node.
+    Hang(Node),
+    /// Resumes the hung process. If its replacement is running, that hangs instead.
+    Wake(Node),
+    /// Drops all messages to and from a node.
+    Isolate(Node),
+    Reconnect(Node),
+    /// Gives the operator's word that a node's disk has lost nothing.
+    Vouch(Node),
+    /// Orders the first shard to move a replica, as the directory would.
+    Move {
+        #[arg(key)]
+        from: Node,
+        #[arg(key)]
+        to: Node,
+    },
+    /// Orders the first shard to hand the words from this letter on to a new shard.
+    Split {
+        #[arg(key)]
+        at: char,
+    },
+}
+
+/// A node's name, such as `n1`.
+pub struct Node(NodeId);
+
+impl std::str::FromStr for Node {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Ok(Self(NodeId(name.trim_start_matches('n').parse()?)))
+    }
+}
+
+impl goldenscript::Runner for Cluster {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &goldenscript::Context) -> Result<String, Box<dyn Error>> {
+        match *command {
+            Command::Write(ref word) => return Ok(self.write(word)),
+            Command::Run { ref until } => return Ok(self.settle(until.as_deref())),
+            Command::Cluster(nodes) => self.form(nodes),
+            Command::Stop(Node(node)) => self.stop(node),
+            Command::Start(Node(node)) => self.start(node),
+            Command::Backup(Node(node)) => self.back_up(node),
+            Command::Restore(Node(node)) => self.restore(node),
+            Command::Hang(Node(node)) | Command::Wake(Node(node)) => self.swap_with_hung(node),
+            Command::Isolate(Node(node)) => self.set_isolated(node, true),
+            Command::Reconnect(Node(node)) => self.set_isolated(node, false),
+            Command::Vouch(Node(node)) => self.vouch(node),
+            Command::Move { from: Node(from), to: Node(to) } => {
+                self.order(ChangeKind::Move { from: Some(from), to })
+            }
+            Command::Split { at } => self.order(ChangeKind::Split(words::prefix(at))),
+        }
+        Ok(String::new())
+    }
+}
+
+/// Each script runs with several seeds and tick lengths, which shows that its output depends on neither.
+fn check(script: &str) {
+    let path = format!("{}/tests/replication/scripts/{script}", env!("CARGO_MANIFEST_DIR"));
+    goldenscript::run(&mut Cluster::new(0, 50), &path).unwrap();
+    let expected = std::fs::read_to_string(&path).unwrap();
+    for (seed, tick_ms) in (1..=12).zip([20, 50, 80].into_iter().cycle()) {
+        let output = goldenscript::generate(&mut Cluster::new(seed, tick_ms), &expected).unwrap();
+        assert!(
+            output == expected,
+            "with seed {seed} and ticks of {tick_ms} ms, {script} becomes:\n{output}"
+        );
+    }
+}
+
+macro_rules! scripts {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            check(stringify!($name));
+        }
+    )*};
+}
+
+scripts!(
+    restart,
+    rolled_back_disk,
+    stalled_rejoin,
+    twin,
+    move_replica,
+    undone_move,
+    repair,
+    split,
+    missed_split
+);
