@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupChange, GroupId, NodeId, Now, Route};
 
 use crate::{
@@ -206,7 +207,9 @@ impl Agent {
         members.get(turn).copied().unwrap_or_else(|| {
             let active = self.view.nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Active);
             let newcomers = self.view.newcomers(lane_report.replicas.iter().map(|replica| &replica.route));
-            let others = active.map(|node| node.id).chain(newcomers);
+            let others = active
+                .map(|node| node.id)
+                .chain(newcomers.into_iter().filter(|_| !planted(Bug::AskViewOnly)));
             let others: Vec<NodeId> = others.filter(|id| !members.contains(id)).collect();
             let pick = (self.origin.node.0 as usize + round).checked_rem(others.len());
             pick.map_or(self.leader, |position| others[position])

@@ -12,6 +12,7 @@ use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState};
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route};
 use tollgate_validator::{Dispatch, Validator};
 
@@ -259,7 +260,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn distant_route(&self, prefix: u32) -> Route {
         let mut route = self.validator.map().route(prefix).clone();
         let membership = self.host.membership(route.group);
-        if membership.is_newer_than(&route.membership) {
+        if membership.is_newer_than(&route.membership) && !planted(Bug::RouteFromMapOnly) {
             route.membership = membership;
         }
         route

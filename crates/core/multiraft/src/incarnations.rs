@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, rngs::StdRng};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
 
 use crate::timeouts::HELLO_INTERVAL;
@@ -39,6 +40,7 @@ impl Incarnations {
     /// The nonce for a hello, unless one went out just now.
     pub fn hello(&mut self, now: Now, node: NodeId, group: GroupId, random: &mut StdRng) -> Option<u64> {
         let peer = self.0.entry(node).or_default();
+        let group = if planted(Bug::PaceHellosByNode) { GroupId::DIRECTORY } else { group };
         peer.next_hello.retain(|_, due| now < *due);
         (!peer.next_hello.contains_key(&group)).then(|| {
             peer.next_hello.insert(group, now + HELLO_INTERVAL);

@@ -58,10 +58,32 @@ pub enum Bug {
     VouchForTorn,
     /// Any incarnation that answers a hello counts, even if a later one has rejoined.
     TrustTwins,
+    /// A node creates no replica of a new shard before it has applied the split.
+    WaitForSplit,
+    /// A follower installs a snapshot over an open split that it has stored and not applied.
+    SkipOpenSplit,
+    /// A disk that is vouched for is fenced by other voters' uncommitted entries.
+    FenceVouched,
+    /// A leader proposes a removal that needs the vote of the silent voter that it removes.
+    CountUnheardVoter,
+    /// A replica that hears of newer members does not conclude that their entry is committed.
+    IgnoreMadeBy,
+    /// All groups share one rate limit for the Hellos to a node.
+    PaceHellosByNode,
+    /// A follower refuses its vote even to its own leader, once that has stepped down.
+    KeepDeposedLeader,
+    /// A follower accepts a leader's messages that newer ones overtook long ago.
+    AcceptOvertaken,
+    /// A slow checkpoint finishes its current pause although somebody now waits for it.
+    FinishPause,
+    /// A node looks for the directory only on the nodes in its saved view.
+    AskViewOnly,
+    /// A node ignores its tombstone when it is asked where a shard is.
+    RouteFromMapOnly,
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 17] = [
+    pub const ALL: [(&str, Bug); 28] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -79,6 +101,17 @@ impl Bug {
         ("no-bystanders", Bug::NoBystanders),
         ("vouch-for-torn", Bug::VouchForTorn),
         ("trust-twins", Bug::TrustTwins),
+        ("wait-for-split", Bug::WaitForSplit),
+        ("skip-open-split", Bug::SkipOpenSplit),
+        ("fence-vouched", Bug::FenceVouched),
+        ("count-unheard-voter", Bug::CountUnheardVoter),
+        ("ignore-made-by", Bug::IgnoreMadeBy),
+        ("pace-hellos-by-node", Bug::PaceHellosByNode),
+        ("keep-deposed-leader", Bug::KeepDeposedLeader),
+        ("accept-overtaken", Bug::AcceptOvertaken),
+        ("finish-pause", Bug::FinishPause),
+        ("ask-view-only", Bug::AskViewOnly),
+        ("route-from-map-only", Bug::RouteFromMapOnly),
     ];
 }
 

@@ -146,7 +146,8 @@ impl World {
         wanted.into_iter().find(|(_, mark)| !self.steps_taken.contains_key(mark)).map(|(change, _)| change)
     }
 
-    fn join(&mut self, server: usize) {
+    /// Asks the directory to admit a server, which starts once it is admitted.
+    pub fn join(&mut self, server: usize) {
         let token = *self.joining.entry(server).or_insert_with(|| self.rng.bits());
         self.command(token, DirectoryCommand::Join { profile: self.servers[server].profile.clone(), token });
     }

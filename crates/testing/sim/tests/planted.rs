@@ -15,6 +15,17 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::NoBystanders => Some("revival"),
         Bug::VouchForTorn => Some("damaged-log"),
         Bug::TrustTwins => Some("twin"),
+        Bug::WaitForSplit => Some("missed-split"),
+        Bug::SkipOpenSplit => Some("only-child"),
+        Bug::FenceVouched => Some("stranded-tail"),
+        Bug::CountUnheardVoter => Some("unheard-voter"),
+        Bug::IgnoreMadeBy => Some("unannounced-removal"),
+        Bug::PaceHellosByNode => Some("lost-hellos"),
+        Bug::KeepDeposedLeader => Some("deposed-leader"),
+        Bug::AcceptOvertaken => Some("late-heartbeats"),
+        Bug::FinishPause => Some("awaited-checkpoint"),
+        Bug::AskViewOnly => Some("old-view"),
+        Bug::RouteFromMapOnly => Some("departed-shard"),
         _ => None,
     }
 }

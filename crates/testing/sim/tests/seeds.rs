@@ -80,17 +80,6 @@ fn every_attack_is_withstood() {
     }
 }
 
-/// Each once found a bug: see `journal/bugs.md`.
-#[test]
-fn seeds_that_found_rare_bugs_pass() {
-    for seed in [
-        14_979, 38_095, 39_177, 50_953, 52_581, 60_287, 61_926, 62_028, 74_300, 131_886, 158_734, 185_017,
-        607_470, 1_003_454,
-    ] {
-        assert_eq!(run(seed).failures, []);
-    }
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..12 {

@@ -1,6 +1,6 @@
 //! Receiving messages: checking which start sent each, and finding or creating the replica that it is for.
 
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId};
 
 use super::MultiRaft;
@@ -71,6 +71,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 return self.answer_for_the_removed(group, &envelope);
             }
             if self.is_pinned(group)
+                || (planted(Bug::WaitForSplit) && self.shard_covering(group.first()).is_some())
                 || !matches!(envelope.payload, Payload::Raft(_) | Payload::RecoveryRequest { .. })
             {
                 return;

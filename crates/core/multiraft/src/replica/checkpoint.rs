@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::Now;
 
 use super::{CheckpointJob, Replica};
@@ -90,7 +90,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         let most = io.tuning.checkpoint_bytes_per_s;
         let Some(due) = capture.deadline() else { return };
-        if io.now < if bytes_per_s == most { capture.soonest } else { due } {
+        if io.now < if bytes_per_s == most && !planted(Bug::FinishPause) { capture.soonest } else { due } {
             return;
         }
         let (group, token) = (self.group, capture.token);

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{SnapshotStatus, StateRole};
 use rand::RngExt;
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
 
 use self::lifecycle::{CheckpointJob, Lifecycle};
@@ -208,7 +208,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// would reset the election timer, so a trickle of old ones would hide the leader's death.
     pub fn is_overtaken(&mut self, message: &eraftpb::Message, sent_ms: u64) -> bool {
         const BY_MS: u64 = 200;
-        if !is_from_leader(message) {
+        if !is_from_leader(message) || planted(Bug::AcceptOvertaken) {
             return false;
         }
         self.last_led = self.last_led.max((message.term, sent_ms));
@@ -234,7 +234,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // Our leader is campaigning, so it has stepped down. Forget it, or each of its late messages would make us
             // ignore every candidate for another election timeout.
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if Some(from) == self.raft.leader() && message.term > self.raft.term() =>
+                if Some(from) == self.raft.leader()
+                    && message.term > self.raft.term()
+                    && !planted(Bug::KeepDeposedLeader) =>
             {
                 self.raft.forget_leader();
             }
@@ -450,7 +452,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if membership.is_newer_than(&self.heard) {
             self.heard = membership.clone();
         }
-        self.learn_commit(membership.made_by);
+        if !planted(Bug::IgnoreMadeBy) {
+            self.learn_commit(membership.made_by);
+        }
         if !self.is_removed() && membership.has_removed(self.id) {
             self.retire(io);
             self.lifecycle.transition(|it| it.remove(membership.clone()));

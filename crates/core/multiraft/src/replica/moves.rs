@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ChangeKind, GroupChange, Member, Membership, Now, ReplicaId};
 
 use super::apply::GroupEntry;
@@ -152,7 +152,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         // A live voter is not removed while another is missing. One that seems dead may in fact be alive, so the voters
         // that stay must be a majority without it. Otherwise its vote could commit the change without their knowledge.
         let is_live = leaving == self.id || self.is_alive(io, leaving);
-        ready >= if is_live { staying.len() } else { membership.voters().count() / 2 + 1 }
+        let voters =
+            if planted(Bug::CountUnheardVoter) { staying.len() } else { membership.voters().count() };
+        ready >= if is_live { staying.len() } else { voters / 2 + 1 }
     }
 
     fn hand_over(&mut self, io: &HostContext<D>, membership: &Membership) {

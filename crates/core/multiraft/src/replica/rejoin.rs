@@ -323,7 +323,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // cannot, nor can a removed replica, nor one that waits for the same silent voter as we did. Ignoring those
             // tails is safe: a learner helps to commit only entries that also tell it of its promotion, and a disk that
             // is vouched for has forgotten nothing.
-            let tail_counts = !is_vouched && newest.voters().any(|voter| voter == *id);
+            let tail_counts = (!is_vouched || (planted(Bug::FenceVouched) && !self.recovery.has_joined()))
+                && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { recovery_state.last } else { recovery_state.committed };
             (term, fence, horizon) =
                 (term.max(recovery_state.term), fence.max(position), horizon.max(position.index));

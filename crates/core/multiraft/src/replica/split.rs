@@ -14,7 +14,7 @@
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::GroupId;
 
 use super::apply::GroupEntry;
@@ -113,7 +113,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Takes the checkpoint's open split as committed. Returns whether it is in this log, and yet to be applied.
     pub(super) fn commit_open_split(&mut self, header: &CheckpointHeader) -> bool {
-        let Some(OpenSplit { position, .. }) = header.open_split else {
+        let Some(OpenSplit { position, .. }) = header.open_split.filter(|_| !planted(Bug::SkipOpenSplit))
+        else {
             return false;
         };
         if self.raft.commit_to(position) {

@@ -4,7 +4,9 @@
 //! does, so the cluster must recover afterwards. Planted bugs show that the attacks can fail.
 
 mod crowd;
+mod elections;
 mod moves;
+mod old_views;
 mod resolver;
 mod script;
 mod snapshots;
@@ -100,13 +102,32 @@ pub enum Attack {
     VouchedTwin,
     /// A vouch for a sound disk is handed to a later start on an old one
     LingeringVouch,
+    /// A voter that seems dead is to be dropped while another is cut off, and then the first is heard again
+    UnheardVoter,
+    /// A leader commits a removal and dies, and the other voters can learn of the commit only indirectly
+    UnannouncedRemoval,
+    /// All nodes restart while one group's messages are lost, and another group must still rejoin
+    LostHellos,
+    /// A leader steps down, and its last heartbeat keeps reaching the follower whose vote it needs
+    DeposedLeader,
+    /// A leader dies, and its old heartbeats keep reaching a follower
+    LateHeartbeats,
+    /// A learner needs a snapshot while the leader pauses in a slow checkpoint
+    AwaitedCheckpoint,
+    /// A node restarts with a view in which all other nodes are dead, and must find the directory
+    OldView,
+    /// Like old-view, but the directory is down, and the node must find a shard that has left it
+    DepartedShard,
 }
 
 impl Attack {
     pub(crate) fn mix(self, rng: &mut SimRng) -> Mix {
         let (replication, founders) = match self {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
-            Self::SecondVote | Self::StrandedTail => (5, 5),
+            Self::SecondVote | Self::StrandedTail | Self::UnheardVoter | Self::UnannouncedRemoval => (5, 5),
+            Self::LostHellos | Self::DeposedLeader | Self::LateHeartbeats => (3, 3),
+            Self::OldView | Self::DepartedShard => (3, 3),
+            Self::AwaitedCheckpoint => (3, 6),
             Self::TransferToNewcomer => (5, 6),
             Self::LostTransfer => (3, 3),
             Self::StuckRival => (3, 6),
@@ -129,6 +150,12 @@ impl Attack {
         }
         if matches!(self, Self::LateBirth | Self::SlowCheckpoint) {
             snapshots::slow_down_checkpoints(&mut drawn);
+        }
+        if matches!(self, Self::AwaitedCheckpoint) {
+            snapshots::lengthen_pauses(&mut drawn);
+        }
+        if matches!(self, Self::LostHellos) {
+            drawn.max_lanes = 1;
         }
         if matches!(self, Self::SlowLog) {
             drawn.tuning.ledger = resolver::impatient();
@@ -168,6 +195,14 @@ impl Attack {
             Self::TwinHalfRejoined => twins::half_rejoined(&mut script),
             Self::VouchedTwin => twins::vouched(&mut script),
             Self::LingeringVouch => twins::lingering_vouch(&mut script),
+            Self::UnheardVoter => elections::unheard_voter(&mut script),
+            Self::UnannouncedRemoval => elections::unannounced_removal(&mut script),
+            Self::LostHellos => elections::lost_hellos(&mut script),
+            Self::DeposedLeader => elections::deposed_leader(&mut script),
+            Self::LateHeartbeats => elections::late_heartbeats(&mut script),
+            Self::AwaitedCheckpoint => snapshots::awaited_checkpoint(&mut script),
+            Self::OldView => old_views::old_view(&mut script),
+            Self::DepartedShard => old_views::departed_shard(&mut script),
             Self::SecondVote => second_vote(&mut script),
             Self::HiddenPromotion => hidden_promotion(&mut script),
             Self::DamagedLog => damaged_log(&mut script),

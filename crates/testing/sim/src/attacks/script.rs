@@ -58,6 +58,22 @@ impl<'a> AttackScript<'a> {
         panic!("the script timed out waiting for {what}");
     }
 
+    /// Like [`Self::wait_for`], but fails unless it happens within `limit`.
+    pub fn expect_within(&mut self, limit: Duration, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let deadline = self.world.event_queue.now() + limit;
+        while !is_so(self) {
+            assert!(self.world.step(deadline), "{what} took longer than {limit:?}");
+        }
+    }
+
+    pub fn is_accepted(&self, payment: PaymentId) -> bool {
+        self.world.ledger_checker.was_accepted(payment, self.world.ledger_checker.moment())
+    }
+
+    pub fn has_leader(&self, group: GroupId) -> bool {
+        self.world.replicas().any(|(_, it)| it.status.group == group && it.status.phase == Phase::Leading)
+    }
+
     pub fn membership(&self, group: GroupId) -> &Membership {
         &self.world.raft_checker.groups[&group].membership
     }
@@ -97,7 +113,7 @@ impl<'a> AttackScript<'a> {
         statuses.find(|status| status.group == SHARD).expect("it has a replica")
     }
 
-    fn server(&self, node: NodeId) -> usize {
+    pub fn server(&self, node: NodeId) -> usize {
         self.world.server_of(node).expect("the node exists")
     }
 
@@ -130,10 +146,8 @@ impl<'a> AttackScript<'a> {
 
     pub fn pay_on(&mut self, shard: GroupId, node: NodeId) -> PaymentId {
         let mint = self.new_mint_on(shard);
-        let is_accepted = |Self { world }: &Self| {
-            world.ledger_checker.was_accepted(mint.id(), world.ledger_checker.moment())
-        };
-        self.repeat("a payment", |script| script.ask(node, ClientRequest::Submit(mint.clone())), is_accepted);
+        let submit = |script: &mut Self| script.ask(node, ClientRequest::Submit(mint.clone()));
+        self.repeat("a payment", submit, |script| script.is_accepted(mint.id()));
         mint.id()
     }
 
@@ -157,9 +171,7 @@ impl<'a> AttackScript<'a> {
     pub fn split(&mut self) -> GroupId {
         let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
         let new_shard = SHARD.new_shard_at(at);
-        let is_led = |Self { world }: &Self| {
-            world.replicas().any(|(_, it)| it.status.group == new_shard && it.status.phase == Phase::Leading)
-        };
+        let is_led = |script: &Self| script.has_leader(new_shard);
         self.repeat("a split", |script| script.world.order(SHARD, ChangeKind::Split(at)), is_led);
         new_shard
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_topology::NodeId;
+use tollgate_topology::{ChangeKind, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
@@ -38,6 +38,30 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
     let took = script.world.event_queue.now() - began;
     assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
     assert!(took <= Duration::from_secs(5), "the shard made no progress for {took:?}");
+}
+
+/// Tunes the run so that a checkpoint is one piece, after which a slow checkpoint pauses for many seconds.
+pub fn lengthen_pauses(mix: &mut Mix) {
+    slow_down_checkpoints(mix);
+    let tuning = &mut mix.tuning.replica;
+    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s) = (1 << 20, 64_000);
+}
+
+/// The learner needs a checkpoint that names it, so the one in progress must be finished at full speed.
+pub fn awaited_checkpoint(script: &mut AttackScript) {
+    let ([leader, _, leaving], [learner, ..]) = (script.members(), script.outsiders::<3>());
+    script.silence_directory();
+    // About 40 kB by the next checkpoint: 10 s at the slowest rate, and well under one at the fastest.
+    (0..30).for_each(|_| _ = script.pay(leader));
+    finish_checkpoints(script, leader);
+    // A checkpoint is slowest when the log grows slowly.
+    script.wait(Duration::from_secs(5));
+    while !is_writing(script, leader) {
+        script.pay(leader);
+        script.wait(Duration::from_secs(1));
+    }
+    script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
+    script.expect_within(Duration::from_secs(4), "the move", |script| !script.membership(SHARD).is_moving());
 }
 
 fn begin_a_checkpoint(script: &mut AttackScript, node: NodeId) {

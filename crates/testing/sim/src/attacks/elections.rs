@@ -1,0 +1,111 @@
+//! Attacks on a group's ability to elect a leader, and to keep a majority that knows its members.
+
+use std::time::Duration;
+
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
+
+use super::script::{AttackScript, MOMENT, SHARD};
+use crate::network::{Cut, Packet};
+
+/// Enough for a few rounds of an election, and well within a claim's 10 s.
+const ELECTION_LIMIT: Duration = Duration::from_secs(6);
+
+/// If the removal were proposed, the voter to be removed would commit it, and the one that is cut off would never
+/// hear of it. A shard once forked after that, when two other members came back on old disks.
+pub fn unheard_voter(script: &mut AttackScript) {
+    script.silence_directory();
+    let [leader, _, cut_off, unheard] = shrink_to_four_voters(script);
+    script.cut_one_way(unheard, leader);
+    script.wait(Duration::from_secs(2));
+
+    script.world.cuts.extend(script.world.around(vec![cut_off], Some(SHARD)));
+    script.wait(MOMENT);
+    script.world.order(SHARD, ChangeKind::Drop(unheard));
+    script.wait(MOMENT);
+    script.world.cuts.retain(|cut| cut.only.is_some());
+    script.wait(Duration::from_secs(2));
+    assert!(script.membership(SHARD).on(unheard).is_some(), "{unheard} committed its own removal");
+}
+
+/// Two survivors are a majority of the three new voters, but not of the four old ones. The directory has told the
+/// removed voter, which has deleted its replica and so cannot vote.
+pub fn unannounced_removal(script: &mut AttackScript) {
+    let [leader, one, other, removed] = shrink_to_four_voters(script);
+    script.world.cuts.extend(script.world.around(vec![removed], Some(SHARD)));
+    script.wait(Duration::from_secs(2));
+    let drops = |script: &AttackScript| script.world.steps_taken["move: a voter dropped"];
+    let before = drops(script);
+    script.repeat(
+        "the removal",
+        |script| script.world.order(SHARD, ChangeKind::Drop(removed)),
+        |script| drops(script) > before,
+    );
+    script.world.cuts.push(Cut { from: vec![leader], to: vec![one, other], only: Some(SHARD) });
+    // Nor may the survivors' requests for votes reach the leader, which would tell them.
+    script.wait_for("its commit", |script| script.membership(SHARD).on(removed).is_none());
+    script.world.cuts.push(script.world.silence(SHARD));
+    script.wait_for("the tombstone", |script| {
+        !script.world.replicas().any(|(node, it)| node == removed && it.status.group == SHARD)
+    });
+
+    script.world.crash(script.server(leader));
+    script.world.cuts.clear();
+    script.expect_within(ELECTION_LIMIT, "the election", |script| script.has_leader(SHARD));
+}
+
+/// The shard's replicas are ticked first, so they would use up a rate limit that all groups shared.
+pub fn lost_hellos(script: &mut AttackScript) {
+    script.world.cuts.push(script.world.silence(SHARD));
+    let servers = script.members::<3>().map(|node| script.server(node));
+    servers.into_iter().for_each(|server| script.world.crash(server));
+    servers.into_iter().for_each(|server| script.world.start(server));
+    script.expect_within(ELECTION_LIMIT, "the directory's election", |script| {
+        script.has_leader(GroupId::DIRECTORY)
+    });
+}
+
+/// No newer heartbeat has overtaken this one, so only the former leader's request for a vote can show that it is stale.
+pub fn deposed_leader(script: &mut AttackScript) {
+    let [leader, follower, _] = script.members();
+    script.link_only(&[]);
+    let heartbeats = record_heartbeats(script, leader, follower);
+    script.wait_for("the leader to step down", |script| !script.leads(leader));
+
+    script.deliver(heartbeats.clone());
+    script.link_only(&[(leader, follower)]);
+    expect_an_election_despite(script, &heartbeats);
+}
+
+pub fn late_heartbeats(script: &mut AttackScript) {
+    let [leader, follower, _] = script.members();
+    let heartbeats = record_heartbeats(script, leader, follower);
+    script.wait(Duration::from_secs(1));
+    script.world.crash(script.server(leader));
+    expect_an_election_despite(script, &heartbeats);
+}
+
+/// Only with an even number of voters does a removal lower the size of a majority. The leader is returned first.
+fn shrink_to_four_voters(script: &mut AttackScript) -> [NodeId; 4] {
+    let [voters @ .., dead] = script.members::<5>();
+    script.destroy(dead);
+    script.order(SHARD, ChangeKind::Drop(dead), |members| members.on(dead).is_none());
+    voters
+}
+
+fn record_heartbeats(script: &mut AttackScript, leader: NodeId, follower: NodeId) -> Vec<Packet> {
+    script.tap(&[leader], follower);
+    script.wait(MOMENT);
+    let heartbeats = script.untap();
+    assert!(!heartbeats.is_empty(), "the leader must have sent a heartbeat");
+    heartbeats
+}
+
+/// Delivers copies of the heartbeats more often than the follower's election timeout, until there is a leader.
+fn expect_an_election_despite(script: &mut AttackScript, heartbeats: &[Packet]) {
+    let deadline = script.world.event_queue.now() + ELECTION_LIMIT;
+    while !script.has_leader(SHARD) {
+        assert!(script.world.event_queue.now() < deadline, "late heartbeats held off the election");
+        script.deliver(heartbeats.to_vec());
+        script.wait(2 * MOMENT);
+    }
+}

@@ -1,0 +1,76 @@
+//! A node restarts with a view from before the cluster grew, and every other node in that view is dead.
+//!
+//! Only its own replicas and tombstones name nodes that are still alive.
+
+use std::time::Duration;
+
+use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
+
+use super::script::{AttackScript, SHARD};
+
+const SEARCH_LIMIT: Duration = Duration::from_secs(10);
+
+/// The node still holds a replica of the shard, whose other members know where the directory is.
+pub fn old_view(script: &mut AttackScript) {
+    let survivor = outlive_the_founders(script, false);
+    restart_with_first_view(script, survivor);
+    let server = script.server(survivor);
+    script.expect_within(SEARCH_LIMIT, "finding the directory", |script| {
+        script.world.servers[server].lanes().all(|lane| lane.view().nodes.len() > 3)
+    });
+}
+
+/// The node's tombstone of the shard names the new members.
+pub fn departed_shard(script: &mut AttackScript) {
+    let survivor = outlive_the_founders(script, true);
+    script.silence_directory();
+    script.wait(Duration::from_secs(3));
+    restart_with_first_view(script, survivor);
+    let mint = script.new_mint();
+    expect_acceptance(script, &mint, |script| script.ask(survivor, ClientRequest::Submit(mint.clone())));
+}
+
+/// Adds three nodes, moves the groups to them, and destroys two of the three founders. Returns the third, which keeps
+/// its replica of the shard unless `shard_leaves`.
+fn outlive_the_founders(script: &mut AttackScript, shard_leaves: bool) -> NodeId {
+    let [one, other, survivor] = script.members();
+    for server in 3..6 {
+        script.world.add_server("0".to_owned());
+        script.repeat(
+            "a join",
+            |script| script.world.join(server),
+            |script| script.world.servers[server].node.is_some(),
+        );
+    }
+    let [first, second, third] = script.outsiders();
+    // The survivor leaves the directory first, so that its tombstone of that names no other newcomer.
+    let mut moves = vec![(GroupId::DIRECTORY, survivor, third)];
+    for group in [SHARD, GroupId::DIRECTORY] {
+        moves.extend([(group, one, first), (group, other, second)]);
+    }
+    moves.extend(shard_leaves.then_some((SHARD, survivor, third)));
+    for (group, from, to) in moves {
+        script.order(group, ChangeKind::Move { from: Some(from), to }, |it| it.on(from).is_none());
+    }
+    script.wait(Duration::from_secs(5));
+    script.destroy(one);
+    script.destroy(other);
+    survivor
+}
+
+fn restart_with_first_view(script: &mut AttackScript, node: NodeId) {
+    let server = script.server(node);
+    script.world.crash(server);
+    script.world.servers[server].view = script.world.genesis.view();
+    script.world.start(server);
+}
+
+/// Only `submit` sends the payment: its client does not take it to another node.
+fn expect_acceptance(script: &mut AttackScript, payment: &Payment, submit: impl Fn(&mut AttackScript)) {
+    script.world.clients.paused = true;
+    let began = script.world.event_queue.now();
+    script.repeat("the payment", |script| submit(script), |script| script.is_accepted(payment.id()));
+    let took = script.world.event_queue.now() - began;
+    assert!(took <= SEARCH_LIMIT, "finding the shard took {took:?}");
+}
