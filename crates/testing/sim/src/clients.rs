@@ -66,11 +66,17 @@ impl World {
 
     /// Sends a request to a server, and returns its key in [`Clients::calls`].
     pub fn call(&mut self, server: usize, client_request: ClientRequest<Payment>) -> u64 {
+        let lane_key = self.rng.bits() as u8;
+        self.call_lane(server, lane_key, client_request)
+    }
+
+    /// Like [`World::call`], but to a given lane.
+    pub fn call_lane(&mut self, server: usize, lane_key: u8, client_request: ClientRequest<Payment>) -> u64 {
         if let ClientRequest::Submit(payment) = &client_request {
             self.ledger_checker.note_submission(payment);
         }
         self.clients.last_tag += 1;
-        let (tag, lane_key) = (self.clients.last_tag, self.rng.bits() as u8);
+        let tag = self.clients.last_tag;
         tracing::debug!(tag, node = ?self.servers[server].node, ?client_request, "asking");
         self.clients.busy += 1;
         self.clients.calls.insert(

@@ -118,6 +118,8 @@ pub enum Attack {
     OldView,
     /// Like old-view, but the directory is down, and the node must find a shard that has left it
     DepartedShard,
+    /// Like departed-shard, but the shard has split too, and one lane guesses the wrong members for the new shard
+    GuessedMembers,
 }
 
 impl Attack {
@@ -126,7 +128,7 @@ impl Attack {
             Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail | Self::UnheardVoter | Self::UnannouncedRemoval => (5, 5),
             Self::LostHellos | Self::DeposedLeader | Self::LateHeartbeats => (3, 3),
-            Self::OldView | Self::DepartedShard => (3, 3),
+            Self::OldView | Self::DepartedShard | Self::GuessedMembers => (3, 3),
             Self::AwaitedCheckpoint => (3, 6),
             Self::TransferToNewcomer => (5, 6),
             Self::LostTransfer => (3, 3),
@@ -203,6 +205,7 @@ impl Attack {
             Self::AwaitedCheckpoint => snapshots::awaited_checkpoint(&mut script),
             Self::OldView => old_views::old_view(&mut script),
             Self::DepartedShard => old_views::departed_shard(&mut script),
+            Self::GuessedMembers => old_views::guessed_members(&mut script),
             Self::SecondVote => second_vote(&mut script),
             Self::HiddenPromotion => hidden_promotion(&mut script),
             Self::DamagedLog => damaged_log(&mut script),

@@ -31,6 +31,32 @@ pub fn departed_shard(script: &mut AttackScript) {
     expect_acceptance(script, &mint, |script| script.ask(survivor, ClientRequest::Submit(mint.clone())));
 }
 
+/// The second lane hears from the first that the shard has moved and split, and guesses that the new shard has the
+/// old members. Nobody that it asks can correct that, unless it also asks the members of the source shard.
+pub fn guessed_members(script: &mut AttackScript) {
+    let survivor = outlive_the_founders(script, true);
+    script.split();
+    script.silence_directory();
+    script.wait(Duration::from_secs(3));
+    let server = script.server(survivor);
+    // Each start draws its number of lanes.
+    script.world.mix.max_lanes = 2;
+    restart_with_first_view(script, survivor);
+    while script.world.servers[server].lanes().count() < 2 {
+        restart_with_first_view(script, survivor);
+    }
+
+    let range = script.world.raft_checker.groups[&SHARD].range;
+    let on_source = script.new_mint();
+    let mut mints = std::iter::repeat_with(|| script.world.workload.new_mint());
+    let on_new_shard = mints.find(|mint| !range.contains(&mint.id())).expect("the iterator is endless");
+    for (lane_key, mint) in [(0, on_source), (1, on_new_shard)] {
+        expect_acceptance(script, &mint, |script| {
+            script.world.call_lane(server, lane_key, ClientRequest::Submit(mint.clone()));
+        });
+    }
+}
+
 /// Adds three nodes, moves the groups to them, and destroys two of the three founders. Returns the third, which keeps
 /// its replica of the shard unless `shard_leaves`.
 fn outlive_the_founders(script: &mut AttackScript, shard_leaves: bool) -> NodeId {
