@@ -185,6 +185,43 @@ and the checkpoint took over 9 s. An offer now [abandons that checkpoint](splits
 **Still open.** Seed 3474 of 9880d4f passed, but took 9.0 s. Its majority needed a snapshot, which took 5.5 s in 500-byte pieces on a slow disk, after a
 first fetch had been given up at 3 s. We think that the sender of the snapshot finished a newer checkpoint meanwhile. A slower run of that kind would fail.
 
+### Which attack replays which bug
+
+The test `seeds_that_found_rare_bugs_pass` ran fourteen of the seeds above, and proved nothing about their bugs: every later change had
+given those seeds another course. We deleted it. Each bug now has an attack, and a planted bug that takes its fix out again, so
+`plant-bugs.sh` keeps showing that the attack still reaches it. With the fix, each attack passes seeds 0 to 999.
+
+| seed | bug | attack | planted bug | seeds of 100 that fail with it |
+| --- | --- | --- | --- | --- |
+| 14979 | A new shard waited for its source shard's majority. | `missed-split` | `wait-for-split` | 100 |
+| 38095 | A node never found the directory again. | `old-view` | `ask-view-only` | 100 |
+| 39177 | A voter committed its own removal, and the shard later forked. | `unheard-voter` | `count-unheard-voter` | 100 |
+| 50953, 74300 | Nobody alive knew that a removal was committed. | `unannounced-removal` | `ignore-made-by` | 100 |
+| 52581 | One group's lost Hellos starved another's. | `lost-hellos` | `pace-hellos-by-node` | 100 |
+| 60287 | A follower stayed loyal to a leader that had stepped down. | `deposed-leader` | `keep-deposed-leader` | 100 |
+| 61926 | A validator could not find a shard that had left its node. | `departed-shard` | `route-from-map-only` | 100 |
+| 62028 | A move waited for the pause of a slow checkpoint. | `awaited-checkpoint` | `finish-pause` | 93 |
+| 131886 | Vouched voters waited for entries that nobody could bring. | `stranded-tail` | `fence-vouched` | 100 |
+| 158734 | A dead leader's late messages held off the election. | `late-heartbeats` | `accept-overtaken` | 100 |
+| 607470 | One lost disk destroyed a new shard. | `only-child` | `skip-open-split` | 48 |
+
+To repeat a row, run `plant-bugs.sh`, and then `TOLLGATE_PLANT=BUG target/planted/release/tollgate-sim --attack ATTACK --seeds 0..100`.
+
+- `unheard-voter` checks the rule that was broken, and does not go on to the fork, which took two rollbacks as well.
+- The fixes for 14979 and 607470 were later [replaced](splits.md). Their planted bugs take out the replacements.
+- **185017 has no attack.** The simulator's check was wrong, so there is no fix in the product to take out.
+- **1003454 has no attack.** Two successive planners must each prefer the other's node as the directory's leader. An attack gives orders to
+  groups, but cannot choose a planner's goals, and we have not found a layout that forces these.
+
+**Writing these attacks found one more bug.** `departed-shard` failed in 2 seeds of 100 with no bug planted: a healthy cluster answered `no_majority`.
+The shard had split after it left the node. One lane guessed that the new shard had the old members, and searched for it only on the nodes in its
+old view, although its own map named the source shard's new members. It now asks those too. The attack `guessed-members` failed in 100 seeds
+of 100 before that, and passes 1,000. Our first try at it, with payments to random lanes, passed without the fix, since the other lane
+then corrected the guess.
+
+**Still open.** The node in those two attacks holds no replica, and its search for the directory does not use its tombstone of the directory. So it
+goes on validating payments, but we saw it get no newer view.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims
