@@ -189,7 +189,7 @@ first fetch had been given up at 3 s. We think that the sender of the snapshot f
 
 The test `seeds_that_found_rare_bugs_pass` ran fourteen of the seeds above, and proved nothing about their bugs: every later change had
 given those seeds another course. We deleted it. Each bug now has an attack, and a planted bug that takes its fix out again, so
-`plant-bugs.sh` keeps showing that the attack still reaches it. With the fix, each attack passes seeds 0 to 999.
+`plant-bugs.sh` keeps showing that the attack still reaches it. With the fix, each attack passed seeds 0 to 999 when it was written.
 
 | seed | bug | attack | planted bug | seeds of 100 that fail with it |
 | --- | --- | --- | --- | --- |
@@ -215,8 +215,9 @@ To repeat a row, run `plant-bugs.sh`, and then `TOLLGATE_PLANT=BUG target/plante
 
 **Writing these attacks found one more bug.** `departed-shard` failed in 2 seeds of 100 with no bug planted: a healthy cluster answered `no_majority`.
 The shard had split after it left the node. One lane guessed that the new shard had the old members, and searched for it only on the nodes in its
-old view, although its own map named the source shard's new members. It now asks those too. The attack `guessed-members` failed in 100 seeds
-of 100 before that, and passes 1,000. Our first try at it, with payments to random lanes, passed without the fix, since the other lane
+old view, although its own map named the source shard's new members. Our first fix added those to the search for a shard that is down. That search
+begins only after 2 s of silence, so seed 228 still got one `no_majority`. Now the first probe for a new shard goes to the source shard's members too.
+The attack `guessed-members` failed in 100 seeds of 100 before either fix. Our first try at that attack, with payments to random lanes, passed without the fix, since the other lane
 then corrected the guess.
 
 **Still open.** The node in those two attacks holds no replica, and its search for the directory does not use its tombstone of the directory. So it

@@ -360,11 +360,10 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn search(&mut self, now: Now) {
         let ticks = |time: Duration| (time.as_nanos() / self.tick.as_nanos()) as usize;
         let (view, stride) = (self.agent.view(), 1 + ticks(self.validator.restraint()));
-        if ticks(now) % stride > 0 || self.validator.missing(now).next().is_none() {
+        if ticks(now) % stride > 0 {
             return;
         }
-        // If the view is old, only the members of other shards may be left to ask, whether those are here or not.
-        let newcomers = view.newcomers(self.routes.iter().chain(self.validator.map().routes()));
+        let newcomers = view.newcomers(&self.routes);
         let turn = ticks(now) / stride % (view.nodes.len() + newcomers.len());
         let node = view.nodes.get(turn).map_or_else(|| newcomers[turn - view.nodes.len()], |node| node.id);
         let probe = |group| (node, LaneMessage::Probe { group, term: 0, lane: self.me.lane });

@@ -229,7 +229,17 @@ impl<T> ShardClient<T> {
         let route = self.map.route(prefix);
         if self.healths.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
             let probe = || Dispatch::Probe { group: route.group, term: route.term };
-            self.probes.extend(route.membership.nodes().map(|node| (node, probe())));
+            // A new shard's members are a guess until we hear from it. If its source shard had moved before the
+            // split, the guess may name only nodes that are gone, so the source's members are asked too.
+            let below = self.map.routes()[..self.map.position(prefix)].iter().rev();
+            let mut related =
+                below.take_while(|it| route.term == 0 && it.group.lane_key() == route.group.lane_key());
+            let source = related.find(|it| it.membership.version > route.membership.version);
+            let others = source
+                .into_iter()
+                .flat_map(|it| it.membership.nodes())
+                .filter(|&node| route.membership.on(node).is_none());
+            self.probes.extend(route.membership.nodes().chain(others).map(|node| (node, probe())));
         }
     }
 
