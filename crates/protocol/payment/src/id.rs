@@ -141,10 +141,15 @@ pub struct Amount(NonZeroU64);
 
 impl Amount {
     /// `None` for zero.
-    pub fn new(minor_units: u64) -> Option<Self> {
-        NonZeroU64::new(minor_units).map(Self)
+    #[inline]
+    pub const fn new(minor_units: u64) -> Option<Self> {
+        match NonZeroU64::new(minor_units) {
+            Some(amount) => Some(Self(amount)),
+            None => None,
+        }
     }
 
+    #[inline]
     pub fn get(self) -> u64 {
         self.0.get()
     }

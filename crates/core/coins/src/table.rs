@@ -1,0 +1,254 @@
+//! All of a shard's coins, as a sorted list of parts.
+//!
+//! Each part holds one range of tags. It is divided when it grows too large, and merged with a neighbour when both are
+//! small. Tags go on with keyed bits where the prefix ends, so that works as well if every coin has the same slot, or the
+//! same prefix. No step copies more than one part's worth of coins: not growing, shrinking, splitting or capturing.
+//!
+//! A capture copies the parts out in order. Those that it has not reached note their changes, which are undone in the
+//! copy. So the copy is of one moment, though the shard neither stops nor doubles.
+
+use std::hint::black_box;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::Amount;
+
+use crate::bucket::{Bucket, Cell};
+use crate::part::Part;
+use crate::{CoinTotals, Tag};
+
+/// A coin's size in a checkpoint: its tag, and then its amount.
+pub const STORED_COIN_BYTES: usize = 24;
+/// About 1.8 MB, which takes about a millisecond to copy.
+const MAX_PART_COINS: usize = if cfg!(test) { 100 } else { 60_000 };
+const _: () = assert!(MAX_PART_COINS < u16::MAX as usize, "a bucket's overflow count must not wrap");
+/// A part is divided at the median of this many coins. So few make parts of unequal sizes, which are not all divided at once.
+const DIVISION_SAMPLE: usize = 63;
+const WARM_AT_ONCE: usize = 64;
+
+#[derive(Clone)]
+pub struct CoinTable {
+    /// The lowest tag that belongs in each part. They ascend, from the lowest of all.
+    starts: Vec<Tag>,
+    /// Never empty. Those that a capture has yet to copy come last.
+    parts: Vec<Part>,
+    count: u64,
+    /// Copied out of a part and not yet handed on.
+    copied: Option<CoinChunk>,
+}
+
+/// Some coins of one part, as they are kept in a checkpoint.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct CoinChunk {
+    part_start: Tag,
+    /// In all of the part's chunks, so that restoring makes each part once, at the right size.
+    part_coins: u32,
+    coins: Vec<u8>,
+}
+
+impl Default for CoinTable {
+    fn default() -> Self {
+        Self { starts: vec![Tag::floor(0)], parts: vec![Part::with_room_for(0)], count: 0, copied: None }
+    }
+}
+
+impl CoinTable {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Reads no coin: each part keeps its own sums, and checks them whenever it is captured.
+    pub fn totals(&self) -> CoinTotals {
+        self.parts.iter().map(Part::totals).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.parts.iter().map(Part::memory_bytes).sum()
+    }
+
+    pub fn contains(&self, tag: Tag, amount: Amount) -> bool {
+        self.parts[self.part_of(tag)].contains(tag, |found| found == amount)
+    }
+
+    /// Whether a coin of any amount has this tag.
+    pub fn contains_tag(&self, tag: Tag) -> bool {
+        self.parts[self.part_of(tag)].contains(tag, |_| true)
+    }
+
+    /// Should two coins ever have one tag, both are kept. No answer depends on which of them a search meets first.
+    pub fn insert(&mut self, tag: Tag, amount: Amount) {
+        let number = self.part_of(tag);
+        let part = &mut self.parts[number];
+        part.insert(tag, amount);
+        self.count += 1;
+        if part.len() > MAX_PART_COINS {
+            self.divide(number, median(self.parts[number].tags().take(DIVISION_SAMPLE)));
+        } else if part.is_crowded() {
+            self.rebuild(number..number + 1);
+        }
+    }
+
+    /// Returns whether the coin was here.
+    pub fn remove(&mut self, tag: Tag, amount: Amount) -> bool {
+        let number = self.part_of(tag);
+        if !self.parts[number].remove(tag, amount) {
+            return false;
+        }
+        self.count -= 1;
+        if self.parts[number].is_sparse() {
+            self.shrink(number);
+        }
+        true
+    }
+
+    /// Brings into the cache what finding or creating these coins will touch. Each costs two misses, one after the
+    /// other. In short loops with no branch to guess, the processor overlaps those of many coins.
+    pub fn warm(&self, tags: impl IntoIterator<Item = Tag>) {
+        for tags in Vec::from_iter(tags).chunks(WARM_AT_ONCE) {
+            let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
+            let buckets = &mut buckets[..tags.len()];
+            for (pair, &tag) in buckets.iter_mut().zip(tags) {
+                *pair = self.parts[self.part_of(tag)].first_buckets(tag);
+            }
+            black_box(buckets.as_flattened().iter().fold(0, |any, bucket| any ^ bucket.overflow()));
+            let mut cells: [&Cell; WARM_AT_ONCE] = [&[0; _]; _];
+            for ((cell, [home, next]), &tag) in cells.iter_mut().zip(buckets).zip(tags) {
+                *cell = home.likely_cell(next, tag);
+            }
+            black_box(cells[..tags.len()].iter().fold(0, |any, [first, .., last]| any ^ first ^ last));
+        }
+    }
+
+    /// Gives up the coins whose prefix is `at` or more.
+    pub fn split(&mut self, at: u32) -> Self {
+        assert!(at > 0 && !self.is_capturing(), "a split leaves two sides, and no capture is under way");
+        let start = Tag::floor(at);
+        if self.starts.binary_search(&start).is_err() {
+            self.divide(self.part_of(start), start);
+        }
+        let first = self.part_of(start);
+        let (mut starts, parts) = (self.starts.split_off(first), self.parts.split_off(first));
+        starts[0] = Tag::floor(0);
+        let count = parts.iter().map(|part| part.len() as u64).sum();
+        self.count -= count;
+        Self { starts, parts, count, copied: None }
+    }
+
+    /// A prefix with about half the coins below it, judged by a sample of one part.
+    pub fn median_prefix(&self) -> Option<u32> {
+        let mut below = self.count as usize / 2;
+        for part in &self.parts {
+            if below < part.len() {
+                let mut sample: Vec<Tag> = part.tags().take(1024).collect();
+                let rank = below * sample.len() / part.len();
+                return Some(sample.select_nth_unstable(rank).1.prefix());
+            }
+            below -= part.len();
+        }
+        None
+    }
+
+    pub fn begin_capture(&mut self) {
+        self.copied = None;
+        self.parts.iter_mut().for_each(Part::begin_capture);
+    }
+
+    /// Up to about `max_bytes` more of the coins that there were when the capture began. `None` ends it.
+    pub fn capture(&mut self, max_bytes: usize) -> Option<CoinChunk> {
+        let mut rest = self.copied.take().or_else(|| self.copy_next_part())?;
+        let bytes = max_bytes.max(1).next_multiple_of(STORED_COIN_BYTES);
+        let chunk = CoinChunk { coins: rest.coins.split_off(rest.coins.len().saturating_sub(bytes)), ..rest };
+        self.copied = (!rest.coins.is_empty()).then_some(rest);
+        Some(chunk)
+    }
+
+    pub fn abandon_capture(&mut self) {
+        self.copied = None;
+        self.parts.iter_mut().for_each(Part::abandon_capture);
+    }
+
+    /// Loads the next chunk of a capture into a table that began empty.
+    pub fn restore(&mut self, chunk: &CoinChunk) {
+        let last_start = *self.starts.last().expect("there is always a part");
+        assert!(chunk.part_start >= last_start, "chunks are restored in the order of their capture");
+        if chunk.part_start > last_start {
+            self.starts.push(chunk.part_start);
+            self.parts.push(Part::with_room_for(chunk.part_coins as usize));
+        } else if self.count == 0 {
+            *self.parts.last_mut().expect("there is always a part") =
+                Part::with_room_for(chunk.part_coins as usize);
+        }
+        let part = self.parts.last_mut().expect("there is always a part");
+        for coin in chunk.coins.as_chunks::<STORED_COIN_BYTES>().0 {
+            let tag = u128::from_le_bytes(*coin.first_chunk().expect("a coin is longer"));
+            let amount = u64::from_le_bytes(*coin.last_chunk().expect("a coin is longer"));
+            part.insert(Tag(tag), Amount::new(amount).expect("a chunk that passed its checksum is whole"));
+            self.count += 1;
+        }
+    }
+
+    fn is_capturing(&self) -> bool {
+        self.copied.is_some() || self.parts.last().is_some_and(Part::awaits_capture)
+    }
+
+    fn copy_next_part(&mut self) -> Option<CoinChunk> {
+        let number = self.parts.partition_point(|part| !part.awaits_capture());
+        let part = self.parts.get_mut(number)?;
+        let mut coins = Vec::with_capacity(part.weight() * STORED_COIN_BYTES);
+        part.capture(|tag, amount| {
+            coins.extend_from_slice(&tag.0.to_le_bytes());
+            coins.extend_from_slice(&amount.get().to_le_bytes());
+        });
+        let part_coins = (coins.len() / STORED_COIN_BYTES) as u32;
+        Some(CoinChunk { part_start: self.starts[number], part_coins, coins })
+    }
+
+    fn part_of(&self, tag: Tag) -> usize {
+        self.starts.partition_point(|&start| start <= tag) - 1
+    }
+
+    /// Starts a new part at `at`, which lies inside part `number`.
+    #[cold]
+    fn divide(&mut self, number: usize, at: Tag) {
+        let source = &self.parts[number..=number];
+        let lower_coins = source[0].tags().filter(|&tag| tag < at).count();
+        let lower = Part::gather(source, lower_coins, |tag| tag < at);
+        let upper = Part::gather(source, source[0].len() - lower_coins, |tag| tag >= at);
+        self.parts.splice(number..=number, [lower, upper]);
+        self.starts.insert(number + 1, at);
+    }
+
+    /// Makes a sparse part smaller, and merges it with a neighbour if the two would fill at most half a part.
+    #[cold]
+    fn shrink(&mut self, number: usize) {
+        let can_merge = |first: &usize| match self.parts.get(*first..first + 2) {
+            Some([one, other]) => {
+                one.awaits_capture() == other.awaits_capture()
+                    && one.weight() + other.weight() <= MAX_PART_COINS / 2
+            }
+            _ => false,
+        };
+        let pair = [number.saturating_sub(1), number].into_iter().find(can_merge);
+        self.rebuild(pair.map_or(number..number + 1, |first| first..first + 2));
+    }
+
+    /// Replaces these parts with one of the right size.
+    #[cold]
+    fn rebuild(&mut self, numbers: Range<usize>) {
+        let sources = &self.parts[numbers.clone()];
+        let part = Part::gather(sources, sources.iter().map(Part::len).sum(), |_| true);
+        let expected = sources.iter().map(Part::totals).sum();
+        assert_eq!(part.totals(), expected, "the coins in memory are damaged");
+        self.starts.drain(numbers.start + 1..numbers.end);
+        self.parts.splice(numbers, [part]);
+    }
+}
+
+fn median(tags: impl Iterator<Item = Tag>) -> Tag {
+    let mut tags: Vec<Tag> = tags.collect();
+    let middle = tags.len() / 2;
+    *tags.select_nth_unstable(middle).1
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,92 @@
+//! The name under which a shard keeps a coin.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use siphasher::sip128::SipHasher24;
+use tollgate_payment::{CoinId, PublicKey};
+
+const MAC_BITS: u32 = 96;
+
+/// The 32-bit prefix of a coin's ID, and then 96 bits of a MAC of the rest of the ID and the owner.
+///
+/// Tags sort by prefix, as shards divide IDs, so a table can be split anywhere. A made-up input matches a given coin
+/// with a chance of 2⁻⁹⁵, and without the key each guess takes a request to the cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tag(pub(crate) u128);
+
+impl Tag {
+    /// Below the tag of every coin with this prefix.
+    pub(crate) fn floor(prefix: u32) -> Self {
+        Self(u128::from(prefix) << MAC_BITS)
+    }
+
+    pub fn prefix(self) -> u32 {
+        (self.0 >> MAC_BITS) as u32
+    }
+
+    /// Keyed bits by which a search skips most cells of a bucket. Never zero, which marks an empty cell.
+    pub(crate) fn fingerprint(self) -> u16 {
+        self.0 as u16
+    }
+
+    /// Other keyed bits, which choose the bucket. Clients cannot foresee them, so they cannot crowd one.
+    pub(crate) fn position(self) -> u32 {
+        (self.0 >> u16::BITS) as u32
+    }
+}
+
+/// The secret under which tags are made. Whoever has it can search for matching tags without asking the cluster.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TagKey(pub [u8; 16]);
+
+impl TagKey {
+    /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
+    pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> Tag {
+        // The prefix is in the tag as it is. Leaving it out here saves two rounds.
+        let mut message = [0; 62];
+        message[..32].copy_from_slice(&owner.0);
+        message[32..60].copy_from_slice(&coin.payment.0[4..]);
+        message[60..].copy_from_slice(&coin.index.to_le_bytes());
+        let mac = SipHasher24::new_with_key(&self.0).hash(&message).as_u128() >> (u128::BITS - MAC_BITS);
+        Tag(Tag::floor(coin.payment.prefix()).0 | mac | u128::from(mac as u16 == 0))
+    }
+}
+
+impl fmt::Debug for TagKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TagKey(secret)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::PaymentId;
+
+    use super::*;
+
+    fn tag_of(bytes: [u8; 82]) -> Tag {
+        let (key, rest) = bytes.split_first_chunk().unwrap();
+        let (id, rest) = rest.split_first_chunk().unwrap();
+        let (owner, index) = rest.split_first_chunk().unwrap();
+        TagKey(*key).tag(&PaymentId(*id).coin(u16::from_le_bytes([index[0], index[1]])), &PublicKey(*owner))
+    }
+
+    /// Tags are in checkpoints, so they must be the same on every machine and in every release.
+    #[test]
+    fn a_tag_never_changes() {
+        assert_eq!(
+            format!("{:032x}", tag_of(std::array::from_fn(|at| at as u8)).0),
+            "10111213defd1855a05663c8cc2e85b7"
+        );
+    }
+
+    #[test]
+    fn every_bit_of_the_key_the_id_and_the_owner_counts() {
+        for bit in 0..82 * 8 {
+            let mut bytes = [0; 82];
+            bytes[bit / 8] = 1 << (bit % 8);
+            assert_ne!(tag_of(bytes), tag_of([0; 82]), "bit {bit}");
+        }
+    }
+}
