@@ -8,6 +8,7 @@
 
 mod bucket;
 mod part;
+mod starts;
 mod table;
 mod tag;
 

@@ -15,6 +15,7 @@ use tollgate_payment::Amount;
 
 use crate::bucket::{Bucket, Cell};
 use crate::part::Part;
+use crate::starts::Starts;
 use crate::{CoinTotals, Tag};
 
 /// A coin's size in a checkpoint: its tag, and then its amount.
@@ -28,8 +29,7 @@ const WARM_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct CoinTable {
-    /// The lowest tag that belongs in each part. They ascend, from the lowest of all.
-    starts: Vec<Tag>,
+    starts: Starts,
     /// Never empty. Those that a capture has yet to copy come last.
     parts: Vec<Part>,
     count: u64,
@@ -48,7 +48,12 @@ pub struct CoinChunk {
 
 impl Default for CoinTable {
     fn default() -> Self {
-        Self { starts: vec![Tag::floor(0)], parts: vec![Part::with_room_for(0)], count: 0, copied: None }
+        Self {
+            starts: Starts::new(vec![Tag::floor(0)]),
+            parts: vec![Part::with_room_for(0)],
+            count: 0,
+            copied: None,
+        }
     }
 }
 
@@ -67,17 +72,17 @@ impl CoinTable {
     }
 
     pub fn contains(&self, tag: Tag, amount: Amount) -> bool {
-        self.parts[self.part_of(tag)].contains(tag, |found| found == amount)
+        self.parts[self.starts.part_of(tag)].contains(tag, |found| found == amount)
     }
 
     /// Whether a coin of any amount has this tag.
     pub fn contains_tag(&self, tag: Tag) -> bool {
-        self.parts[self.part_of(tag)].contains(tag, |_| true)
+        self.parts[self.starts.part_of(tag)].contains(tag, |_| true)
     }
 
     /// Should two coins ever have one tag, both are kept. No answer depends on which of them a search meets first.
     pub fn insert(&mut self, tag: Tag, amount: Amount) {
-        let number = self.part_of(tag);
+        let number = self.starts.part_of(tag);
         let part = &mut self.parts[number];
         part.insert(tag, amount);
         self.count += 1;
@@ -90,7 +95,7 @@ impl CoinTable {
 
     /// Returns whether the coin was here.
     pub fn remove(&mut self, tag: Tag, amount: Amount) -> bool {
-        let number = self.part_of(tag);
+        let number = self.starts.part_of(tag);
         if !self.parts[number].remove(tag, amount) {
             return false;
         }
@@ -108,7 +113,7 @@ impl CoinTable {
             let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
             let buckets = &mut buckets[..tags.len()];
             for (pair, &tag) in buckets.iter_mut().zip(tags) {
-                *pair = self.parts[self.part_of(tag)].first_buckets(tag);
+                *pair = self.parts[self.starts.part_of(tag)].first_buckets(tag);
             }
             black_box(buckets.as_flattened().iter().fold(0, |any, bucket| any ^ bucket.overflow()));
             let mut cells: [&Cell; WARM_AT_ONCE] = [&[0; _]; _];
@@ -123,15 +128,16 @@ impl CoinTable {
     pub fn split(&mut self, at: u32) -> Self {
         assert!(at > 0 && !self.is_capturing(), "a split leaves two sides, and no capture is under way");
         let start = Tag::floor(at);
-        if self.starts.binary_search(&start).is_err() {
-            self.divide(self.part_of(start), start);
+        if self.starts.tags().binary_search(&start).is_err() {
+            self.divide(self.starts.part_of(start), start);
         }
-        let first = self.part_of(start);
-        let (mut starts, parts) = (self.starts.split_off(first), self.parts.split_off(first));
+        let first = self.starts.part_of(start);
+        let (mut starts, parts) =
+            (self.starts.change(|tags| tags.split_off(first)), self.parts.split_off(first));
         starts[0] = Tag::floor(0);
         let count = parts.iter().map(|part| part.len() as u64).sum();
         self.count -= count;
-        Self { starts, parts, count, copied: None }
+        Self { starts: Starts::new(starts), parts, count, copied: None }
     }
 
     /// A prefix with about half the coins below it, judged by a sample of one part.
@@ -169,10 +175,10 @@ impl CoinTable {
 
     /// Loads the next chunk of a capture into a table that began empty.
     pub fn restore(&mut self, chunk: &CoinChunk) {
-        let last_start = *self.starts.last().expect("there is always a part");
+        let last_start = *self.starts.tags().last().expect("there is always a part");
         assert!(chunk.part_start >= last_start, "chunks are restored in the order of their capture");
         if chunk.part_start > last_start {
-            self.starts.push(chunk.part_start);
+            self.starts.change(|tags| tags.push(chunk.part_start));
             self.parts.push(Part::with_room_for(chunk.part_coins as usize));
         } else if self.count == 0 {
             *self.parts.last_mut().expect("there is always a part") =
@@ -200,11 +206,7 @@ impl CoinTable {
             coins.extend_from_slice(&amount.get().to_le_bytes());
         });
         let part_coins = (coins.len() / STORED_COIN_BYTES) as u32;
-        Some(CoinChunk { part_start: self.starts[number], part_coins, coins })
-    }
-
-    fn part_of(&self, tag: Tag) -> usize {
-        self.starts.partition_point(|&start| start <= tag) - 1
+        Some(CoinChunk { part_start: self.starts.tags()[number], part_coins, coins })
     }
 
     /// Starts a new part at `at`, which lies inside part `number`.
@@ -215,7 +217,7 @@ impl CoinTable {
         let lower = Part::gather(source, lower_coins, |tag| tag < at);
         let upper = Part::gather(source, source[0].len() - lower_coins, |tag| tag >= at);
         self.parts.splice(number..=number, [lower, upper]);
-        self.starts.insert(number + 1, at);
+        self.starts.change(|tags| tags.insert(number + 1, at));
     }
 
     /// Makes a sparse part smaller, and merges it with a neighbour if the two would fill at most half a part.
@@ -239,7 +241,9 @@ impl CoinTable {
         let part = Part::gather(sources, sources.iter().map(Part::len).sum(), |_| true);
         let expected = sources.iter().map(Part::totals).sum();
         assert_eq!(part.totals(), expected, "the coins in memory are damaged");
-        self.starts.drain(numbers.start + 1..numbers.end);
+        if numbers.len() > 1 {
+            self.starts.change(|tags| drop(tags.drain(numbers.start + 1..numbers.end)));
+        }
         self.parts.splice(numbers, [part]);
     }
 }

@@ -102,7 +102,7 @@ impl Pair {
         assert_eq!(totals, fresh.totals());
         assert_eq!((self.table.count(), totals.coins), (self.model.len() as u64, self.model.len() as u64));
         assert_eq!(totals.amount, self.model.values().map(|amount| u128::from(amount.get())).sum());
-        assert!(self.table.starts.is_sorted_by(|one, next| one < next));
+        assert_eq!(self.table.starts.tags().len(), self.table.parts.len());
         assert!(self.table.parts.iter().all(|part| part.len() <= MAX_PART_COINS && !part.is_sparse()));
     }
 
