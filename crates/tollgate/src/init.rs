@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tollgate_admin::Scope;
-use tollgate_directory::{Credential, Genesis, JoinInfo, Settings};
+use tollgate_directory::{Credential, Genesis, JoinInfo, Settings, TagKey};
 use tollgate_node::config::{NodeConfig, merge, parse_setting};
 use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
 use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
@@ -95,8 +95,14 @@ pub fn run(args: Args) -> Result<()> {
     let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
     let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
     let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();
-    let genesis =
-        Genesis::lay_out(ledger, profiles, plan.replicas.unwrap_or(3), credentials.collect(), plan.cluster)?;
+    let genesis = Genesis::lay_out(
+        ledger,
+        TagKey(rand::random()),
+        profiles,
+        plan.replicas.unwrap_or(3),
+        credentials.collect(),
+        plan.cluster,
+    )?;
 
     let authority = Authority::generate()?;
     authority.save(&admin)?;

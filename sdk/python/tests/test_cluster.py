@@ -33,12 +33,12 @@ def test_a_payment_of_two_owners_is_seen_at_once_by_every_node(cluster: Cluster)
     payment = Payment.transfer(inputs, [Output(BOB.public, 2**64 - 1)])
     client = cluster.client()
     assert not client.is_accepted(payment.id)
-    assert client.coin(payment.coins[0].id) == Absent.NOT_FOUND
+    assert client.coin(payment.coins[0]) == Absent.NOT_FOUND
 
     client.submit(payment.sign(client.ledger, ALICE, BOB))
     for node in (cluster.client([endpoint]) for endpoint in cluster.endpoints):
         assert node.is_accepted(payment.id)
-        assert [node.coin(coin.id) for coin in inputs + payment.coins] == [Absent.SPENT] * 2 + [
+        assert [node.coin(coin) for coin in inputs + payment.coins] == [Absent.SPENT_OR_MISSING] * 2 + [
             *payment.coins
         ]
         node.submit(payment.sign(client.ledger, ALICE, BOB))
@@ -50,7 +50,7 @@ def test_a_redemption_needs_the_issuer(cluster: Cluster) -> None:
     with pytest.raises(Rejected, match="bad_signature"):
         client.submit(redemption.sign(replace(client.ledger, issuer=ALICE.public), ALICE))
     client.submit(redemption.sign(client.ledger, ALICE, cluster.issuer))
-    assert client.coin(redemption.coins[0].id) == redemption.coins[0]
+    assert client.coin(redemption.coins[0]) == redemption.coins[0]
 
 
 def test_each_payment_of_a_batch_has_its_own_outcome(cluster: Cluster) -> None:
@@ -71,7 +71,7 @@ def test_each_payment_of_a_batch_has_its_own_outcome(cluster: Cluster) -> None:
     codes = [
         outcome.code if isinstance(outcome, Rejected) else outcome for outcome in client.submit_all(signed)
     ]
-    assert codes == [None, None, "bad_signature", "wrong_amount", "wrong_owner", "no_such_output"]
+    assert codes == [None, None, "bad_signature", "wrong_amount", "spent_or_missing", "no_such_output"]
 
 
 def test_of_rivals_at_different_nodes_exactly_one_wins(cluster: Cluster) -> None:
@@ -84,7 +84,7 @@ def test_of_rivals_at_different_nodes_exactly_one_wins(cluster: Cluster) -> None
     with ThreadPoolExecutor() as pool:
         for outcomes in zip(*pool.map(spend_all, cluster.endpoints), strict=True):
             assert outcomes.count(None) == 1
-            assert [lost.code for lost in outcomes if isinstance(lost, Rejected)] == ["input_spent"] * 2
+            assert [lost.code for lost in outcomes if isinstance(lost, Rejected)] == ["spent_or_missing"] * 2
 
 
 def test_an_orphan_is_in_doubt_and_is_accepted_once_its_parent_is(cluster: Cluster) -> None:
@@ -104,10 +104,10 @@ def test_a_sweep_stops_at_a_spent_receipt_and_goes_on_without_it(cluster: Cluste
 
     sweep = client.sweep(first, receipts, BOB)
     heads = list(islice(sweep, 600))
-    with pytest.raises(Rejected, match="input_spent"):
+    with pytest.raises(Rejected, match="spent_or_missing"):
         next(sweep)
     *_, last = client.sweep(heads[-1], receipts[601:], BOB)
-    assert last.amount == 700 and client.coin(last.id) == last
+    assert last.amount == 700 and client.coin(last) == last
 
 
 @pytest.mark.parametrize("token", ["", "guess"])
@@ -129,6 +129,6 @@ def test_a_sweep_fails_over_when_its_node_is_lost(fault: signal.Signals) -> None
         for head in client.sweep(first, receipts, BOB):
             if head.amount == 100:
                 os.kill(cluster.pids[0], fault)
-        assert head.amount == 1500 and client.coin(head.id) == head
+        assert head.amount == 1500 and client.coin(head) == head
         if fault == signal.SIGSTOP:
             os.kill(cluster.pids[0], signal.SIGCONT)

@@ -85,8 +85,12 @@ def test_looking_up(page: Page, cluster: Cluster) -> None:
     open_as_admin(page, cluster)
     for sought, shown in [
         (payment.id, "statusaccepted"),
-        (coin.id, "statusspent"),
-        (payment.coins[0].id, "statusunspentamount18,446,744,073,709,551,615"),
+        (coin.id, "its owner's key and its amount"),
+        (f"{coin.id} {coin.owner} {coin.amount}", "statusspent or missing"),
+        (
+            f"{payment.coins[0].id} {coin.owner} {coin.amount}",
+            "statusunspentamount18,446,744,073,709,551,615",
+        ),
         ("ab" * 32, "not found"),
         ("<b>nonsense", "64 hex digits"),
     ]:

@@ -82,7 +82,7 @@ def test_only_a_nodes_answer_about_this_payment_counts(status: int, reply: Any) 
         with pytest.raises(Unavailable):
             client.is_accepted(ID)
         with pytest.raises(Unavailable):
-            client.coin(f"{ID}:0")
+            client.coin(MINTS[0].payment.coins[0])
         with pytest.raises(Unavailable):
             _ = client.ledger
 
@@ -108,14 +108,14 @@ def test_a_payroll_that_cannot_be_built_is_not_sent_in_part(cluster: Cluster) ->
 
     with pytest.raises(InvalidPayment):
         client.submit_all(payroll())
-    assert client.coin(coins[0].id) == coins[0]
+    assert client.coin(coins[0]) == coins[0]
 
 
 def test_a_sweep_does_not_blame_its_receipts_for_a_spent_head(cluster: Cluster) -> None:
     client = cluster.client()
     head, *receipts = cluster.mint(ALICE, 5, 1, 2, 3)
     client.submit(Payment.transfer([head], [Output(ALICE.public, 5)]).sign(client.ledger, ALICE))
-    with pytest.raises(BadHead, match="input_spent"):
+    with pytest.raises(BadHead, match="spent_or_missing"):
         list(client.sweep(head, receipts, ALICE))
 
 

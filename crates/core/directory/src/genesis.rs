@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 use thiserror::Error;
+use tollgate_coins::TagKey;
 use tollgate_payment::Ledger;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route};
 
@@ -14,10 +14,13 @@ const SLOTS: usize = 1 << 16;
 /// Lane keys repeat with this period. Most lane counts divide it, so consecutive shards spread evenly over lanes.
 const LANE_KEYS: usize = 240;
 
-/// What every founding node is given before its first start. It never changes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+/// What every founding node is given before its first start. It never changes. It holds a secret, so only
+/// nodes may see it: one that joins later gets it from the directory.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Genesis {
     pub ledger: Ledger,
+    /// Every shard keeps its coins under tags made with this.
+    pub tag_key: TagKey,
     /// Voters in each group.
     pub replication: u8,
     pub nodes: Vec<NodeRecord>,
@@ -48,6 +51,7 @@ impl Genesis {
     /// Numbers the nodes from 1 in the order given, and divides the IDs evenly among them.
     pub fn lay_out(
         ledger: Ledger,
+        tag_key: TagKey,
         profiles: Vec<NodeProfile>,
         replication: u8,
         credentials: Vec<Credential>,
@@ -72,7 +76,7 @@ impl Genesis {
         };
         let shards = seats.iter().enumerate().map(shard).collect();
         let directory = route(GroupId::DIRECTORY, IdRange::ALL, &seats[0]);
-        Ok(Self { ledger, replication, nodes, shards, directory, credentials, settings })
+        Ok(Self { ledger, tag_key, replication, nodes, shards, directory, credentials, settings })
     }
 
     /// The view at version zero.

@@ -40,5 +40,6 @@ pub use settings::{Credential, Settings};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,
 };
+pub use tollgate_coins::TagKey;
 pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};
 pub use view::View;

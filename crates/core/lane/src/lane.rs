@@ -104,7 +104,12 @@ impl<D: Disk + History + 'static> Lane<D> {
                 GroupId::DIRECTORY => {
                     GroupMachine::Directory(Box::new(Directory::new(&genesis, origin.incarnation)))
                 }
-                _ => GroupMachine::Shard(Box::new(Shard::new(range, history.clone(), tuning.clone()))),
+                _ => GroupMachine::Shard(Box::new(Shard::new(
+                    range,
+                    genesis.tag_key,
+                    history.clone(),
+                    tuning.clone(),
+                ))),
             }
         };
         let routes =

@@ -11,8 +11,8 @@ use tollgate_topology::{GroupId, IdRange, Membership, Now, Route};
 
 use crate::group::GroupMachine;
 
-/// An estimate that covers the coin table, its index and their spare capacity.
-const MEMORY_BYTES_PER_COIN: u64 = 100;
+/// An estimate that covers a coin's cell in the table, and its share of the empty ones.
+const MEMORY_BYTES_PER_COIN: u64 = 32;
 /// Load is measured over no less than this, however often a report is due.
 const LOAD_WINDOW: Duration = Duration::from_millis(900);
 

@@ -16,3 +16,4 @@ pub use proposer::{LedgerTuning, ShardStats, StaleTicket};
 pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use shard::{OldClaim, Shard};
 pub use state::{ShardAudit, ShardState};
+pub use tollgate_coins::TagKey;

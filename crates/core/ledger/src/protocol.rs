@@ -42,7 +42,7 @@ pub enum Write {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Read {
     Status(PaymentId),
-    Coin(CoinId),
+    Coin(Input),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +80,7 @@ impl Write {
 impl Read {
     pub fn address(&self) -> PaymentId {
         match self {
-            Self::Status(payment) | Self::Coin(CoinId { payment, .. }) => *payment,
+            Self::Status(payment) | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
         }
     }
 }
@@ -165,7 +165,7 @@ pub enum ShardReply {
     NotFound,
     /// To a read of a coin, which is unspent unless the payment that holds it has been accepted.
     Present { output: Output, holder: Option<PaymentId> },
-    /// To a read of a coin.
+    /// To a read of a coin: it is spent, or never had that owner and amount.
     Spent,
     /// The write waits for a coin or a parent, however fast the shard is. Another reply follows.
     Parked { for_parent: bool },
@@ -181,7 +181,7 @@ pub enum Obstacle {
     /// The input names no coin that there ever was or will be.
     Invalid(RejectReason),
     /// The coin is spent: by another payment if `spender` is given or the reply is from the home, and otherwise
-    /// perhaps by this one.
+    /// perhaps by this one. Without a `spender` it may instead have another owner, which its tag cannot show.
     Spent {
         spender: Option<PaymentId>,
     },

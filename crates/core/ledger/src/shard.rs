@@ -9,8 +9,8 @@ use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::{
-    LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, Ticket,
-    Write, entry,
+    LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
+    Ticket, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -48,8 +48,8 @@ pub struct Shard<H> {
 }
 
 impl<H: History> Shard<H> {
-    pub fn new(range: IdRange, history: H, tuning: LedgerTuning) -> Self {
-        Self::of(ShardState::new(range, history), tuning)
+    pub fn new(range: IdRange, tag_key: TagKey, history: H, tuning: LedgerTuning) -> Self {
+        Self::of(ShardState::new(range, tag_key, history), tuning)
     }
 
     fn of(state: ShardState<H>, tuning: LedgerTuning) -> Self {
@@ -209,8 +209,9 @@ impl<H: History> StateMachine for Shard<H> {
             (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
-            self.state.warm(&writes);
-            writes.iter().for_each(|write| _ = self.state.apply(write));
+            for (write, tags) in writes.iter().zip(self.state.prepare(&writes)) {
+                self.state.apply_prepared(write, &tags);
+            }
             writes.clear();
         }
     }

@@ -2,14 +2,14 @@
 //!
 //! A step's work is measured by the bytes that it allocates, so these tests know nothing of the table's layout.
 
-use tollgate_ledger::{ShardReply, ShardState, Ticket, Write};
+use tollgate_ledger::{ShardReply, ShardState, TagKey, Ticket, Write};
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{
     Amount, Draft, Input, MAX_INPUTS, MAX_OUTPUTS, Output, Payment, PaymentId, Placement, PublicKey,
 };
 use tollgate_topology::IdRange;
 
-/// Two million coins, which take 150 MB.
+/// Two million coins, which take 60 MB.
 const PAYMENTS: usize = 1000;
 const MOST_BYTES_IN_A_STEP: u64 = 12 << 20;
 const PIECE_BYTES: usize = 256 << 10;
@@ -59,7 +59,7 @@ fn dust() -> impl Iterator<Item = Payment> {
 
 fn empty_book() -> ShardState<NoHistory> {
     let slot = u32::from(dust().next().unwrap().id().slot()) << 16;
-    ShardState::new(IdRange { first: slot, last: slot | 0xffff }, NoHistory)
+    ShardState::new(IdRange { first: slot, last: slot | 0xffff }, TagKey([7; 16]), NoHistory)
 }
 
 fn crowded_book() -> ShardState<NoHistory> {

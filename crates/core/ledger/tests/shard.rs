@@ -10,7 +10,7 @@ mod work;
 
 use std::time::Duration;
 
-use support::{TestLeader, abort, claim, commit, is_claimed, mint, pay, release, ticket};
+use support::{TAG_KEY, TestLeader, abort, claim, commit, is_claimed, mint, pay, release, ticket};
 use tollgate_ledger::{LedgerTuning, Obstacle, Op, Read, Shard, ShardReply, StaleTicket, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Input, PublicKey, RejectReason, RetryReason};
@@ -27,19 +27,20 @@ fn a_replayed_parent_does_not_revive_its_spent_output() {
     assert_eq!(leader.call(commit(&pay(coin, 0), 2)), Some(ShardReply::Accepted));
 
     assert_eq!(leader.call(commit(&mint(1), 3)), Some(ShardReply::Accepted));
-    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(ShardReply::Spent));
+    assert_eq!(leader.call(Op::Read(Read::Coin(coin))), Some(ShardReply::Spent));
 }
 
 #[test]
 fn a_false_statement_about_a_coin_is_refused_for_good() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
-    for (input, reason) in [
-        (Input { owner: PublicKey([9; 32]), ..coin }, RejectReason::WrongOwner),
-        (Input { amount: Amount::new(11).unwrap(), ..coin }, RejectReason::WrongAmount),
-        (Input { coin: coin.coin.payment.coin(1), ..coin }, RejectReason::NoSuchOutput),
+    for (input, obstacle) in [
+        (Input { owner: PublicKey([9; 32]), ..coin }, Obstacle::Spent { spender: None }),
+        (Input { amount: Amount::new(11).unwrap(), ..coin }, Obstacle::Invalid(RejectReason::WrongAmount)),
+        (Input { coin: coin.coin.payment.coin(1), ..coin }, Obstacle::Invalid(RejectReason::NoSuchOutput)),
     ] {
-        assert_eq!(leader.call(commit(&pay(input, 0), 2)), refused(Obstacle::Invalid(reason)));
+        assert_eq!(leader.call(commit(&pay(input, 0), 2)), refused(obstacle));
+        assert_eq!(leader.call(Op::Read(Read::Coin(input))), Some(ShardReply::Spent));
     }
     assert_eq!(leader.log.len(), 1, "none of them reached the log");
 }
@@ -144,7 +145,7 @@ fn an_old_claim_is_reported_and_stays_until_its_home_has_spoken() {
     assert_eq!(leader.shard.state().holder(&coin.coin), Some(payment.id()));
 
     leader.call(Op::Write(Write::Settle { coin: coin.coin }));
-    assert_eq!(leader.call(Op::Read(Read::Coin(coin.coin))), Some(ShardReply::Spent));
+    assert_eq!(leader.call(Op::Read(Read::Coin(coin))), Some(ShardReply::Spent));
 }
 
 #[test]
@@ -181,7 +182,7 @@ fn replay_is_not_fooled_by_history_that_outlived_a_crash() {
     leader.call(commit(&pay(coin, 0), 2));
     leader.mint(2);
 
-    let mut restarted = Shard::new(IdRange::ALL, leader.history.clone(), LedgerTuning::default());
+    let mut restarted = Shard::new(IdRange::ALL, TAG_KEY, leader.history.clone(), LedgerTuning::default());
     leader.log.iter().for_each(|entry| restarted.apply(Duration::ZERO, entry, false));
     assert_eq!(restarted.state().audit(), leader.shard.state().audit());
     assert_eq!(restarted.state().coin_count(), 2);

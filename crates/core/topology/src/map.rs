@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{ClientRequest, CoinId, Payment};
+use tollgate_payment::{ClientRequest, CoinId, Input, Payment};
 
 use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
@@ -91,7 +91,8 @@ impl RangeMap {
     ) -> impl Iterator<Item = u32> + Clone + use<'a, P> {
         let (home, payment) = match request {
             ClientRequest::Submit(payment) => (payment.as_ref().id(), Some(payment.as_ref())),
-            ClientRequest::Status(payment) | ClientRequest::Coin(CoinId { payment, .. }) => (*payment, None),
+            ClientRequest::Status(payment)
+            | ClientRequest::Coin(Input { coin: CoinId { payment, .. }, .. }) => (*payment, None),
         };
         let at_home = self.route(home.prefix()).range;
         let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);

@@ -185,7 +185,7 @@ impl Attempt {
                 self.let_go(next, world)
             }
             (CallKind::Read, ShardReply::NotFound, AttemptStage::Confirming(input)) => {
-                self.end(rejected(RejectReason::InputSpent, input), world);
+                self.end(rejected(RejectReason::SpentOrMissing, input), world);
             }
             (CallKind::Abort(_) | CallKind::Read, ShardReply::Busy(reason), _) => {
                 self.end(deferred(reason), world)
@@ -315,7 +315,7 @@ impl Attempt {
             Obstacle::Spent { spender } => {
                 let coin = self.payment.input(input).coin;
                 spender.into_iter().for_each(|spender| world.emit(Effect::Contested { coin, spender }));
-                Next::Answer(rejected(RejectReason::InputSpent, input))
+                Next::Answer(rejected(RejectReason::SpentOrMissing, input))
             }
             Obstacle::Stray => {
                 reached("attempt: an input had left home");

@@ -325,7 +325,7 @@ impl TaskKind {
             (Self::Status, ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
             (Self::Coin, ShardReply::NotFound) => ClientResponse::Coin(CoinStatus::NotFound),
             (Self::Coin, ShardReply::Spent) | (Self::Holder(_), ShardReply::Accepted) => {
-                ClientResponse::Coin(CoinStatus::Spent)
+                ClientResponse::Coin(CoinStatus::SpentOrMissing)
             }
             (Self::Coin, ShardReply::Present { output, holder: None })
             | (&mut Self::Holder(output), ShardReply::NotFound) => {

@@ -5,14 +5,15 @@ use std::{fmt, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CoinId, Output, PaymentId};
+use crate::{Input, Output, PaymentId};
 
 /// `P` is the form of the payment: raw bytes on arrival, and a checked `Payment` after validation.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ClientRequest<P> {
     Submit(P),
     Status(PaymentId),
-    Coin(CoinId),
+    /// Is this coin, with this owner and amount, unspent?
+    Coin(Input),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,8 +75,9 @@ pub enum PaymentStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CoinStatus {
     Unspent(Output),
-    Spent,
-    /// Its parent is not accepted so far, or has no such output.
+    /// Final: the coin is spent, or there never was one with this owner and amount.
+    SpentOrMissing,
+    /// Its parent is not accepted so far.
     NotFound,
     Unavailable(Retry),
 }
@@ -154,9 +156,8 @@ reasons!(RejectReason {
     SignatureCount = "signature_count", "there is not exactly one signature for each signer";
     BadSignature = "bad_signature", "a signature does not verify";
     NoSuchOutput = "no_such_output", "the coin's parent has no such output";
-    WrongOwner = "wrong_owner", "the coin has another owner";
     WrongAmount = "wrong_amount", "the coin has another amount";
-    InputSpent = "input_spent", "another accepted payment spent the coin";
+    SpentOrMissing = "spent_or_missing", "another payment spent the coin, or there never was one with this owner";
     Expired = "expired", "the payment expired without being accepted";
 });
 

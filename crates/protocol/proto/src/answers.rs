@@ -113,7 +113,7 @@ impl From<CoinStatus> for v1::CoinStatus {
             CoinStatus::Unspent(Output { owner, amount }) => {
                 coin_status::Is::Unspent(v1::Output { owner: owner.0.to_vec().into(), amount: amount.get() })
             }
-            CoinStatus::Spent => coin_status::Is::Spent(Empty {}),
+            CoinStatus::SpentOrMissing => coin_status::Is::SpentOrMissing(Empty {}),
             CoinStatus::NotFound => coin_status::Is::NotFound(Empty {}),
             CoinStatus::Unavailable(retry) => coin_status::Is::Unavailable(retry.into()),
         };
@@ -130,7 +130,7 @@ impl TryFrom<v1::CoinStatus> for CoinStatus {
                 owner: public_key(&output.owner)?,
                 amount: Amount::new(output.amount).ok_or(BadMessage("an amount is never zero"))?,
             }),
-            coin_status::Is::Spent(_) => Self::Spent,
+            coin_status::Is::SpentOrMissing(_) => Self::SpentOrMissing,
             coin_status::Is::NotFound(_) => Self::NotFound,
             coin_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })

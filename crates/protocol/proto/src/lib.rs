@@ -9,7 +9,7 @@ mod questions;
 use thiserror::Error;
 use tollgate_payment::{Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
 
-pub use questions::{coin_id, payment_id};
+pub use questions::{coin, coin_bytes, payment_id};
 
 /// The generated messages, client and server.
 pub mod v1 {

@@ -3,12 +3,12 @@
 use std::iter;
 
 use bytes::Bytes;
-use tollgate_payment::{ClientRequest, CoinId, PaymentId};
+use tollgate_payment::{Amount, ClientRequest, Input, PaymentId};
 
-use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, v1};
+use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, public_key, v1};
 
 const PAYMENT_ID_BYTES: usize = size_of::<PaymentId>();
-const COIN_ID_BYTES: usize = PAYMENT_ID_BYTES + size_of::<u16>();
+const COIN_BYTES: usize = 74;
 
 /// A batch is closed once its payments pass this size, which leaves room for the largest payment.
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -24,7 +24,7 @@ impl v1::Questions {
 
     fn pack_one(questions: impl Iterator<Item = (Tag, ClientRequest<Bytes>)>) -> Self {
         let mut batch = Self::default();
-        let (mut payments, mut payment_ids, mut coin_ids) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut payments, mut payment_ids, mut coins) = (Vec::new(), Vec::new(), Vec::new());
         for (tag, question) in questions.take(MAX_BATCH_QUESTIONS) {
             match question {
                 ClientRequest::Submit(payment) => {
@@ -38,20 +38,14 @@ impl v1::Questions {
                 }
                 ClientRequest::Coin(coin) => {
                     batch.coin_tags.push(tag);
-                    coin_ids.extend_from_slice(&coin.payment.0);
-                    coin_ids.extend_from_slice(&coin.index.to_be_bytes());
+                    coins.extend(coin_bytes(&coin));
                 }
             }
             if payments.len() >= FULL_BATCH_BYTES {
                 break;
             }
         }
-        Self {
-            payments: payments.into(),
-            payment_ids: payment_ids.into(),
-            coin_ids: coin_ids.into(),
-            ..batch
-        }
+        Self { payments: payments.into(), payment_ids: payment_ids.into(), coins: coins.into(), ..batch }
     }
 
     /// The payments are slices of the batch, not copies.
@@ -63,8 +57,8 @@ impl v1::Questions {
         for (tag, id) in self.status_tags.into_iter().zip(self.payment_ids.chunks(PAYMENT_ID_BYTES)) {
             questions.push((tag, ClientRequest::Status(payment_id(id)?)));
         }
-        for (tag, id) in self.coin_tags.into_iter().zip(self.coin_ids.chunks(COIN_ID_BYTES)) {
-            questions.push((tag, ClientRequest::Coin(coin_id(id)?)));
+        for (tag, bytes) in self.coin_tags.into_iter().zip(self.coins.chunks(COIN_BYTES)) {
+            questions.push((tag, ClientRequest::Coin(coin(bytes)?)));
         }
         Ok(questions)
     }
@@ -80,8 +74,8 @@ impl v1::Questions {
             "payment_lengths must add up to the length of payments"
         } else if self.payment_ids.len() != self.status_tags.len() * PAYMENT_ID_BYTES {
             "payment_ids must hold 32 bytes for each of status_tags"
-        } else if self.coin_ids.len() != self.coin_tags.len() * COIN_ID_BYTES {
-            "coin_ids must hold 34 bytes for each of coin_tags"
+        } else if self.coins.len() != self.coin_tags.len() * COIN_BYTES {
+            "coins must hold 74 bytes for each of coin_tags"
         } else {
             return Ok(count);
         };
@@ -93,9 +87,17 @@ pub fn payment_id(bytes: &[u8]) -> Result<PaymentId, BadMessage> {
     bytes.try_into().map(PaymentId).map_err(|_| BadMessage("a payment ID is 32 bytes"))
 }
 
-pub fn coin_id(bytes: &[u8]) -> Result<CoinId, BadMessage> {
-    match bytes.split_first_chunk() {
-        Some((parent, &[high, low])) => Ok(PaymentId(*parent).coin(u16::from_be_bytes([high, low]))),
-        _ => Err(BadMessage("a coin ID is 34 bytes")),
-    }
+/// A coin with its owner and amount, laid out as an input of a payment.
+pub fn coin_bytes(Input { coin, owner, amount }: &Input) -> Vec<u8> {
+    [&coin.payment.0[..], &coin.index.to_be_bytes(), &owner.0, &amount.get().to_be_bytes()].concat()
+}
+
+pub fn coin(bytes: &[u8]) -> Result<Input, BadMessage> {
+    let (rest, amount) = (bytes.split_last_chunk().filter(|_| bytes.len() == COIN_BYTES))
+        .ok_or(BadMessage("a coin is 74 bytes: its ID, its owner and its amount"))?;
+    Ok(Input {
+        coin: payment_id(&rest[..32])?.coin(u16::from_be_bytes([rest[32], rest[33]])),
+        owner: public_key(&rest[34..])?,
+        amount: Amount::new(u64::from_be_bytes(*amount)).ok_or(BadMessage("an amount is never zero"))?,
+    })
 }

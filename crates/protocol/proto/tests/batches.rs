@@ -10,7 +10,10 @@ fn any_question() -> impl Strategy<Value = ClientRequest<Bytes>> {
     prop_oneof![
         vec(any::<u8>(), 0..20).prop_map(|bytes| ClientRequest::Submit(bytes.into())),
         any::<[u8; 32]>().prop_map(|id| ClientRequest::Status(PaymentId(id))),
-        any::<([u8; 32], u16)>().prop_map(|(id, index)| ClientRequest::Coin(PaymentId(id).coin(index))),
+        (any::<([u8; 32], u16, [u8; 32])>(), 1..u64::MAX).prop_map(|((id, index, owner), amount)| {
+            let (coin, amount) = (PaymentId(id).coin(index), Amount::new(amount).unwrap());
+            ClientRequest::Coin(Input { coin, owner: PublicKey(owner), amount })
+        }),
     ]
 }
 
@@ -20,7 +23,7 @@ fn any_answer() -> impl Strategy<Value = ClientResponse> {
         ClientResponse::Status(PaymentStatus::Accepted),
         ClientResponse::Status(PaymentStatus::NotFound),
         ClientResponse::Status(PaymentStatus::Expired),
-        ClientResponse::Coin(CoinStatus::Spent),
+        ClientResponse::Coin(CoinStatus::SpentOrMissing),
         ClientResponse::Coin(CoinStatus::NotFound),
     ];
     prop_oneof![
@@ -100,7 +103,8 @@ fn arrays_that_are_not_parallel_are_refused() {
         v1::Questions { submit_tags: vec![1], ..empty() },
         v1::Questions { submit_tags: vec![1, 2], payment_lengths: vec![u32::MAX, 1], ..empty() },
         v1::Questions { status_tags: vec![1], payment_ids: vec![0; 31].into(), ..empty() },
-        v1::Questions { coin_tags: vec![1], coin_ids: vec![0; 68].into(), ..empty() },
+        v1::Questions { coin_tags: vec![1], coins: vec![1; 148].into(), ..empty() },
+        v1::Questions { coin_tags: vec![1], coins: vec![0; 74].into(), ..empty() },
         v1::Questions { submit_tags: vec![0; too_many], payment_lengths: vec![0; too_many], ..empty() },
     ] {
         assert!(batch.unpack().is_err());

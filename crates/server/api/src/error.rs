@@ -17,7 +17,7 @@ pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
     /// Stable, for programs. The protocol document lists them all.
-    #[schema(example = "input_spent")]
+    #[schema(example = "spent_or_missing")]
     code: &'static str,
     /// For people. It may change.
     message: String,

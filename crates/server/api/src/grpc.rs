@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
-use tollgate_proto::{MAX_BATCH_BYTES, coin_id, payment_id, v1};
+use tollgate_proto::{MAX_BATCH_BYTES, coin, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
@@ -146,7 +146,7 @@ impl Tollgate for Grpc {
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
-        let client_request = ClientRequest::Coin(coin_id(&request.get_ref().coin_id)?);
+        let client_request = ClientRequest::Coin(coin(&request.get_ref().coin)?);
         match self.service.ask_one(caller(&request), client_request).await {
             ClientResponse::Coin(coin) => Ok(Response::new(coin.into())),
             other => unreachable!("{other:?} answers another request"),

@@ -5,6 +5,7 @@ import { $, facts, make, whole, words } from "./dom.js";
 import { shardName } from "./maps.js";
 
 const ID = /^([0-9a-f]{8})[0-9a-f]{56}(:\d+)?$/;
+const COIN_HINT = "follow a coin's ID with its owner's key and its amount, separated by spaces";
 
 export async function lookUp(text, shards) {
   const panel = $("#found");
@@ -15,10 +16,13 @@ export async function lookUp(text, shards) {
   panel.hidden = false;
 }
 
-async function find(id, shards) {
+async function find(text, shards) {
+  const [id, ...stated] = text.split(/\s+/);
   const [, prefix, index] = ID.exec(id) ?? [];
   if (!prefix) throw new Error("a payment ID is 64 hex digits, and a coin ID adds a colon and the output's index");
-  const { status, owner, amount } = await get(`/v1/${index ? "coins" : "payments"}/${id}`);
+  if (index && stated.length !== 2) throw new Error(COIN_HINT);
+  const query = new URLSearchParams({ owner: stated[0], amount: stated[1] });
+  const { status, owner, amount } = await get(index ? `/v1/coins/${id}?${query}` : `/v1/payments/${id}`);
   const home = shards.findLast(({ range }) => range.first <= parseInt(prefix, 16));
   return {
     [index ? "coin" : "payment"]: make("code", id),

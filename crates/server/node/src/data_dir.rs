@@ -1,5 +1,6 @@
 //! The files that a node keeps beside its replicas: its identity, and its last view of the cluster.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,7 @@ use crate::{config::NodeConfig, process};
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const IDENTITY: &str = "identity";
 const VIEW: &str = "view";
 
@@ -24,7 +25,10 @@ impl DataDir {
     pub fn stamp(&self, join_info: &JoinInfo) -> Result<(), Failure> {
         std::fs::create_dir_all(&self.0)?;
         self.save_view(&join_info.view)?;
-        save(&self.0.join(IDENTITY), &(join_info.node, &join_info.genesis))
+        let identity = self.0.join(IDENTITY);
+        save(&identity, &(join_info.node, &join_info.genesis))?;
+        // The genesis holds the key of the coins' tags.
+        Ok(std::fs::set_permissions(identity, PermissionsExt::from_mode(0o600))?)
     }
 
     /// `None` if the node must join: the directory is empty, or was damaged and has now been set aside.

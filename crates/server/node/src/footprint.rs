@@ -1,11 +1,11 @@
 //! How much memory the node really needs.
 //!
-//! When a shard moves away, its coins leave holes in the heap, and the process does not shrink. New coins
-//! will fill the holes, so they count as free memory. Otherwise a node that was once full would refuse new
-//! coins forever, however many nodes were added to relieve it.
+//! When a shard moves away or coins are spent, the allocator returns only the huge pages that are wholly free, and
+//! those some seconds later. New coins will fill the rest, so it counts as free memory. Otherwise a node that was once
+//! full could refuse new coins forever, however many nodes were added to relieve it.
 
 /// A little less than a coin takes.
-const BYTES_PER_COIN: u64 = 80;
+const BYTES_PER_COIN: u64 = 27;
 
 #[derive(Default)]
 pub struct Footprint {
@@ -31,8 +31,8 @@ mod tests {
     fn what_departed_coins_took_is_free_whether_or_not_the_process_shrinks() {
         let mut footprint = Footprint::default();
         assert_eq!(footprint.used_bytes(100_000, 1000), 100_000);
-        assert_eq!(footprint.used_bytes(100_000, 500), 60_000);
-        assert_eq!(footprint.used_bytes(70_000, 500), 60_000);
+        assert_eq!(footprint.used_bytes(100_000, 500), 86_500);
+        assert_eq!(footprint.used_bytes(90_000, 500), 86_500);
         assert_eq!(footprint.used_bytes(50_000, 500), 50_000);
         assert_eq!(footprint.used_bytes(100_000, 1000), 100_000);
     }

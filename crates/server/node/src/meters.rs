@@ -97,7 +97,7 @@ fn classify(answer: &ClientResponse) -> (RequestLabel, OutcomeLabel) {
             (RequestLabel::Status, OutcomeLabel::Retry(retry.reason))
         }
         ClientResponse::Coin(CoinStatus::Unspent(_)) => (RequestLabel::Coin, OutcomeLabel::Unspent),
-        ClientResponse::Coin(CoinStatus::Spent) => (RequestLabel::Coin, OutcomeLabel::Spent),
+        ClientResponse::Coin(CoinStatus::SpentOrMissing) => (RequestLabel::Coin, OutcomeLabel::Spent),
         ClientResponse::Coin(CoinStatus::NotFound) => (RequestLabel::Coin, OutcomeLabel::NotFound),
         ClientResponse::Coin(CoinStatus::Unavailable(retry)) => {
             (RequestLabel::Coin, OutcomeLabel::Retry(retry.reason))

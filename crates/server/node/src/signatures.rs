@@ -78,7 +78,7 @@ fn distribute(node: &Node, batch: Vec<Checking>, started: Instant) {
             let (home, client_request) = match client_request {
                 ClientRequest::Submit(signed) => (signed.id(), ClientRequest::Submit(signed.into_payment())),
                 ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
-                ClientRequest::Coin(coin) => (coin.payment, ClientRequest::Coin(coin)),
+                ClientRequest::Coin(coin) => (coin.coin.payment, ClientRequest::Coin(coin)),
             };
             let lane_batches = &mut by_lane[lane_of(home)];
             if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {

@@ -26,7 +26,7 @@ impl SpentCoins {
     pub fn screen(&self, payment: &Payment) -> Result<(), Rejection> {
         let spender = |coin| self.newer.get(&coin).or_else(|| self.older.get(&coin));
         match payment.inputs().position(|input| spender(input.coin).is_some_and(|&id| id != payment.id())) {
-            Some(input) => Err(Rejection { reason: RejectReason::InputSpent, input: Some(input as u16) }),
+            Some(input) => Err(Rejection { reason: RejectReason::SpentOrMissing, input: Some(input as u16) }),
             None => Ok(()),
         }
     }
@@ -48,6 +48,9 @@ mod tests {
         let mut spent = SpentCoins::default();
         spent.remember(coin.coin, winner.id());
         assert_eq!(spent.screen(&winner), Ok(()));
-        assert_eq!(spent.screen(&rival), Err(Rejection { reason: RejectReason::InputSpent, input: Some(0) }));
+        assert_eq!(
+            spent.screen(&rival),
+            Err(Rejection { reason: RejectReason::SpentOrMissing, input: Some(0) })
+        );
     }
 }

@@ -155,7 +155,7 @@ impl From<Option<ClientResponse>> for RecordedReply {
                 ClientResponse::Status(PaymentStatus::NotFound) | ClientResponse::Coin(CoinStatus::NotFound),
             ) => Self::NotFound,
             Some(ClientResponse::Coin(CoinStatus::Unspent(_))) => Self::Unspent,
-            Some(ClientResponse::Coin(CoinStatus::Spent)) => Self::Spent,
+            Some(ClientResponse::Coin(CoinStatus::SpentOrMissing)) => Self::Spent,
             Some(
                 ClientResponse::Submit(Verdict::Retry(retry))
                 | ClientResponse::Status(PaymentStatus::Unavailable(retry))

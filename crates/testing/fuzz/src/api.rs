@@ -95,7 +95,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let questions = [
             ClientRequest::Submit(signed.bytes().clone()),
             ClientRequest::Status(id),
-            ClientRequest::Coin(input.coin),
+            ClientRequest::Coin(input),
         ];
         let batch = v1::Questions::pack((0..).zip(questions)).next().unwrap().encode_to_vec();
         // In the order of `ROUTES`.
@@ -103,12 +103,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
             fields.to_string().into_bytes(),
             json!({ "payments": [encoded, fields] }).to_string().into(),
             id.to_string().into(),
-            input.coin.to_string().into(),
+            format!("{}?owner={owner}&amount={amount}", input.coin).into(),
             batch.clone(),
             with_length(&batch).repeat(2),
             signed.bytes().encode_to_vec(),
             id.0.to_vec().encode_to_vec(),
-            [&id.0[..], &[0, 0]].concat().encode_to_vec(),
+            tollgate_proto::coin_bytes(&input).encode_to_vec(),
             Vec::new(),
             "ledger".into(),
         ];

@@ -74,14 +74,21 @@ impl LedgerChecker {
                 PaymentStatus::Expired => !self.was_accepted(id, now),
                 PaymentStatus::Unavailable(_) => true,
             },
-            (&ClientRequest::Coin(coin), ClientResponse::Coin(status)) => match status {
-                CoinStatus::Unspent(output) => {
-                    self.output(coin, now) == Some(output) && !self.was_spent(coin, asked)
+            (&ClientRequest::Coin(Input { coin, owner, amount }), ClientResponse::Coin(status)) => {
+                match status {
+                    CoinStatus::Unspent(output) => {
+                        output == Output { owner, amount }
+                            && self.output(coin, now) == Some(output)
+                            && !self.was_spent(coin, asked)
+                    }
+                    CoinStatus::SpentOrMissing => {
+                        let is_false = self.output(coin, now) != Some(Output { owner, amount });
+                        self.was_spent(coin, now) || (is_false && self.was_accepted(coin.payment, now))
+                    }
+                    CoinStatus::NotFound => !self.was_accepted(coin.payment, asked),
+                    CoinStatus::Unavailable(_) => true,
                 }
-                CoinStatus::Spent => self.was_spent(coin, now),
-                CoinStatus::NotFound => self.output(coin, asked).is_none(),
-                CoinStatus::Unavailable(_) => true,
-            },
+            }
             _ => false,
         }
     }
@@ -109,8 +116,10 @@ impl LedgerChecker {
         let Some(input) = rejection.input.map(|position| payment.input(position)) else { return false };
         let output = self.output(input.coin, self.moment());
         match rejection.reason {
-            RejectReason::InputSpent => self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id()),
-            RejectReason::WrongOwner => output.is_some_and(|output| output.owner != input.owner),
+            RejectReason::SpentOrMissing => {
+                self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id())
+                    || output.is_some_and(|output| output.owner != input.owner)
+            }
             RejectReason::WrongAmount => output.is_some_and(|output| output.amount != input.amount),
             RejectReason::NoSuchOutput => output.is_none() && self.accepted.contains_key(&input.coin.payment),
             _ => false,

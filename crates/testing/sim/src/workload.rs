@@ -261,8 +261,15 @@ impl SimWorkload {
     }
 
     fn reads_about(&mut self, payment: &Payment) -> Vec<Planned> {
-        let output = payment.id().coin(self.rng.number(0..=2) as u16);
-        let coins = payment.inputs().map(|input| input.coin).take(2).chain([output]);
+        // One of the outputs, and the same with its index, its owner or its amount misstated.
+        let output = (payment.output_count() > 0)
+            .then(|| payment.spend(self.rng.number(0..=2) as u16 % payment.output_count()));
+        let misstated = output.map(|it| match self.rng.number(0..=2) {
+            0 => Input { coin: payment.id().coin(it.coin.index + 1), ..it },
+            1 => Input { owner: PublicKey(it.owner.0.map(|byte| !byte)), ..it },
+            _ => Input { amount: Amount::new(it.amount.get() ^ 1).unwrap_or(it.amount), ..it },
+        });
+        let coins = payment.inputs().take(2).chain(output).chain(misstated);
         coins.map(ClientRequest::Coin).chain([ClientRequest::Status(payment.id())]).map(now).collect()
     }
 

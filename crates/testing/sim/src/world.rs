@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tollgate_directory::Genesis;
+use tollgate_directory::{Genesis, TagKey};
 use tollgate_payment::{ClientRequest, Ledger, LedgerId, Payment, PublicKey};
 use tollgate_topology::{GroupId, NodeId};
 
@@ -81,8 +81,15 @@ impl World {
         let mix = draw(&mut rng);
         let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
         let profiles = (0..mix.founders).map(|number| profile(number, (number % mix.zones).to_string()));
-        let genesis = Genesis::lay_out(ledger, profiles.collect(), mix.replication, Vec::new(), mix.settings)
-            .expect("the mix makes a valid cluster");
+        let genesis = Genesis::lay_out(
+            ledger,
+            TagKey(u128::from(seed).to_le_bytes()),
+            profiles.collect(),
+            mix.replication,
+            Vec::new(),
+            mix.settings,
+        )
+        .expect("the mix makes a valid cluster");
         let founders =
             genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
         Self {

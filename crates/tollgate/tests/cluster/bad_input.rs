@@ -88,7 +88,7 @@ async fn a_false_statement_about_a_coin_is_rejected_wherever_the_coin_lies() {
     let honest = cluster.coin_on(&shards[0], &cluster.alice).await;
     let coin = cluster.coin_on(&shards[1], &cluster.alice).await;
     let lies = [
-        (Input { owner: mallory.public(), ..coin }, RejectReason::WrongOwner),
+        (Input { owner: mallory.public(), ..coin }, RejectReason::SpentOrMissing),
         (Input { amount: Amount::new(11).unwrap(), ..coin }, RejectReason::WrongAmount),
         (Input { coin: coin.coin.payment.coin(1), ..coin }, RejectReason::NoSuchOutput),
     ];

@@ -48,8 +48,13 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
     assert_eq!((audit.minted, audit.coins), (1501, 1001));
     for row in ids.lines().skip(1) {
         let [_, amount, coin] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
-        let expected = CoinState::Unspent(to(&cluster.alice, amount.parse().unwrap()));
-        assert_eq!(cluster.via(0).coin(coin.parse().unwrap()).await.unwrap(), expected);
+        let output = to(&cluster.alice, amount.parse().unwrap());
+        let coin = tollgate_payment::Input {
+            coin: coin.parse().unwrap(),
+            owner: output.owner,
+            amount: output.amount,
+        };
+        assert_eq!(cluster.via(0).coin(coin).await.unwrap(), CoinState::Unspent(output));
     }
 }
 

@@ -117,7 +117,7 @@ async fn no_ack_is_lost_when_every_node_is_killed() {
         let payment = payments[n].payment();
         assert!(is_accepted[n], "the ack of {} was lost", payment.id());
         assert_eq!(
-            cluster.via(n).coin(payment.id().coin(0)).await.unwrap(),
+            cluster.via(n).coin(payment.spend(0)).await.unwrap(),
             CoinState::Unspent(payment.output(0))
         );
     }

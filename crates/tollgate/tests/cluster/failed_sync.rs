@@ -89,7 +89,7 @@ async fn assert_saved(cluster: &TestCluster, acked: &[SignedPayment]) {
     let check = async |payment: &SignedPayment| {
         assert_eq!(client.is_accepted(payment.id()).await, Ok(true));
         for input in payment.payment().inputs() {
-            assert_eq!(client.coin(input.coin).await, Ok(CoinState::Spent));
+            assert_eq!(client.coin(input).await, Ok(CoinState::SpentOrMissing));
         }
     };
     stream::iter(acked).for_each_concurrent(1024, check).await;

@@ -22,9 +22,9 @@ async fn five_owners_on_five_shards_pay_into_a_sixth() {
 
     for client in &cluster.clients {
         assert!(client.is_accepted(payment.id()).await.unwrap());
-        assert_eq!(client.coin(payment.id().coin(1)).await.unwrap(), CoinState::Unspent(payment.output(1)));
+        assert_eq!(client.coin(payment.spend(1)).await.unwrap(), CoinState::Unspent(payment.output(1)));
         for input in &inputs {
-            assert_eq!(client.coin(input.coin).await.unwrap(), CoinState::Spent);
+            assert_eq!(client.coin(*input).await.unwrap(), CoinState::SpentOrMissing);
         }
     }
     cluster.assert_spendable(&[payment.spend(0), payment.spend(1)]).await;

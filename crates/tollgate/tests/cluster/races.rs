@@ -24,7 +24,7 @@ async fn each_of_1000_racing_pairs_has_one_winner_whose_coins_stay_spent() {
         let winner = 2 * pair + usize::from(answers[2 * pair].is_err());
         let loser = winner ^ 1;
         assert_eq!(answers[winner], Ok(()));
-        assert!(matches!(rejection(answers[loser].clone()), (RejectReason::InputSpent, Some(0 | 1))));
+        assert!(matches!(rejection(answers[loser].clone()), (RejectReason::SpentOrMissing, Some(0 | 1))));
         spent.extend(payments[winner].payment().inputs());
         left_over.push(payments[loser].payment().input(2));
     }

@@ -97,7 +97,7 @@ impl TestCluster {
     pub async fn assert_spent(&self, coins: &[Input]) {
         let again: Vec<_> = coins.iter().map(|coin| self.spend(&[*coin])).collect();
         for (answer, coin) in self.submit_all(&again).await.into_iter().zip(coins) {
-            assert_eq!(rejection(answer), (RejectReason::InputSpent, Some(0)), "{}", coin.coin);
+            assert_eq!(rejection(answer), (RejectReason::SpentOrMissing, Some(0)), "{}", coin.coin);
         }
     }
 

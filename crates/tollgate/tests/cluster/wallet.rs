@@ -46,11 +46,15 @@ impl<'a> Wallet<'a> {
         self.run(args)["address"].as_str().unwrap().into()
     }
 
-    /// Returns the payee's coin and the change.
+    /// Returns the payee's coin and the change, each as its ID and its amount.
     fn pay(&self, address: &str, amount: u64) -> [String; 2] {
         let paid = self.run(&format!("pay {address} {amount}"));
-        [0, 1].map(|index| paid["coins"][index]["coin"].as_str().unwrap().into())
+        [0, 1].map(|index| told(&paid["coins"][index]))
     }
+}
+
+fn told(coin: &Value) -> String {
+    ["coin", "amount"].map(|field| coin[field].as_str().unwrap()).join(" ")
 }
 
 #[tokio::test]
@@ -73,9 +77,13 @@ async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
     let [bobs, _] = bob.pay(&shop.address("address --invoice bob-1"), 250);
     let [gift, _] = bob.pay(&shop.address("address"), 250);
     for coin in [&bobs, &gift] {
-        shop.refuses(&format!("receive {coin} --invoice mallory-1 --due 250"), "not the address");
+        shop.refuses(
+            &format!("receive {coin} --invoice mallory-1 --due 250"),
+            "the address that was expected",
+        );
     }
     shop.refuses(&format!("receive {bobs} --invoice bob-1 --due 251"), "251 is due");
+    shop.refuses(&format!("receive {bobs}0 --invoice bob-1 --due 251"), "not one of that amount");
     shop.run(&format!("receive {bobs} --invoice bob-1 --due 250"));
     shop.refuses(&format!("receive {bobs} --invoice bob-1 --due 250"), "no new payment");
 
@@ -95,11 +103,11 @@ async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
 
     shop.refuses(&pay, "wallet resume");
     shop.run("balance");
-    let coin = shop.run("resume")["coins"][0]["coin"].clone();
-    assert_eq!(bob.run(&format!("receive {}", coin.as_str().unwrap()))["amount"], "300");
+    let coin = shop.run("resume")["coins"][0].clone();
+    assert_eq!(bob.run(&format!("receive {}", told(&coin)))["amount"], "300");
     assert_eq!(shop.run("balance")["balance"], "700");
     assert_eq!(shop.run("resume")["id"], Value::Null);
-    assert_eq!(shop.run("history")["history"][1]["coins"][0]["coin"], coin);
+    assert_eq!(shop.run("history")["history"][1]["coins"][0], coin);
 }
 
 #[tokio::test]

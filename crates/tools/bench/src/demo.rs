@@ -102,7 +102,7 @@ impl Demo {
                 (Err(Error::Rejected(why)), Ok(())) => ("Dave", "Carol", why.reason),
                 answers => bail!("there should be exactly one winner, but the answers are {answers:?}"),
             };
-        ensure!(why == RejectReason::InputSpent, "the loser was rejected because {why}");
+        ensure!(why == RejectReason::SpentOrMissing, "the loser was rejected because {why}");
         println!("   {winner} is paid. The payment to {loser} is rejected: {why}.");
         Ok(())
     }

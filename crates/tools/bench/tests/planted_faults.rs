@@ -76,7 +76,7 @@ impl FaultyLedger {
             return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, ..RETRY });
         };
         if is_spent.contains(&&true) && self.fault != PlantedFault::SpendsTwice {
-            return Verdict::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
+            return Verdict::Rejected(Rejection { reason: RejectReason::SpentOrMissing, input: Some(0) });
         }
         self.is_spent.extend(payment.inputs().map(|input| (input.coin, true)));
         self.is_spent.extend((0..payment.output_count()).map(|index| (id.coin(index), false)));

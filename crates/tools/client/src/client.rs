@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinId, CoinStatus, Ledger, MAX_SIGNED_BYTES, Output, PaymentId,
+    ClientRequest, ClientResponse, CoinStatus, Input, Ledger, MAX_SIGNED_BYTES, Output, PaymentId,
     PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
 };
 
@@ -42,8 +42,9 @@ impl Default for Timeouts {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CoinState {
     Unspent(Output),
-    Spent,
-    /// Its parent is not accepted so far, or has no such output.
+    /// Final: the coin is spent, or there never was one with this owner and amount.
+    SpentOrMissing,
+    /// Its parent is not accepted so far.
     NotFound,
 }
 
@@ -146,11 +147,12 @@ impl Client {
         self.persist(look_up, Error::Unavailable).await
     }
 
-    pub async fn coin(&self, coin: CoinId) -> Result<CoinState, Error> {
+    /// Whether this coin, with this owner and amount, is unspent.
+    pub async fn coin(&self, coin: Input) -> Result<CoinState, Error> {
         let look_up = |turn| {
             self.ask(turn, ClientRequest::Coin(coin), |answer| match answer {
                 ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
-                ClientResponse::Coin(CoinStatus::Spent) => Some(CoinState::Spent),
+                ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
                 ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
                 _ => None,
             })

@@ -26,9 +26,10 @@ _BATCH_BYTES = 1 << 20
 class Absent(Enum):
     """Why a coin cannot be spent."""
 
-    SPENT = "spent"
+    SPENT_OR_MISSING = "spent_or_missing"
+    """Final: it is spent, or there never was one with this owner and amount."""
     NOT_FOUND = "not_found"
-    """Its parent is not accepted so far, or has no such output."""
+    """Its parent is not accepted so far."""
 
 
 class Client:
@@ -113,19 +114,20 @@ class Client:
 
         return self._look_up(f"/v1/payments/{payment_id}", read)
 
-    def coin(self, coin_id: CoinId | str) -> Coin | Absent:
-        """The coin, if it is unspent."""
-        wanted = CoinId.parse(str(coin_id))
+    def coin(self, coin: Coin) -> Coin | Absent:
+        """The coin, if one with this ID, owner and amount is unspent."""
+        wanted = CoinId.parse(str(coin.id))
+        check_hex(coin.owner, "an owner")
 
         def read(reply: Json) -> Coin | Absent:
             match reply if reply.get("id") == str(wanted) else None:
                 case {"status": "unspent", "owner": str(owner), "amount": str(amount)}:
                     return Coin(wanted, owner, int(amount))
-                case {"status": "spent" | "not_found" as status}:
+                case {"status": "spent_or_missing" | "not_found" as status}:
                     return Absent(status)
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/coins/{wanted}", read)
+        return self._look_up(f"/v1/coins/{wanted}?owner={coin.owner}&amount={coin.amount:d}", read)
 
     def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_directory::{Genesis, LayoutError, Settings};
+use tollgate_directory::{Genesis, LayoutError, Settings, TagKey};
 use tollgate_topology::{GroupId, NodeId, Route};
 
 use crate::model::{SimulatedCluster, WorkDone, genesis, profile};
@@ -71,6 +71,7 @@ fn a_layout_that_cannot_work_is_refused() {
     assert_eq!(genesis(3, 3, 2), Err(LayoutError::Replication(2)));
     assert_eq!(genesis(2, 2, 3), Err(LayoutError::TooFewHosts { replication: 3, hosts: 2 }));
     let ledger = genesis(1, 1, 1).unwrap().ledger;
-    let twins = Genesis::lay_out(ledger, vec![profile(1, 0); 2], 1, Vec::new(), Settings::default());
+    let twins =
+        Genesis::lay_out(ledger, TagKey([7; 16]), vec![profile(1, 0); 2], 1, Vec::new(), Settings::default());
     assert_eq!(twins, Err(LayoutError::Repeated("node-1".into())));
 }

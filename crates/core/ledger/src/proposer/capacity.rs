@@ -9,7 +9,7 @@ use tollgate_payment::{MAX_OUTPUTS, Payment};
 
 use crate::{ShardState, Write};
 
-/// How far the ceiling lies above the fewest coins held. This many coins take about 300 kB.
+/// How far the ceiling lies above the fewest coins held. This many coins take about 120 kB.
 const HEADROOM_COINS: u64 = 2 * MAX_OUTPUTS as u64;
 
 /// The most coins that the shard may hold. It is set only while the shard is full. Followers keep it too, or each

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{CoinId, PaymentId, RetryReason};
+use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
@@ -28,6 +28,7 @@ use self::contest::Contests;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use self::turn::ScreeningProgress;
+use crate::state::WriteTags;
 use crate::{
     Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, Ticket, Waiting, Write, entry,
 };
@@ -289,7 +290,7 @@ impl Proposer {
 
     fn recall_spender<H: History>(&self, state: &ShardState<H>, write: &Write) -> Result<(), ShardReply> {
         // The coins are in the cache by now, and the spenders are not.
-        let mut gone = coins_taken(state.range(), write).filter(|(_, coin)| !state.has(coin));
+        let mut gone = coins_taken(state.range(), write).filter(|&(at, _)| !state.has(&input_at(write, at)));
         match gone.find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
             None => Ok(()),
             Some((_, spender)) if payment_of(write) == Some(spender) => Err(ShardReply::Accepted),
@@ -357,12 +358,11 @@ impl Proposer {
     pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
         let count = self.entries.pop_front().expect("the entry is ours");
         self.proposed -= count;
-        state.warm(self.queue.range(..count).map(|pending| &pending.write));
-        for _ in 0..count {
+        for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
             self.capacity.note_applied(&pending.write);
-            match self.apply_write(state, &pending.write) {
+            match self.apply_write(state, &pending.write, &tags) {
                 ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
                     reached("desk: the log overruled the screening");
                     self.backlog.push(pending);
@@ -376,13 +376,18 @@ impl Proposer {
         self.screen_backlog(state);
     }
 
-    fn apply_write<H: History>(&mut self, state: &mut ShardState<H>, write: &Write) -> ShardReply {
+    fn apply_write<H: History>(
+        &mut self,
+        state: &mut ShardState<H>,
+        write: &Write,
+        tags: &WriteTags,
+    ) -> ShardReply {
         if let Write::Settle { coin } = write {
             self.settling.remove(coin);
             state.holder(coin).into_iter().for_each(|spender| self.spenders.remember(*coin, spender));
         }
         let releases = matches!(write, Write::Release { coin, ticket } if state.has_ticket(coin, *ticket));
-        let reply = state.apply(write);
+        let reply = state.apply_prepared(write, tags);
         match *write {
             Write::Settle { coin } => self.parking.wake(Awaited::Coin(coin), &mut self.backlog),
             Write::Release { coin, .. } if releases && state.holder(&coin).is_none() => {
@@ -511,9 +516,13 @@ fn coins_taken(range: IdRange, write: &Write) -> impl Iterator<Item = (u16, Coin
 }
 
 fn coin_at(write: &Write, position: u16) -> CoinId {
+    input_at(write, position).coin
+}
+
+fn input_at(write: &Write, position: u16) -> Input {
     match write {
-        Write::Claim { input, .. } => input.coin,
-        Write::Commit { payment, .. } => payment.input(position).coin,
+        Write::Claim { input, .. } => *input,
+        Write::Commit { payment, .. } => payment.input(position),
         _ => unreachable!("only a Claim or a Commit has inputs"),
     }
 }

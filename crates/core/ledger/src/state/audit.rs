@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::IdRange;
 
-use super::{ShardState, slot};
+use super::ShardState;
 
 /// Equal on replicas that have applied the same entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -21,23 +21,18 @@ pub struct ShardAudit {
 }
 
 impl<H> ShardState<H> {
-    /// Reads every coin, which holds up the lane for some milliseconds for each million coins.
+    /// It reads no coin. The table keeps running sums, and checks them against its coins at every checkpoint.
     pub fn audit(&self) -> ShardAudit {
-        let (mut coins, mut unspent, mut sum) = (0, 0, self.totals.accepted_digest);
-        for coin in self.coins.iter() {
-            coins += 1;
-            unspent += slot::output_of(coin).map_or(0, |output| u128::from(output.amount.get()));
-            sum = sum.wrapping_add(digest(coin));
-        }
+        let table = self.coins.totals();
         let (minted, redeemed) = (self.totals.minted, self.totals.redeemed);
         ShardAudit {
             range: self.range,
-            coins,
+            coins: table.coins,
             claims: self.claims.len() as u64,
-            unspent,
+            unspent: table.amount,
             minted,
             redeemed,
-            digest: sum,
+            digest: table.digest.wrapping_add(self.totals.accepted_digest),
         }
     }
 }

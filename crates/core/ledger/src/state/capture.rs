@@ -1,10 +1,10 @@
 //! The book as the pieces of a checkpoint.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_coins::{CoinChunk, STORED_COIN_BYTES, Tag};
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{CoinId, PaymentId};
+use tollgate_payment::{Amount, CoinId, PaymentId};
 
-use super::slot::{COIN_BYTES, StoredCoin};
 use super::{ShardState, Totals};
 use crate::Ticket;
 
@@ -14,9 +14,9 @@ const ROWS_PER_PIECE: usize = 4096;
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StateChunk {
     Totals(Totals),
-    Claims(Vec<(CoinId, PaymentId, Ticket)>),
+    Claims(Vec<(CoinId, Tag, Amount, PaymentId, Ticket)>),
     Aborts(Vec<(PaymentId, Ticket)>),
-    Coins(Vec<StoredCoin>),
+    Coins(CoinChunk),
 }
 
 impl StateChunk {
@@ -29,7 +29,11 @@ impl<H: History> ShardState<H> {
     /// Everything but the coins is small, and is copied at once.
     pub fn begin_capture(&mut self) {
         let tickets = |(coin, claim): (&CoinId, &super::Claim)| {
-            claim.tickets.iter().map(|ticket| (*coin, claim.holder, *ticket)).collect::<Vec<_>>()
+            claim
+                .tickets
+                .iter()
+                .map(|ticket| (*coin, claim.tag, claim.amount, claim.holder, *ticket))
+                .collect::<Vec<_>>()
         };
         let mut claims: Vec<_> = self.claims.iter().flat_map(tickets).collect();
         claims.sort_unstable();
@@ -42,10 +46,7 @@ impl<H: History> ShardState<H> {
     }
 
     pub fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
-        self.captured.pop().or_else(|| {
-            let coins = self.coins.capture(max_bytes.div_ceil(COIN_BYTES));
-            (!coins.is_empty()).then(|| StateChunk::Coins(coins).encode())
-        })
+        self.captured.pop().or_else(|| Some(StateChunk::Coins(self.coins.capture(max_bytes)?).encode()))
     }
 
     pub fn abandon_capture(&mut self) {
@@ -56,15 +57,15 @@ impl<H: History> ShardState<H> {
     pub fn restore_piece(&mut self, piece: &[u8]) {
         match borsh::from_slice(piece).expect("a piece that passed its checksum is whole") {
             StateChunk::Totals(totals) => self.totals = totals,
-            StateChunk::Claims(rows) => {
-                rows.into_iter().for_each(|(coin, holder, ticket)| self.claim(coin, holder, ticket))
-            }
+            StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, holder, ticket)| {
+                self.claim(coin, tag, amount, holder, ticket)
+            }),
             StateChunk::Aborts(rows) => self.aborts.extend(rows),
-            StateChunk::Coins(coins) => coins.iter().for_each(|coin| self.coins.insert_coin(coin)),
+            StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.coins.count() * COIN_BYTES as u64
+        self.coins.count() * STORED_COIN_BYTES as u64
     }
 }

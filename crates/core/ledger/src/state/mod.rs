@@ -2,15 +2,16 @@
 //!
 //! Invariants:
 //! 1. Every coin, claim and abort record lies in the range.
-//! 2. A claim is on a coin that is here, for one payment, and has at least one ticket.
+//! 2. A claim is on a coin that is here, for one payment, and has at least one ticket. No two claims have
+//!    one tag, so even coins whose tags collide cannot be spent for more than they hold.
 //! 3. A coin leaves only when its spender is accepted, and never comes back.
 //! 4. A payment is accepted once, with all its outputs; a dead ticket stays dead.
 
 mod audit;
 mod capture;
-mod coins;
-mod index;
-mod slot;
+#[cfg(test)]
+mod collisions;
+mod tags;
 mod time;
 
 use std::collections::BTreeSet;
@@ -18,21 +19,26 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use tollgate_coins::{CoinTable, Tag, TagKey};
 use tollgate_multiraft::disk::{History, HistoryRecord};
-use tollgate_payment::{CoinId, Input, Payment, PaymentId, PaymentKind, RejectReason};
+use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentId, PaymentKind, RejectReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now, Timestamp};
 
 pub use self::audit::ShardAudit;
-use self::coins::CoinTable;
+pub(crate) use self::tags::WriteTags;
 use self::time::ShardTime;
 use crate::{Obstacle, Read, ShardReply, Ticket, Write};
 
 #[derive(Clone)]
 pub struct ShardState<H> {
     range: IdRange,
+    tag_key: TagKey,
     coins: CoinTable,
+    /// Settle and Release name a coin by its ID alone.
     claims: HashMap<CoinId, Claim>,
+    /// The tag of each claim, with its holder. This is what keeps a rival out.
+    claimed_tags: HashMap<Tag, PaymentId>,
     /// Dead tickets above the floor.
     aborts: BTreeSet<(PaymentId, Ticket)>,
     totals: Totals,
@@ -43,6 +49,8 @@ pub struct ShardState<H> {
 
 #[derive(Clone)]
 struct Claim {
+    tag: Tag,
+    amount: Amount,
     holder: PaymentId,
     tickets: SmallVec<[Ticket; 1]>,
     /// When this replica first looked and found the claim here, which is not replicated.
@@ -62,9 +70,9 @@ struct Totals {
 }
 
 impl<H: History> ShardState<H> {
-    pub fn new(range: IdRange, history: H) -> Self {
-        let (claims, aborts, totals) = Default::default();
-        Self { range, coins: CoinTable::new(range), claims, aborts, totals, history, captured: Vec::new() }
+    pub fn new(range: IdRange, tag_key: TagKey, history: H) -> Self {
+        let (coins, claims, claimed_tags, aborts, totals) = Default::default();
+        Self { range, tag_key, coins, claims, claimed_tags, aborts, totals, history, captured: Vec::new() }
     }
 
     pub fn range(&self) -> IdRange {
@@ -73,21 +81,26 @@ impl<H: History> ShardState<H> {
 
     /// Applies one write of the log. A Settle or a Release has no reply worth sending.
     pub fn apply(&mut self, write: &Write) -> ShardReply {
-        if let Err(reply) = self.judge(write, |_| false) {
+        self.apply_prepared(write, &self.tags(write))
+    }
+
+    /// The same, with the tags that [`ShardState::prepare`] gave for the write.
+    pub(crate) fn apply_prepared(&mut self, write: &Write, tags: &WriteTags) -> ShardReply {
+        if let Err(reply) = self.judge_tagged(write, &tags.inputs, |_| false) {
             if let (Write::Commit { payment, .. }, ShardReply::Accepted, true) =
                 (write, reply, planted(Bug::Recreate))
             {
-                self.create_outputs(payment);
+                self.create_outputs(payment, tags);
             }
             return reply;
         }
         match *write {
             Write::Claim { payment, ticket, input } => {
-                self.claim(input.coin, payment, ticket);
+                self.claim(input.coin, tags.inputs[0], input.amount, payment, ticket);
                 return ShardReply::Claimed { watermark: self.watermark() };
             }
             Write::Commit { ref payment, after, .. } => {
-                self.accept(payment, after);
+                self.accept(payment, tags, after);
                 return ShardReply::Accepted;
             }
             Write::Abort { payment, ticket } => {
@@ -96,8 +109,12 @@ impl<H: History> ShardState<H> {
                 return ShardReply::Dead { floor: self.totals.floor };
             }
             Write::Settle { coin } => {
-                let (claimed, present) = (self.claims.remove(&coin).is_some(), self.coins.remove(&coin));
-                assert_eq!(claimed, present, "an accepted payment's input {coin} was not held");
+                if let Some(claim) = self.remove_claim(&coin) {
+                    assert!(
+                        self.coins.remove(claim.tag, claim.amount),
+                        "the claimed coin {coin} was not here"
+                    );
+                }
             }
             Write::Release { coin, ticket } => self.release(coin, ticket),
             Write::AdvanceTime(time) => self.totals.time.advance(time),
@@ -112,46 +129,28 @@ impl<H: History> ShardState<H> {
         ShardReply::Granted
     }
 
-    /// Prefetches what these writes will touch, so that applying them is faster. It changes nothing.
-    pub fn warm<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
-        self.warm_coins(writes, Payment::output_count);
-    }
-
-    /// Prefetches only the inputs, which is all that judging needs. A write whose parent is missing may never
-    /// be applied.
-    pub fn warm_inputs<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) {
-        self.warm_coins(writes, |_| 0);
-    }
-
-    fn warm_coins<'a>(&self, writes: impl IntoIterator<Item = &'a Write>, outputs: impl Fn(&Payment) -> u16) {
-        let mut coins = Vec::with_capacity(256);
-        for write in writes {
-            match write {
-                Write::Claim { input: Input { coin, .. }, .. } | Write::Settle { coin } => coins.push(*coin),
-                Write::Commit { payment, .. } => {
-                    coins.extend(payment.inputs().map(|input| input.coin));
-                    coins.extend((0..outputs(payment)).map(|index| payment.id().coin(index)));
-                }
-                _ => {}
-            }
-        }
-        coins.retain(|coin| self.range.contains(&coin.payment));
-        self.coins.warm(&coins);
-    }
-
     /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
     /// are taken on trust: a leader knows of parents that are ahead in its log.
     pub fn judge(&self, write: &Write, expected: impl Fn(&PaymentId) -> bool) -> Result<(), ShardReply> {
+        self.judge_tagged(write, &self.input_tags(write), expected)
+    }
+
+    fn judge_tagged(
+        &self,
+        write: &Write,
+        tags: &[Tag],
+        expected: impl Fn(&PaymentId) -> bool,
+    ) -> Result<(), ShardReply> {
         if write.address().is_some_and(|id| !self.range.contains(&id)) {
             return Err(ShardReply::Elsewhere);
         }
         match write {
-            Write::Claim { payment, input, .. } => match self.examine(input, payment, &expected) {
+            Write::Claim { payment, input, .. } => match self.examine(input, tags[0], payment, &expected) {
                 Ok(_) => Ok(()),
                 Err(obstacle) => Err(ShardReply::Refused { input: 0, obstacle }),
             },
             Write::Commit { payment, ticket, claimed, .. } => {
-                self.judge_commit(payment, *ticket, claimed, &expected)
+                self.judge_commit(payment, tags, *ticket, claimed, &expected)
             }
             Write::Abort { payment, .. } if self.record(payment).is_some() => Err(ShardReply::Accepted),
             Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
@@ -173,7 +172,9 @@ impl<H: History> ShardState<H> {
         let inputs = (from..payment.input_count()).map(|position| (position, payment.input(position)));
         let (position, obstacle) = inputs
             .filter(|(_, input)| self.range.contains(&input.coin.payment))
-            .find_map(|(position, input)| Some((position, self.examine(&input, &id, &expected).err()?)))?;
+            .find_map(|(position, input)| {
+                Some((position, self.examine(&input, self.tag(&input), &id, &expected).err()?))
+            })?;
         (obstacle == Obstacle::ParentUnseen).then_some(position)
     }
 
@@ -183,18 +184,19 @@ impl<H: History> ShardState<H> {
             Read::Status(payment) => {
                 self.record(payment).map_or(ShardReply::NotFound, |_| ShardReply::Accepted)
             }
-            Read::Coin(coin) => match self.coins.get(coin) {
-                Some(output) => ShardReply::Present { output, holder: self.holder(coin) },
-                None if self.record(&coin.payment).is_some_and(|it| coin.index < it.outputs) => {
-                    ShardReply::Spent
-                }
-                None => ShardReply::NotFound,
+            Read::Coin(input @ Input { coin, owner, amount }) if self.has(input) => ShardReply::Present {
+                output: Output { owner: *owner, amount: *amount },
+                holder: self.holder(coin),
             },
+            Read::Coin(input) => {
+                self.record(&input.coin.payment).map_or(ShardReply::NotFound, |_| ShardReply::Spent)
+            }
         }
     }
 
-    pub fn has(&self, coin: &CoinId) -> bool {
-        self.coins.get(coin).is_some()
+    /// Whether a coin with this ID, owner and amount is here.
+    pub fn has(&self, input: &Input) -> bool {
+        self.coins.contains(self.tag(input), input.amount)
     }
 
     pub fn holder(&self, coin: &CoinId) -> Option<PaymentId> {
@@ -218,6 +220,7 @@ impl<H: History> ShardState<H> {
     fn judge_commit(
         &self,
         payment: &Payment,
+        tags: &[Tag],
         ticket: Ticket,
         claimed: &[u16],
         expected: &impl Fn(&PaymentId) -> bool,
@@ -226,10 +229,13 @@ impl<H: History> ShardState<H> {
         // An input that this payment has neither spent nor claimed shows that it is not accepted, which
         // spares most payments a look into the history.
         let mut surely_new = false;
-        let mut fault: Option<(u16, Obstacle)> = None;
+        // Two inputs whose tags collide must not both count on one entry.
+        let repeated = tags::repeated(tags).and_then(|at| self.inputs_here(payment).nth(at));
+        let mut fault = repeated.map(|(position, _)| (position, Obstacle::Held { holder: id }));
+        let mut tags = tags.iter();
         for (position, input) in (0..).zip(payment.inputs()) {
             let examined = match self.range.contains(&input.coin.payment) {
-                true => self.examine(&input, &id, expected),
+                true => self.examine(&input, *tags.next().expect("each input here has a tag"), &id, expected),
                 false if claimed.binary_search(&position).is_ok() => continue,
                 false => Err(Obstacle::Stray),
             };
@@ -258,10 +264,14 @@ impl<H: History> ShardState<H> {
     fn examine(
         &self,
         input: &Input,
+        tag: Tag,
         payment: &PaymentId,
         expected: &impl Fn(&PaymentId) -> bool,
     ) -> Result<bool, Obstacle> {
-        let Some(output) = self.coins.get(&input.coin) else {
+        if !self.coins.contains(tag, input.amount) {
+            if self.coins.contains_tag(tag) {
+                return Err(Obstacle::Invalid(RejectReason::WrongAmount));
+            }
             if expected(&input.coin.payment) {
                 return Ok(false);
             }
@@ -270,12 +280,13 @@ impl<H: History> ShardState<H> {
                 Some(_) => Obstacle::Invalid(RejectReason::NoSuchOutput),
                 None => Obstacle::ParentUnseen,
             });
-        };
-        match self.holder(&input.coin) {
-            _ if output.owner != input.owner => Err(Obstacle::Invalid(RejectReason::WrongOwner)),
-            _ if output.amount != input.amount => Err(Obstacle::Invalid(RejectReason::WrongAmount)),
-            Some(holder) if holder != *payment => Err(Obstacle::Held { holder }),
-            holder => Ok(holder.is_none()),
+        }
+        match (self.claims.get(&input.coin), self.claimed_tags.get(&tag)) {
+            (None, None) => Ok(true),
+            (Some(claim), _) if (claim.holder, claim.tag, claim.amount) == (*payment, tag, input.amount) => {
+                Ok(false)
+            }
+            (Some(&Claim { holder, .. }), _) | (None, Some(&holder)) => Err(Obstacle::Held { holder }),
         }
     }
 
@@ -294,10 +305,12 @@ impl<H: History> ShardState<H> {
         Some(record)
     }
 
-    fn claim(&mut self, coin: CoinId, holder: PaymentId, ticket: Ticket) {
+    fn claim(&mut self, coin: CoinId, tag: Tag, amount: Amount, holder: PaymentId, ticket: Ticket) {
         assert!(self.range.contains(&coin.payment), "claimed coin {coin} is outside the range");
-        let claim =
-            self.claims.entry(coin).or_insert_with(|| Claim { holder, tickets: SmallVec::new(), seen: None });
+        let claim = self.claims.entry(coin).or_insert_with(|| {
+            assert!(self.claimed_tags.insert(tag, holder).is_none(), "the tag of {coin} is claimed already");
+            Claim { tag, amount, holder, tickets: SmallVec::new(), seen: None }
+        });
         assert_eq!(claim.holder, holder, "coin {coin} was claimed for two payments");
         if !claim.tickets.contains(&ticket) {
             claim.tickets.push(ticket);
@@ -308,18 +321,22 @@ impl<H: History> ShardState<H> {
         let Some(claim) = self.claims.get_mut(&coin) else { return };
         claim.tickets.retain(|held| *held != ticket);
         if claim.tickets.is_empty() || planted(Bug::NoTickets) {
-            self.claims.remove(&coin);
+            self.remove_claim(&coin);
         }
     }
 
-    fn accept(&mut self, payment: &Payment, after: Timestamp) {
+    fn remove_claim(&mut self, coin: &CoinId) -> Option<Claim> {
+        self.claims.remove(coin).inspect(|claim| _ = self.claimed_tags.remove(&claim.tag))
+    }
+
+    fn accept(&mut self, payment: &Payment, tags: &WriteTags, after: Timestamp) {
         assert!(self.range.contains(&payment.id()), "an accepted payment is outside the range");
-        for input in payment.inputs().filter(|input| self.range.contains(&input.coin.payment)) {
-            let holder = self.claims.remove(&input.coin).map(|claim| claim.holder);
+        for ((_, input), &tag) in self.inputs_here(payment).zip(&tags.inputs) {
+            let holder = self.remove_claim(&input.coin).map(|claim| claim.holder);
             assert!(holder.is_none_or(|it| it == payment.id()), "an input was claimed for another payment");
-            assert!(self.coins.remove(&input.coin), "the input was just examined");
+            assert!(self.coins.remove(tag, input.amount), "the input was just examined");
         }
-        self.create_outputs(payment);
+        self.create_outputs(payment, tags);
         let totals = &mut self.totals;
         match payment.kind() {
             PaymentKind::Transfer => {}
@@ -334,9 +351,9 @@ impl<H: History> ShardState<H> {
             .insert(payment.id(), HistoryRecord { serial: totals.accepted, outputs: payment.output_count() });
     }
 
-    fn create_outputs(&mut self, payment: &Payment) {
-        for (index, output) in (0..).zip(payment.outputs()) {
-            self.coins.insert(&payment.id().coin(index), output);
+    fn create_outputs(&mut self, payment: &Payment, tags: &WriteTags) {
+        for (output, &tag) in payment.outputs().zip(&tags.outputs) {
+            self.coins.insert(tag, output.amount);
         }
     }
 
@@ -346,7 +363,12 @@ impl<H: History> ShardState<H> {
         self.range = lower;
         Self {
             range: upper,
+            tag_key: self.tag_key,
             coins: self.coins.split(at),
+            claimed_tags: self
+                .claimed_tags
+                .extract_if(|tag, _| upper.contains_prefix(tag.prefix()))
+                .collect(),
             claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
             aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
             totals: Totals { minted: 0, redeemed: 0, ..self.totals },
@@ -361,7 +383,7 @@ impl<H: History> ShardState<H> {
         now: Now,
         since: Now,
     ) -> impl Iterator<Item = (CoinId, PaymentId, Ticket, Now)> {
-        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets, seen })| {
+        self.claims.iter_mut().flat_map(move |(coin, Claim { holder, tickets, seen, .. })| {
             let (holder, seen) = (*holder, *seen.insert(seen.map_or(since, |seen| seen.min(since))));
             tickets.iter().map(move |ticket| (*coin, holder, *ticket, now - seen))
         })
@@ -369,7 +391,9 @@ impl<H: History> ShardState<H> {
 
     /// Shrinks a table that a burst has left far too large, since it misses the cache at every use.
     pub(crate) fn shrink(&mut self) {
-        self.claims.shrink_to(2 * self.claims.len() + 256);
+        let room = 2 * self.claims.len() + 256;
+        self.claims.shrink_to(room);
+        self.claimed_tags.shrink_to(room);
     }
 
     pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {
@@ -384,8 +408,14 @@ impl<H: History> ShardState<H> {
         self.claims.len() as u64
     }
 
-    /// Where a split would halve the coins.
+    /// Where a split would halve the coins: the start of a slot, unless the range has only one.
     pub fn median_prefix(&self) -> Option<u32> {
-        self.coins.median().filter(|&at| self.range.split(at).is_some())
+        let (first_slot, last_slot) = (self.range.first >> 16, self.range.last >> 16);
+        let at = match self.coins.median_prefix() {
+            median if first_slot == last_slot => median?,
+            Some(median) => ((median >> 16) + 1).min(last_slot) << 16,
+            None => (first_slot + last_slot).div_ceil(2) << 16,
+        };
+        self.range.split(at).map(|_| at)
     }
 }

@@ -4,12 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use tollgate_ledger::{
-    LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, Ticket, Waiting, Write,
+    LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, TagKey, Ticket, Waiting, Write,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, IdRange, NodeId};
+
+pub const TAG_KEY: TagKey = TagKey([7; 16]);
 
 #[derive(Clone, Default)]
 pub struct MemoryHistory(Rc<RefCell<BTreeMap<PaymentId, HistoryRecord>>>, Rc<Cell<usize>>);
@@ -51,7 +53,7 @@ impl TestLeader {
 
     pub fn with(tuning: LedgerTuning) -> Self {
         let history = MemoryHistory::default();
-        let mut shard = Shard::new(IdRange::ALL, history.clone(), tuning);
+        let mut shard = Shard::new(IdRange::ALL, TAG_KEY, history.clone(), tuning);
         shard.lead(Duration::ZERO, true);
         Self {
             shard,

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use tollgate_payment::{ClientRequest, ClientResponse, CoinId, CoinStatus, PaymentId, PaymentStatus};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinStatus, PaymentId, PaymentStatus};
 use tollgate_proto::MAX_BATCH_QUESTIONS;
 use tollgate_topology::ClientId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::extract::{JsonBody, PathId};
+use self::extract::{JsonBody, PathId, StatedCoin};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply};
 use self::submission::{Batch, Submission};
 use crate::{ApiError, Limits, Service, auth::Payer, quota::Quota};
@@ -31,7 +31,7 @@ struct HttpState {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tollgate", description = "Submit signed payments, and look up payments and coins."),
-    components(schemas(text::Id32, text::CoinId)),
+    components(schemas(text::Id32, text::CoinId, text::Amount)),
     // A cluster on loopback may ask for no credential.
     security(("token" = []), ()),
 )]
@@ -161,21 +161,26 @@ async fn get_payment(
     }
 }
 
-/// Is this coin unspent?
-#[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(("id" = text::CoinId, Path)), responses(
-    (status = 200, body = CoinReply, description = "`spent` is final. The others hold only so far."),
+/// Is this coin, with this owner and amount, unspent?
+#[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(
+    ("id" = text::CoinId, Path),
+    ("owner" = text::Id32, Query),
+    ("amount" = text::Amount, Query),
+), responses(
+    (status = 200, body = CoinReply, description = "`spent_or_missing` is final. The others hold only so far."),
     Failures,
 ))]
 async fn get_coin(
     Payer(caller): Payer,
     State(shared): State<HttpState>,
-    PathId(id): PathId<CoinId>,
+    StatedCoin(coin): StatedCoin,
 ) -> Result<Json<CoinReply>, ApiError> {
-    match shared.service.ask_one(caller, ClientRequest::Coin(id)).await {
+    let id = coin.coin;
+    match shared.service.ask_one(caller, ClientRequest::Coin(coin)).await {
         ClientResponse::Coin(CoinStatus::Unspent(output)) => {
             Ok(Json(CoinReply::Unspent { id, owner: output.owner, amount: output.amount }))
         }
-        ClientResponse::Coin(CoinStatus::Spent) => Ok(Json(CoinReply::Spent { id })),
+        ClientResponse::Coin(CoinStatus::SpentOrMissing) => Ok(Json(CoinReply::SpentOrMissing { id })),
         ClientResponse::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
         ClientResponse::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another request"),

@@ -84,11 +84,12 @@ pub enum CoinReply {
         #[schema(value_type = text::Decimal)]
         amount: Amount,
     },
-    Spent {
+    /// It is spent, or there never was one with this owner and amount.
+    SpentOrMissing {
         #[schema(value_type = text::CoinId)]
         id: CoinId,
     },
-    /// Its parent is not accepted so far, or has no such output.
+    /// Its parent is not accepted so far.
     NotFound {
         #[schema(value_type = text::CoinId)]
         id: CoinId,

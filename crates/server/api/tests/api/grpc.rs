@@ -31,7 +31,14 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
         submission(10, 100),
         submission(11, 200),
         (12, ClientRequest::Status(ID)),
-        (13, ClientRequest::Coin(ID.coin(7))),
+        (
+            13,
+            ClientRequest::Coin(Input {
+                coin: ID.coin(7),
+                owner: LEDGER.issuer,
+                amount: Amount::new(5).unwrap(),
+            }),
+        ),
     ];
     requests.send(batch.clone()).await.unwrap();
     drop(requests);
@@ -39,7 +46,7 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
     let (asked, replier) = api.next_asked().await;
     assert_eq!(asked, batch);
     let quick = vec![
-        (13, ClientResponse::Coin(CoinStatus::Spent)),
+        (13, ClientResponse::Coin(CoinStatus::SpentOrMissing)),
         (11, ACCEPTED),
         (12, ClientResponse::Status(PaymentStatus::NotFound)),
     ];
@@ -79,12 +86,12 @@ async fn unary_calls_get_the_same_answers() {
     );
     assert_eq!(reply.unwrap().into_inner(), PaymentStatus::NotFound.into());
 
-    let request = authorized(v1::CoinRequest { coin_id: vec![1; 34].into() });
+    let request = authorized(v1::CoinRequest { coin: vec![1; 74].into() });
     let (reply, ()) =
-        tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Coin(CoinStatus::Spent)]));
-    assert_eq!(reply.unwrap().into_inner(), CoinStatus::Spent.into());
+        tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Coin(CoinStatus::SpentOrMissing)]));
+    assert_eq!(reply.unwrap().into_inner(), CoinStatus::SpentOrMissing.into());
 
-    let short = grpc.get_coin(authorized(v1::CoinRequest { coin_id: vec![1; 33].into() })).await;
+    let short = grpc.get_coin(authorized(v1::CoinRequest { coin: vec![1; 34].into() })).await;
     assert_eq!(short.unwrap_err().code(), Code::InvalidArgument);
     let long = grpc.submit(authorized(v1::SubmitRequest { payment: vec![1; 1 << 20].into() })).await;
     assert_eq!(long.unwrap_err().code(), Code::OutOfRange);

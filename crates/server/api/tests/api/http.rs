@@ -29,8 +29,8 @@ async fn each_verdict_has_its_status_and_says_whether_to_retry() {
     assert_eq!((accepted.status, accepted.json), (200, json!({ "id": id, "status": "accepted" })));
 
     let rejected =
-        submit(Verdict::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(2) })).await;
-    assert_eq!(rejected.error(), (422, "input_spent"));
+        submit(Verdict::Rejected(Rejection { reason: RejectReason::SpentOrMissing, input: Some(2) })).await;
+    assert_eq!(rejected.error(), (422, "spent_or_missing"));
     assert_eq!((&rejected.json["input"], &rejected.json["retry"]), (&json!(2), &json!(false)));
 
     for (reason, status) in [(RetryReason::RateLimited, 429), (RetryReason::Overloaded, 503)] {
@@ -76,9 +76,13 @@ async fn unavailable_is_never_mistaken_for_not_found() {
 async fn amounts_are_strings() {
     let mut api = TestServer::open().await;
     let coin = CoinStatus::Unspent(Output { owner: LEDGER.issuer, amount: Amount::new(u64::MAX).unwrap() });
-    let response =
-        answered(&mut api, &format!("GET /v1/coins/{ID}:3"), &Value::Null, &[ClientResponse::Coin(coin)])
-            .await;
+    let response = answered(
+        &mut api,
+        &format!("GET /v1/coins/{ID}:3?owner={}&amount={}", LEDGER.issuer, u64::MAX),
+        &Value::Null,
+        &[ClientResponse::Coin(coin)],
+    )
+    .await;
     let expected = json!({ "id": ID.coin(3), "status": "unspent", "owner": LEDGER.issuer, "amount": "18446744073709551615" });
     assert_eq!(response.json, expected);
 }
@@ -89,6 +93,7 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
     for (line, body, expected) in [
         ("GET /v1/payments/xyz", "", (400, "bad_request")),
         ("GET /v1/coins/%ff", "", (400, "bad_request")),
+        (&format!("GET /v1/coins/{ID}:3?amount=5"), "", (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"} and more"#, (400, "bad_request")),
         ("POST /v1/payments", &r#"{"fields":"#.repeat(10_000), (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"}"#, (422, "malformed")),

@@ -78,7 +78,7 @@ impl ExchangeCheck<'_> {
             return Ok(());
         }
         let spender = blamed.and_then(|coin| self.facts.spender(coin));
-        let caused = rejection.reason == RejectReason::InputSpent
+        let caused = rejection.reason == RejectReason::SpentOrMissing
             && spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender));
         forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }

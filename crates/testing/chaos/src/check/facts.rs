@@ -163,7 +163,7 @@ impl RecordFacts {
                     RecordedReply::Rejected(rejection) => {
                         lower(&mut story.rejected, answered);
                         let input = rejection.input.and_then(|position| inputs.get(usize::from(position)));
-                        if let (RejectReason::InputSpent, Some(coin)) = (rejection.reason, input) {
+                        if let (RejectReason::SpentOrMissing, Some(coin)) = (rejection.reason, input) {
                             self.call_spent(*coin, answered);
                         }
                     }

@@ -12,7 +12,7 @@ use crate::record::{
 
 const SECOND: Micros = 1_000_000;
 const MINT: u8 = 0;
-const SPENT: RecordedReply = Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(0) });
+const SPENT: RecordedReply = Rejected(Rejection { reason: RejectReason::SpentOrMissing, input: Some(0) });
 const FORGED: RecordedReply = Rejected(Rejection { reason: RejectReason::BadSignature, input: Some(0) });
 const HELD: RecordedReply = NotNow(RetryReason::InputHeld);
 

@@ -61,10 +61,8 @@ fn coins_of(payment: &Payment, most: usize) -> impl Iterator<Item = (CoinId, Inp
 
 impl Closing {
     async fn try_to_spend(self: Arc<Self>, input: Input) {
-        if matches!(
-            self.ask(ClientRequest::Coin(input.coin)).await,
-            RecordedReply::Spent | RecordedReply::Unspent
-        ) {
+        if matches!(self.ask(ClientRequest::Coin(input)).await, RecordedReply::Spent | RecordedReply::Unspent)
+        {
             self.ask(submit(&self.recording_client.take([input]))).await;
         }
     }

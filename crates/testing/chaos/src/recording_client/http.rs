@@ -10,7 +10,8 @@ use serde_json::{Value, from_value, json};
 use tokio::sync::Semaphore;
 use tollgate_client::Endpoint;
 use tollgate_payment::{
-    Amount, ClientRequest, ClientResponse, CoinStatus, Output, PaymentStatus, Rejection, Retry, Verdict,
+    Amount, ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentStatus, Rejection, Retry,
+    Verdict,
 };
 
 /// Bounds the requests in flight, since each takes a connection and the process may be limited to 1,024 files.
@@ -50,7 +51,9 @@ impl Http {
                 self.client.post(format!("{url}/v1/payments")).json(&encoded(bytes))
             }
             ClientRequest::Status(payment) => self.client.get(format!("{url}/v1/payments/{payment}")),
-            ClientRequest::Coin(coin) => self.client.get(format!("{url}/v1/coins/{coin}")),
+            ClientRequest::Coin(Input { coin, owner, amount }) => {
+                self.client.get(format!("{url}/v1/coins/{coin}?owner={owner}&amount={amount}"))
+            }
         };
         let Ok(response) = request.send().await else { return Ok(None) };
         let (code, names_delay) = (response.status().as_u16(), response.headers().contains_key(RETRY_AFTER));
@@ -80,7 +83,9 @@ fn success(question: &ClientRequest<Bytes>, body: &Value) -> Result<ClientRespon
         (ClientRequest::Submit(_), Some("accepted")) => ClientResponse::Submit(Verdict::Accepted),
         (ClientRequest::Status(_), Some("accepted")) => ClientResponse::Status(PaymentStatus::Accepted),
         (ClientRequest::Status(_), Some("not_found")) => ClientResponse::Status(PaymentStatus::NotFound),
-        (ClientRequest::Coin(_), Some("spent")) => ClientResponse::Coin(CoinStatus::Spent),
+        (ClientRequest::Coin(_), Some("spent_or_missing")) => {
+            ClientResponse::Coin(CoinStatus::SpentOrMissing)
+        }
         (ClientRequest::Coin(_), Some("not_found")) => ClientResponse::Coin(CoinStatus::NotFound),
         (ClientRequest::Coin(_), Some("unspent")) => {
             let (owner, amount) =

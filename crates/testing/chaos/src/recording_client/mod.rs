@@ -80,7 +80,7 @@ impl RecordingClient {
                     question
                 }
                 ClientRequest::Status(payment) => RecordedRequest::Status((*payment).into()),
-                ClientRequest::Coin(coin) => RecordedRequest::Coin((*coin).into()),
+                ClientRequest::Coin(input) => RecordedRequest::Coin(input.coin.into()),
             };
             let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
             RecordEntry::Exchange(RecordedExchange {

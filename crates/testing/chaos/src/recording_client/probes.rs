@@ -35,7 +35,7 @@ impl RecordingClient {
     /// Asks the endpoints about the payment, an input and an output, and tries to spend that input again.
     async fn probe(&self, payment: Payment, tick: usize) {
         let input = payment.inputs().last();
-        let coins = input.map(|input| input.coin).into_iter().chain([payment.id().coin(0)]);
+        let coins = input.into_iter().chain((payment.output_count() > 0).then(|| payment.spend(0)));
         let questions: Vec<_> =
             coins.map(ClientRequest::Coin).chain([ClientRequest::Status(payment.id())]).collect();
         let mut asking = Vec::new();

@@ -4,7 +4,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_payment::{ClientRequest, PaymentId};
+use tollgate_payment::{ClientRequest, Input, PaymentId};
 use tollgate_topology::IdRange;
 
 use super::{Scenario, mixed::MixedFault};
@@ -52,9 +52,9 @@ async fn cut_off_one(harness: &mut Harness) -> Result<()> {
     let questions = [
         ClientRequest::Status(payment.id()),
         ClientRequest::Status(UNKNOWN),
-        ClientRequest::Coin(coins[0].coin),
-        ClientRequest::Coin(payment.id().coin(0)),
-        ClientRequest::Coin(UNKNOWN.coin(0)),
+        ClientRequest::Coin(coins[0]),
+        ClientRequest::Coin(payment.payment().spend(0)),
+        ClientRequest::Coin(Input { coin: UNKNOWN.coin(0), ..coins[0] }),
         submit(&payment),
         submit(&rival),
     ];

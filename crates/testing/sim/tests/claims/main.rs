@@ -55,7 +55,7 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
         shards.iter_mut().for_each(|shard| _ = shard.change(|shard_state| shard_state.apply(&commit)));
     }
 
-    let coins = mints.iter().map(|mint| mint.id().coin(0)).collect();
+    let coins = mints.iter().map(|mint| mint.spend(0)).collect();
     let case = ModelCase { shards, coins, submissions, spare_tickets };
     let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());

@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use stateright::{Model, Property};
 use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
-use tollgate_payment::{CoinId, Payment, PaymentId, RetryReason, Verdict};
+use tollgate_payment::{CoinId, Input, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
 
 use crate::shard::ModelShard;
 
 pub struct ModelCase {
     pub shards: Vec<ModelShard>,
-    pub coins: Vec<CoinId>,
+    pub coins: Vec<Input>,
     /// Each validator's payment, and whether it takes the first two slots for one shard.
     pub submissions: Vec<(Payment, bool)>,
     /// How many times in all a validator may go on with a new ticket.
@@ -180,7 +180,7 @@ impl ModelCase {
         let accepted = self.accepted(state);
         let mut present = accepted.len() as u64;
         let all_or_nothing = self.coins.iter().all(|&coin| {
-            let spends = |payment: &&&Payment| payment.inputs().any(|input| input.coin == coin);
+            let spends = |payment: &&&Payment| payment.inputs().any(|input| input == coin);
             let spenders: Vec<PaymentId> =
                 accepted.iter().filter(spends).map(|payment| payment.id()).collect();
             let found = state.read(Read::Coin(coin));
@@ -238,7 +238,7 @@ impl Model for ModelCase {
         }
         for op in state.sent.iter().map(|op| decode(op)) {
             if let Op::Write(Write::Claim { payment, ticket, input }) = op {
-                let is_held = matches!(state.read(Read::Coin(input.coin)), ShardReply::Present { holder, .. } if holder == Some(payment));
+                let is_held = matches!(state.read(Read::Coin(input)), ShardReply::Present { holder, .. } if holder == Some(payment));
                 actions.extend(is_held.then_some(Action::Resolve(input.coin, payment, ticket)));
             }
             if let Op::Write(Write::Commit { ref payment, ticket, .. }) = op {

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use tollgate_ledger::ShardState;
+use tollgate_ledger::{ShardState, TagKey};
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::PaymentId;
 use tollgate_topology::IdRange;
@@ -52,7 +52,7 @@ impl ModelShard {
 
     fn open(&self) -> (ShardState<ModelHistory>, ModelHistory) {
         let rows = ModelHistory(Rc::new(self.history.clone().into()));
-        let mut shard_state = ShardState::new(self.range, rows.clone());
+        let mut shard_state = ShardState::new(self.range, TagKey([7; 16]), rows.clone());
         self.pieces.iter().for_each(|piece| shard_state.restore_piece(piece));
         (shard_state, rows)
     }

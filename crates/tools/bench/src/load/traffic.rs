@@ -221,7 +221,8 @@ impl LoadTracker {
 
         let answers = || first_answer.into_iter().chain([(answer, at)]);
         let accepted = answers().find(|(answer, _)| *answer == ClientResponse::Submit(Verdict::Accepted));
-        let losers = answers().filter(|(answer, _)| is_rejection(*answer, RejectReason::InputSpent)).count();
+        let losers =
+            answers().filter(|(answer, _)| is_rejection(*answer, RejectReason::SpentOrMissing)).count();
         if accepted.is_none() || losers != answers().count() - 1 {
             self.tally.violation(match first_answer {
                 None => format!("the honest payment {id} was answered {answer:?}"),
@@ -252,6 +253,6 @@ fn describe(question: ClientRequest<Bytes>) -> String {
     match question {
         ClientRequest::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
         ClientRequest::Status(id) => id.to_string(),
-        ClientRequest::Coin(coin) => coin.to_string(),
+        ClientRequest::Coin(input) => input.coin.to_string(),
     }
 }

@@ -16,11 +16,11 @@ Example, with `tollgate up` running in this folder:
   tollgate wallet mint 1000
   tollgate wallet new --wallet bob          # prints Bob's address
   tollgate wallet pay <ADDRESS> 250         # prints the coin that Bob now owns
-  tollgate wallet receive <COIN> --wallet bob
+  tollgate wallet receive <COIN> 250 --wallet bob
 
 A shop gives each order an address of its own, and delivers only if `receive` succeeds:
   tollgate wallet address --invoice order-42
-  tollgate wallet receive <COIN> --invoice order-42 --due 250";
+  tollgate wallet receive <COIN> 250 --invoice order-42 --due 250";
 
 #[derive(Debug, clap::Args)]
 #[command(mut_args(|arg| arg.global(true)), after_help = EXAMPLE)]
@@ -85,6 +85,8 @@ enum WalletCommand {
     Receive {
         /// The coin, as `PAYMENT_ID:INDEX`
         coin: CoinId,
+        /// What the payer says that it is worth, in minor units
+        amount: Amount,
         /// The invoice to whose address it was paid. Without one, nothing shows who paid the coin, or for what
         #[arg(long, value_name = "NAME")]
         invoice: Option<String>,
@@ -98,6 +100,12 @@ enum WalletCommand {
     Lookup {
         /// A payment ID, or a coin as `PAYMENT_ID:INDEX`
         id: String,
+        /// For a coin: the address or key of its owner
+        #[arg(long, value_name = "ADDRESS", value_parser = Address::parse_or_key)]
+        owner: Option<Address>,
+        /// For a coin: its amount, in minor units
+        #[arg(long)]
+        amount: Option<Amount>,
     },
 }
 
@@ -163,9 +171,9 @@ impl Args {
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
-            WalletCommand::Receive { coin, invoice, due } => {
+            WalletCommand::Receive { coin, amount, invoice, due } => {
                 let mut wallet = self.open().await?;
-                let amount = wallet.receive(*coin, invoice.as_deref(), *due).await?;
+                wallet.receive(*coin, *amount, invoice.as_deref(), *due).await?;
                 let balance = wallet.balance().to_string();
                 let text = format!("received {amount}\nbalance {balance}");
                 WalletReport { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
@@ -178,10 +186,12 @@ impl Args {
                 let text = "no payment is in doubt; `tollgate wallet history` lists those that were made";
                 WalletReport { text: text.into(), json: json!({ "id": null }) }
             }
-            WalletCommand::Lookup { id } if id.contains(':') => {
-                look_up_coin(&self.client()?, id.parse()?).await?
+            WalletCommand::Lookup { id, owner, amount } if id.contains(':') => {
+                let (Address(owner), amount) =
+                    owner.zip(*amount).context("state the coin's --owner and --amount")?;
+                look_up_coin(&self.client()?, Input { coin: id.parse()?, owner, amount }).await?
             }
-            WalletCommand::Lookup { id } => look_up_payment(&self.client()?, id.parse()?).await?,
+            WalletCommand::Lookup { id, .. } => look_up_payment(&self.client()?, id.parse()?).await?,
         };
         Ok((report, None))
     }
@@ -222,7 +232,7 @@ fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
     if *owner == wallet.owner() {
         format!("  {coin}  {amount}  (kept here)")
     } else {
-        format!("  {coin}  {amount}  (tell the payee this coin)  {}", Address(*owner))
+        format!("  {coin}  {amount}  (tell the payee this coin and amount)  {}", Address(*owner))
     }
 }
 
@@ -258,15 +268,17 @@ async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport>
     Ok(WalletReport { text: text.into(), json: json!({ "id": id, "status": status }) })
 }
 
-async fn look_up_coin(client: &Client, id: CoinId) -> Result<WalletReport> {
-    Ok(match client.coin(id).await? {
+async fn look_up_coin(client: &Client, coin: Input) -> Result<WalletReport> {
+    let id = coin.coin;
+    Ok(match client.coin(coin).await? {
         CoinState::Unspent(Output { owner, amount }) => WalletReport {
             text: format!("unspent: {amount}, owned by {}", Address(owner)),
             json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
         },
-        CoinState::Spent => {
-            WalletReport { text: "spent".into(), json: json!({ "id": id, "status": "spent" }) }
-        }
+        CoinState::SpentOrMissing => WalletReport {
+            text: "spent, or it never had that owner and amount".into(),
+            json: json!({ "id": id, "status": "spent_or_missing" }),
+        },
         CoinState::NotFound => WalletReport {
             text: "not found, so far".into(),
             json: json!({ "id": id, "status": "not_found" }),

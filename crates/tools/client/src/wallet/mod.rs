@@ -2,8 +2,8 @@
 //!
 //! A payment is written down before it is sent. Until its outcome is known the wallet makes no other,
 //! so that neither a crash nor an impatient second try can pay twice. The ledger has no index by owner:
-//! a payer tells the payee the ID of the new coin, and the payee [receives](Wallet::receive) it. So the
-//! wallet keeps a [history](Wallet::history) with the coins of every payment that it has made.
+//! a payer tells the payee the new coin's ID and amount, and the payee [receives](Wallet::receive) it. So
+//! the wallet keeps a [history](Wallet::history) with the coins of every payment that it has made.
 //!
 //! A coin's ID does not say who paid it, or for what. A payee who must know gives out the address of an
 //! invoice, whose key is derived from the wallet's and is paid for nothing else.
@@ -51,14 +51,12 @@ pub enum WalletError {
     InDoubt(PaymentId, #[source] Option<Error>),
     #[error("that key is not this ledger's issuer, which is {0}")]
     NotIssuer(PublicKey),
-    #[error("the coin was paid to {0}, which is not the address that was expected")]
-    NotOurs(Address),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
     NotNew,
     #[error("the coin is worth {paid}, and {due} is due")]
     Underpaid { paid: Amount, due: Amount },
-    #[error("the coin is already spent")]
-    Spent,
+    #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
+    SpentOrMissing,
     #[error("there is no such coin, so far")]
     NoSuchCoin,
     #[error(transparent)]
@@ -168,22 +166,20 @@ impl Wallet {
         self.in_doubt.as_ref().map(SignedPayment::payment)
     }
 
-    /// Asks the ledger for the coin, and keeps it if it is new money, paid to the [address](Wallet::address) of
+    /// Checks the coin with the ledger, and keeps it if it is new money, paid to the [address](Wallet::address) of
     /// `invoice`, and worth at least `due`. It succeeds at most once for a coin, and never for the wallet's change.
     pub async fn receive(
         &mut self,
         coin: CoinId,
+        amount: Amount,
         invoice: Option<&str>,
         due: Option<Amount>,
-    ) -> Result<Amount, WalletError> {
-        let Output { owner, amount } = match self.client.coin(coin).await? {
-            CoinState::Unspent(output) => output,
-            CoinState::Spent => return Err(WalletError::Spent),
+    ) -> Result<(), WalletError> {
+        let coin = Input { coin, owner: address(&self.key, invoice).0, amount };
+        match self.client.coin(coin).await? {
+            CoinState::Unspent(_) => {}
+            CoinState::SpentOrMissing => return Err(WalletError::SpentOrMissing),
             CoinState::NotFound => return Err(WalletError::NoSuchCoin),
-        };
-        let coin = Input { coin, owner, amount };
-        if Address(owner) != address(&self.key, invoice) {
-            return Err(WalletError::NotOurs(Address(owner)));
         }
         // The wallet holds every unspent coin that it has known, but for the change of a payment in doubt.
         if self.coins.contains(&coin) || self.in_doubt().is_some_and(|own| own.id() == coin.coin.payment) {
@@ -194,14 +190,14 @@ impl Wallet {
         }
         self.coins.push(coin);
         self.history.push(Event::Received { coin, invoice: invoice.map(String::from) });
-        self.save().map(|()| amount)
+        self.save()
     }
 
     /// Forgets coins that were spent elsewhere, as by a copy of this wallet.
     pub async fn refresh(&mut self) -> Result<(), WalletError> {
-        let states = try_join_all(self.coins.iter().map(|input| self.client.coin(input.coin))).await?;
+        let states = try_join_all(self.coins.iter().map(|input| self.client.coin(*input))).await?;
         let mut states = states.into_iter();
-        self.coins.retain(|_| states.next() != Some(CoinState::Spent));
+        self.coins.retain(|_| states.next() != Some(CoinState::SpentOrMissing));
         self.save()
     }
 
@@ -282,7 +278,10 @@ impl Wallet {
                 self.record(&payment);
                 return Ok(payment);
             }
-            Err(Error::Rejected(Rejection { reason: RejectReason::InputSpent, input: Some(position) })) => {
+            Err(Error::Rejected(Rejection {
+                reason: RejectReason::SpentOrMissing,
+                input: Some(position),
+            })) => {
                 self.forget(payment.input(position));
             }
             Err(Error::Rejected(_)) => {}

@@ -11,7 +11,7 @@ fn payment(nonce: u64) -> SignedPayment {
 #[tokio::test]
 async fn a_payment_is_found_once_it_is_accepted() {
     let client = client(&[StubCluster::default().healthy().await]);
-    let (payment, coin) = (payment(1), payment(1).id().coin(0));
+    let (payment, coin) = (payment(1), payment(1).payment().spend(0));
     assert_eq!(client.ledger().await, Ok(ledger()));
     assert_eq!(
         (client.is_accepted(payment.id()).await, client.coin(coin).await),

@@ -62,10 +62,10 @@ impl StubLedger {
         }
     }
 
-    fn coin(&self, coin: CoinId) -> CoinStatus {
-        match self.unspent.get(&coin) {
+    fn coin(&self, Input { coin, owner, amount }: Input) -> CoinStatus {
+        match self.unspent.get(&coin).filter(|it| **it == Output { owner, amount }) {
             Some(output) => CoinStatus::Unspent(*output),
-            None if self.accepted.contains(&coin.payment) => CoinStatus::Spent,
+            None if self.accepted.contains(&coin.payment) => CoinStatus::SpentOrMissing,
             None => CoinStatus::NotFound,
         }
     }
@@ -76,10 +76,10 @@ impl StubLedger {
             return Verdict::Accepted;
         }
         for (position, input) in (0..).zip(payment.inputs()) {
-            match self.coin(input.coin) {
-                CoinStatus::Spent => {
+            match self.coin(input) {
+                CoinStatus::SpentOrMissing => {
                     return Verdict::Rejected(Rejection {
-                        reason: RejectReason::InputSpent,
+                        reason: RejectReason::SpentOrMissing,
                         input: Some(position),
                     });
                 }

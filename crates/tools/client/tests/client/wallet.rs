@@ -10,7 +10,7 @@ async fn wallet_with(cluster: &StubCluster, amounts: &[u64]) -> (TempDir, Wallet
     let owner = Wallet::create(folder.path()).unwrap().0;
     let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
     for coin in cluster.give(owner, amounts) {
-        wallet.receive(coin.coin, None, None).await.unwrap();
+        wallet.receive(coin.coin, coin.amount, None, None).await.unwrap();
     }
     (folder, wallet)
 }
@@ -25,16 +25,22 @@ async fn money_is_minted_paid_received_and_redeemed() {
     let payment = alice.pay(&[output(bob.owner(), 105)], b"rent").await.unwrap();
     assert_eq!((alice.balance(), payment.reference()), (5, &b"rent"[..]));
 
-    assert!(matches!(bob.receive(payment.id().coin(1), None, None).await, Err(WalletError::NotOurs(_))));
-    bob.receive(payment.id().coin(0), None, None).await.unwrap();
-    assert!(matches!(bob.receive(payment.id().coin(0), None, None).await, Err(WalletError::NotNew)));
+    let [paid, change] = [0, 1].map(|index| payment.spend(index));
+    for (coin, amount) in [(change.coin, change.amount), (paid.coin, change.amount)] {
+        assert!(matches!(bob.receive(coin, amount, None, None).await, Err(WalletError::SpentOrMissing)));
+    }
+    bob.receive(paid.coin, paid.amount, None, None).await.unwrap();
+    assert!(matches!(bob.receive(paid.coin, paid.amount, None, None).await, Err(WalletError::NotNew)));
     assert_eq!(bob.balance(), 106);
 
     let amount = Amount::new(100).unwrap();
     assert!(matches!(bob.redeem(&key(9), amount).await, Err(WalletError::NotIssuer(_))));
     bob.redeem(&issuer(), amount).await.unwrap();
     assert_eq!(bob.balance(), 6);
-    assert!(matches!(bob.receive(payment.id().coin(0), None, None).await, Err(WalletError::Spent)));
+    assert!(matches!(
+        bob.receive(paid.coin, paid.amount, None, None).await,
+        Err(WalletError::SpentOrMissing)
+    ));
 }
 
 #[tokio::test]
@@ -56,7 +62,7 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
 
         let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
         assert!(matches!(wallet.pay(&payee, b"").await, Err(WalletError::InDoubt(..))));
-        let change = wallet.receive(id.coin(1), None, None).await;
+        let change = wallet.receive(id.coin(1), Amount::new(70).unwrap(), None, None).await;
         assert!(matches!(
             (arrives, change),
             (true, Err(WalletError::NotNew)) | (false, Err(WalletError::NoSuchCoin))
