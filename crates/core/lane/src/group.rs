@@ -3,6 +3,7 @@
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::{StateMachine, disk::History};
+use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
 pub(crate) enum GroupMachine<H> {
@@ -65,6 +66,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn restore_piece(&mut self, piece: &[u8]) {
         either!(self, machine => machine.restore_piece(piece))
+    }
+
+    fn horizon(&self) -> Expiry {
+        either!(self, machine => machine.horizon())
     }
 
     fn size_bytes(&self) -> u64 {

@@ -4,11 +4,13 @@
 //! the history of accepted payments. Nothing here returns an I/O error once the node runs: a disk that is
 //! full, fails to sync or reads back damaged takes the node out of service and does not return.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use thiserror::Error;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Expiry, PaymentId};
 pub use tollgate_topology::Position;
 use tollgate_topology::{GroupId, IdRange, Membership};
 
@@ -42,7 +44,7 @@ pub trait History: Clone {
     fn insert(&self, payment: PaymentId, record: HistoryRecord);
 }
 
-/// The permanent record of an accepted payment.
+/// What a shard remembers of an accepted payment, until its horizon has passed the expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryRecord {
     /// How many payments its shard, and the shards that it was split from, had then accepted, itself included; below
@@ -72,6 +74,8 @@ pub struct CheckpointHeader {
     pub range: IdRange,
     pub membership: Membership,
     pub open_split: Option<OpenSplit>,
+    /// This state needs no history that expires below this, and neither do the entries after it.
+    pub horizon: Expiry,
 }
 
 /// A split whose new shard is not yet known to have committed an entry.
@@ -130,6 +134,11 @@ pub enum DiskJob {
     DeleteCheckpoint(GroupId),
     /// Frees the history of a range that the node no longer holds. Rows written by later jobs stay.
     ForgetHistory(IdRange),
+    /// The same for only those rows that expire below a horizon.
+    ForgetExpired(IdRange, Expiry),
+    /// Reads the rows that were inserted before this job. If there are many more than `max_rows`, it reads only a
+    /// first part of the range. Ends in [`DiskDone::ExpiredRead`].
+    ReadExpired { group: GroupId, range: IdRange, expiries: Range<Expiry>, max_rows: usize },
     /// Reads and verifies a piece of the checkpoint at log index `index`. Ends in [`DiskDone::PieceRead`].
     ReadPiece { group: GroupId, index: u64, cursor: Cursor, token: u64 },
 }
@@ -154,4 +163,14 @@ pub enum DiskDone {
         token: u64,
         read: Option<(Piece, Option<Cursor>)>,
     },
+    ExpiredRead(ExpiredRows),
+}
+
+/// Every row of `range` that expires in `expiries`, ascending.
+#[derive(Debug, Clone, PartialEq)]
+pub struct ExpiredRows {
+    pub group: GroupId,
+    pub range: IdRange,
+    pub expiries: Range<Expiry>,
+    pub rows: Vec<(PaymentId, HistoryRecord)>,
 }

@@ -1,5 +1,6 @@
 //! What a Raft group replicates: a shard, or the directory.
 
+use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
@@ -41,4 +42,9 @@ pub trait StateMachine: Sized {
 
     /// The approximate size of a capture.
     fn size_bytes(&self) -> u64;
+
+    /// The machine will never again read [history](crate::disk::History) that expires below this.
+    fn horizon(&self) -> Expiry {
+        Expiry::ZERO
+    }
 }

@@ -20,6 +20,8 @@ pub struct ReplicaTuning {
     pub min_checkpoint_log_bytes: u64,
     /// A higher ratio writes less to disk; a lower one restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
+    /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
+    pub max_horizon_lag_s: u32,
     pub piece_bytes: usize,
     /// The highest rate of writing a checkpoint. One that nothing waits for is written more slowly.
     pub checkpoint_bytes_per_s: u64,
@@ -37,6 +39,7 @@ impl Default for ReplicaTuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 32 << 20,
             log_to_state_ratio: 2.0,
+            max_horizon_lag_s: 3600,
             piece_bytes: 256 << 10,
             checkpoint_bytes_per_s: 32 << 20,
             snapshot_bytes_per_s: 48 << 20,

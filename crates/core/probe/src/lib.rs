@@ -42,6 +42,8 @@ pub enum Bug {
     ReadWithoutQuorum,
     /// A shard believes history that is ahead of its checkpoint.
     HistoryAhead,
+    /// History is freed as soon as the horizon is applied, before a checkpoint has it.
+    ForgetUnsaved,
     /// A starting replica trusts its disk.
     SkipRejoin,
     /// A replica that has rejoined votes in the highest term that it was told of.

@@ -17,6 +17,7 @@ pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(5 * 60);
     Debug,
     Clone,
     Copy,
+    Default,
     PartialEq,
     Eq,
     PartialOrd,
@@ -30,6 +31,7 @@ pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(5 * 60);
 pub struct Expiry(pub u32);
 
 impl Expiry {
+    pub const ZERO: Self = Self(0);
     /// In the year 2106.
     pub const MAX: Self = Self(u32::MAX);
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use procfs::process::Process;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tollgate_multiraft::disk::{History, HistoryRecord};
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Expiry, PaymentId};
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 
 #[global_allocator]
@@ -24,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// A lane's work comes in rounds: this many inserts, and for each a sixth of a miss and a sixth of a hit.
 const ROUND_ROWS: u64 = 600;
 const RECENT_ROWS: u64 = 100_000;
+/// A lane's rows that have one expiry.
+const ROWS_PER_SECOND: u64 = 20_000;
 const PERIODS: u64 = 6;
 
 #[derive(Parser)]
@@ -106,7 +108,7 @@ fn run_round(disk: &LaneDisk, lane: u64, first: u64, random: &mut SmallRng) {
 fn id(lane: u64, serial: u64) -> PaymentId {
     let mut id: [u8; 32] = SmallRng::seed_from_u64(lane << 48 | serial).random();
     id[0] = id[0] & 0xc0 | lane as u8;
-    PaymentId(id)
+    PaymentId(id).with_expiry(Expiry((serial % (1 << 40) / ROWS_PER_SECOND) as u32))
 }
 
 fn cpu_ns() -> f64 {

@@ -85,6 +85,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
                 range: IdRange::ALL,
                 membership: Membership::default(),
                 open_split: None,
+                horizon: Default::default(),
             };
             disk.submit(DiskJob::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {

@@ -1,6 +1,6 @@
 //! Checkpoints: a sealed file for each group, with a frame for each piece of its state.
 //!
-//! The history of accepted payments is not in these files: it only grows, so one store serves all of the
+//! The history of accepted payments is not in these files: its rows never change, so one store serves all of the
 //! node's checkpoints. Replaying the log cannot restore rows from before a checkpoint, so each checkpoint
 //! records the oldest edition of the history's manifest that has its rows.
 //!

@@ -3,8 +3,8 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use crossbeam_channel::{Receiver, Sender};
-use tollgate_multiraft::disk::{Cursor, DiskDone, DiskJob, Piece};
+use crossbeam_channel::Receiver;
+use tollgate_multiraft::disk::{Cursor, DiskDone, DiskJob, ExpiredRows, Piece};
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
@@ -12,7 +12,7 @@ use crate::{
     OnDone, SharedStorage,
     checkpoints::{CheckpointFile, CheckpointWriter},
     failure::Result,
-    history::{Frozen, Row, lowest_id, merge},
+    history::{ANY_EXPIRY, Frozen, Row, lowest_id},
 };
 
 const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
@@ -25,14 +25,11 @@ pub enum FileTask {
 }
 
 pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
-    let (history_changed, changes) = crossbeam_channel::bounded(1);
-    let for_merger = shared.clone();
-    let _merger = shared.reporter.spawn("history-merge", move || merge::serve(&for_merger, &changes));
-    let mut files = Files { shared, history_changed, drafts: HashMap::new() };
+    let mut files = Files { shared, drafts: HashMap::new() };
     for task in tasks {
         match task {
             FileTask::Job(job, on_done) => files.run(job, &*on_done)?,
-            FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.add_history(rows))?,
+            FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.shared.history.add(rows))?,
         }
     }
     Ok(())
@@ -40,8 +37,6 @@ pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()
 
 struct Files {
     shared: Arc<SharedStorage>,
-    /// Wakes the merge thread, which exits when this is dropped.
-    history_changed: Sender<()>,
     drafts: HashMap<GroupId, CheckpointWriter>,
 }
 
@@ -70,9 +65,13 @@ impl Files {
             }
             DiskJob::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
             DiskJob::DeleteCheckpoint(group) => checkpoints.delete(group)?,
-            DiskJob::ForgetHistory(range) => {
-                self.shared.history.forget(range)?;
-                self.wake_merger();
+            DiskJob::ForgetHistory(range) => self.shared.history.forget(range, ANY_EXPIRY)?,
+            DiskJob::ForgetExpired(range, horizon) => self.shared.history.forget(range, horizon.0.into())?,
+            DiskJob::ReadExpired { group, range, expiries, max_rows } => {
+                let widened = expiries.start.0.into()..expiries.end.0.into();
+                let (range, rows) = self.shared.history.scan_part(range, widened, max_rows)?;
+                let rows = rows.iter().map(|row| (row.id(), row.record())).collect();
+                on_done(DiskDone::ExpiredRead(ExpiredRows { group, range, expiries, rows }));
             }
             DiskJob::ReadPiece { group, index, cursor, token } => {
                 let checkpoint =
@@ -88,20 +87,9 @@ impl Files {
         Ok(())
     }
 
-    fn add_history(&self, rows: &[Row]) -> Result<()> {
-        self.shared.history.add(rows)?;
-        self.shared.stats.lock().history_written_bytes += (rows.len() * Row::BYTES) as u64;
-        self.wake_merger();
-        Ok(())
-    }
-
-    fn wake_merger(&self) {
-        // If the channel is full, a wake-up is already pending.
-        let _ = self.history_changed.try_send(());
-    }
-
     fn read_history(&self, checkpoint: &CheckpointFile, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
-        let rows = self.shared.history.scan(checkpoint.header().range, from, ROWS_PER_PIECE + 1)?;
+        let (range, expiries) = (checkpoint.header().range, checkpoint.header().horizon.0.into()..ANY_EXPIRY);
+        let rows = self.shared.history.scan(range, from, expiries, ROWS_PER_PIECE + 1)?;
         let next = rows.get(ROWS_PER_PIECE).map(|row| Cursor::History(row.id()));
         let rows = rows.iter().take(ROWS_PER_PIECE).map(|row| (row.id(), row.record()));
         Ok((Piece::History(rows.collect()), next))

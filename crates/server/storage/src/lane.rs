@@ -10,7 +10,7 @@ use crate::{
     OnDone, SharedStorage, Storage,
     failure::FailureKind,
     files::FileTask,
-    history::{Recent, Row, key},
+    history::{ANY_EXPIRY, Recent, Row, key},
     log::LogJob,
 };
 
@@ -41,9 +41,9 @@ impl LaneDisk {
         let _ = self.0.storage.0.tasks.send(task);
     }
 
-    /// Queues the rows inserted so far for the disk, ahead of later jobs.
-    fn flush_history(&self) {
-        if let Some(frozen) = self.0.recent.borrow_mut().freeze() {
+    /// Queues the rows inserted so far for the disk, ahead of later jobs, if one expires below `below`.
+    fn flush_history(&self, below: u64) {
+        if let Some(frozen) = self.0.recent.borrow_mut().freeze(below) {
             self.queue(FileTask::Flush(frozen));
         }
     }
@@ -91,7 +91,9 @@ impl Disk for LaneDisk {
             DiskJob::WritePiece { piece: Piece::History(ref rows), .. } => {
                 rows.iter().for_each(|&(payment, record)| self.insert(payment, record));
             }
-            DiskJob::FinishCheckpoint { .. } | DiskJob::ForgetHistory(_) => self.flush_history(),
+            DiskJob::FinishCheckpoint { .. } | DiskJob::ForgetHistory(_) => self.flush_history(ANY_EXPIRY),
+            DiskJob::ForgetExpired(_, horizon) => self.flush_history(horizon.0.into()),
+            DiskJob::ReadExpired { ref expiries, .. } => self.flush_history(expiries.end.0.into()),
             _ => {}
         }
         self.queue(FileTask::Job(job, on_done));
@@ -114,7 +116,7 @@ impl History for LaneDisk {
     fn insert(&self, payment: PaymentId, record: HistoryRecord) {
         let full = self.0.recent.borrow_mut().insert(Row::new(&payment, record));
         if full {
-            self.flush_history();
+            self.flush_history(ANY_EXPIRY);
         }
     }
 }

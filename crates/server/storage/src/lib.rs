@@ -8,13 +8,13 @@
 //! torn/          what was cut off the end of the log, until the node has caught up again
 //! checkpoints/   a file for each group
 //! checkpointed   the groups that have such a file
-//! history/       the accepted payments of all shards
+//! history/       the accepted payments of all shards, down to their horizons
 //! DAMAGED        there once damage has been found
 //! ```
 //!
 //! A lane's thread reads from disk itself, but only queues its writes as jobs. One thread writes the log,
 //! with one sync for all waiting jobs (group commit). Another writes checkpoints and history, in steps small
-//! enough not to delay those syncs. A third merges the history's runs.
+//! enough not to delay those syncs.
 //!
 //! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
 //! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
@@ -58,7 +58,7 @@ pub use crate::{
 };
 
 /// Raise this with any change to what is stored, including the encoding of entries, states and pieces.
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 
 const FORMAT: &str = "format";
 const PENDING_FORMAT: &str = "format-pending";
@@ -180,7 +180,10 @@ impl Storage {
 
     /// Like [`Self::stats`], but without the current sizes, so it does no I/O.
     pub fn totals(&self) -> StorageStats {
-        *self.0.shared.stats.lock()
+        StorageStats {
+            history_written_bytes: self.0.shared.history.written_bytes(),
+            ..*self.0.shared.stats.lock()
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, DiskJob};
+use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob};
+use tollgate_payment::Expiry;
 use tollgate_topology::IdRange;
 
 use crate::harness::*;
@@ -94,11 +95,79 @@ fn runs_are_merged_and_forgotten_rows_freed() {
     make_durable(&node);
     eventually("runs are merged", || files(&dir.path().join("history")).len() < 50);
 
-    node.disk.submit(DiskJob::ForgetHistory(IdRange { first: 1 << 29, last: u32::MAX }));
+    node.disk.submit(DiskJob::ForgetHistory(IdRange { first: 1 << 28, last: u32::MAX }));
     eventually("most rows are freed", || node.storage.stats().history_disk_bytes < 30_000 * 40 / 4);
-    assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 29).count());
+    assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 28).count());
 
     node.disk.submit(DiskJob::ForgetHistory(IdRange::ALL));
     eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
     assert_eq!(node.storage.stats().history_memory_bytes, 0);
+}
+
+#[test]
+fn the_history_stays_flat_while_the_horizon_follows_it_and_no_row_is_written_twice() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    let expiring = |minute: u32| {
+        let mut rows = rows(minute.into(), 50);
+        rows.iter_mut().for_each(|(id, _)| *id = id.with_expiry(Expiry(64 * minute + id.expiry().0 / 2)));
+        rows
+    };
+    for minute in 3..20 {
+        node.insert(&expiring(minute));
+        node.disk.submit(DiskJob::ForgetExpired(IdRange::ALL, Expiry(64 * (minute - 2))));
+        make_durable(&node);
+        assert!(files(&dir.path().join("history")).len() <= 4);
+    }
+    assert_eq!((node.count_held(&expiring(16)), node.count_held(&expiring(17))), (0, 50));
+    assert_eq!(node.storage.stats().history_written_bytes, 17 * 50 * 40);
+}
+
+#[test]
+fn each_range_has_its_own_horizon() {
+    let dir = tempdir().unwrap();
+    let (node, all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 5_000));
+    let (lower, upper) = IdRange::ALL.split(1 << 26).unwrap();
+    node.insert(&all);
+    node.disk.submit(DiskJob::ForgetExpired(upper, Expiry(100)));
+    node.disk.submit(DiskJob::ForgetExpired(lower, Expiry(10)));
+    make_durable(&node);
+    drop(node);
+
+    let node = TestStorage::open(dir.path()).unwrap();
+    let (kept, gone): (Vec<_>, Vec<_>) =
+        all.iter().partition(|(id, _)| id.expiry().0 >= if lower.contains(id) { 10 } else { 100 });
+    assert_eq!((node.count_held(&kept), node.count_held(&gone)), (kept.len(), 0));
+}
+
+#[test]
+fn scattered_expiries_do_not_multiply_the_files() {
+    let dir = tempdir().unwrap();
+    let (node, mut all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 3_000));
+    all.iter_mut().for_each(|(id, _)| *id = id.with_expiry(Expiry(id.expiry().0 * 5)));
+    for part in all.chunks(100) {
+        node.insert(part);
+        make_durable(&node);
+        assert!(files(&dir.path().join("history")).len() <= 10 * 8);
+    }
+    assert_eq!(node.count_held(&all), all.len());
+}
+
+#[test]
+fn expired_rows_are_read_whole_in_parts_even_from_memory() {
+    let dir = tempdir().unwrap();
+    let (node, mut all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 2_345));
+    node.insert(&all);
+    let (mut read, mut rest) = (Vec::new(), Some(IdRange::ALL));
+    while let Some(range) = rest {
+        let job =
+            DiskJob::ReadExpired { group: shard(0), range, expiries: Expiry(30)..Expiry(90), max_rows: 500 };
+        let DiskDone::ExpiredRead(part) = node.run(job).unwrap() else { panic!("another job ended") };
+        assert!(part.rows.len() <= 500 && part.rows.iter().all(|(id, _)| part.range.contains(id)));
+        read.extend(part.rows);
+        rest = range.without(&part.range).next();
+    }
+    all.retain(|(id, _)| (30..90).contains(&id.expiry().0));
+    all.sort_by_key(|(id, _)| *id);
+    assert_eq!(read, all);
 }

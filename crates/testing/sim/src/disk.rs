@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{
-    CheckpointHeader, Corrupt, Cursor, Disk, DiskDone, DiskJob, Entry, History, HistoryRecord, LogWrite,
-    Piece, Position, StoredGroup,
+    CheckpointHeader, Corrupt, Cursor, Disk, DiskDone, DiskJob, Entry, ExpiredRows, History, HistoryRecord,
+    LogWrite, Piece, Position, StoredGroup,
 };
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
@@ -175,6 +175,20 @@ impl Drive {
             DiskJob::ForgetHistory(range) => {
                 self.image.history.retain(|id, _| !range.contains(id));
                 self.unsynced_history.retain(|id, _| !range.contains(id));
+            }
+            DiskJob::ForgetExpired(range, horizon) => {
+                for table in [&mut self.image.history, &mut self.unsynced_history] {
+                    table.retain(|id, _| !range.contains(id) || id.expiry() >= horizon);
+                }
+            }
+            DiskJob::ReadExpired { group, mut range, expiries, max_rows } => {
+                let rows = self.image.history.iter().chain(&self.unsynced_history);
+                let rows = rows.filter(|(id, _)| range.contains(id) && expiries.contains(&id.expiry()));
+                let mut rows: BTreeMap<_, _> = rows.map(|(id, record)| (*id, *record)).collect();
+                range.last = rows.keys().nth(max_rows).map_or(range.last, PaymentId::prefix);
+                rows.retain(|id, _| range.contains(id));
+                let rows = rows.into_iter().collect();
+                return Some(DiskDone::ExpiredRead(ExpiredRows { group, range, expiries, rows }));
             }
             DiskJob::ReadPiece { group, index, cursor, token } => {
                 return Some(DiskDone::PieceRead {
@@ -347,6 +361,8 @@ fn name(job: &DiskJob) -> &'static str {
         DiskJob::AbandonCheckpoint(_) => "abandon a checkpoint",
         DiskJob::DeleteCheckpoint(_) => "delete a checkpoint",
         DiskJob::ForgetHistory(_) => "forget history",
+        DiskJob::ForgetExpired(..) => "forget expired history",
+        DiskJob::ReadExpired { .. } => "read expired history",
         DiskJob::ReadPiece { .. } => "read a piece",
     }
 }

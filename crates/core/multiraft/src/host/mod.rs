@@ -4,6 +4,7 @@
 //! and frees history that none of them needs. What concerns a single group is in [`crate::replica`].
 
 mod envelopes;
+mod history;
 mod recover;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -60,6 +61,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         io.now = now;
         match done {
             DiskDone::Logged { sequence } => self.logged(sequence),
+            DiskDone::ExpiredRead(_) => unreachable!("whoever asked for these rows takes them"),
             DiskDone::PieceWritten { group, token } => {
                 if let Some(replica) = self.replicas.get_mut(&group) {
                     replica.piece_written(io, token);
@@ -174,6 +176,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             self.schedule_checkpoints();
             self.destroy_removed();
             self.forget_history();
+            self.forget_expired();
         }
         let mut new_groups = Vec::new();
         for replica in self.replicas.values_mut() {
@@ -339,35 +342,5 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         replica.retire(&mut self.io);
         self.io.writes.push(LogWrite::Clear(group));
         self.pending_destroys.push_back((self.io.sequence, group));
-    }
-
-    /// Schedules the freeing of any history that this shard may have left here and that no replica needs. Nothing
-    /// records what an unfinished snapshot has written, so this uses the widest range that the shard can ever have had.
-    fn sweep_history(&mut self, group: GroupId) {
-        let widest = self.founding_ranges.iter().find(|range| range.contains_prefix(group.first()));
-        if let Some(widest) = widest.filter(|it| group != GroupId::DIRECTORY && !self.unneeded.contains(it)) {
-            self.unneeded.push(*widest);
-        }
-    }
-
-    fn forget_history(&mut self) {
-        if self.unneeded.is_empty() || !self.pending_destroys.is_empty() {
-            return;
-        }
-        let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
-        let held = shards().filter_map(|replica| Some(replica.state()?.range));
-        let incoming = shards().filter_map(|replica| Some(replica.job.fetch()?.header.range));
-        for needed in held.chain(incoming) {
-            self.unneeded = self.unneeded.iter().flat_map(|range| range.without(&needed)).collect();
-        }
-        let replayed: Vec<IdRange> = shards().filter_map(|it| Some(it.state()?.restart_range)).collect();
-        for range in self.unneeded.extract_if(.., |range| !replayed.iter().any(|it| it.overlaps(range))) {
-            assert!(
-                shards().filter_map(Replica::state).all(|state| !state.range.overlaps(&range)),
-                "history stays while a replica needs it"
-            );
-            reached("move: history forgotten");
-            self.io.disk.submit(DiskJob::ForgetHistory(range));
-        }
     }
 }

@@ -53,6 +53,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
             return f64::MAX;
         }
+        // A quiet shard's log grows too slowly to free its history in time.
+        if state.machine.horizon().0.saturating_sub(state.restart_horizon.0) > io.tuning.max_horizon_lag_s {
+            return 1.0;
+        }
         let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
         state.log_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
     }
@@ -122,7 +126,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         reached("checkpoint: finished");
         let state = self.lifecycle.state_mut().expect("it was captured");
-        state.restart_range = header.range;
+        (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
         let outdated = header.range != state.range;
 
         // A live follower keeps the entries that it lacks, though not for longer than one more checkpoint.

@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{SnapshotStatus, StateRole};
 use rand::RngExt;
+use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, ReplicaId, Route};
 
@@ -82,23 +83,46 @@ pub(crate) struct AppliedState<M> {
     pub open_split: Option<OpenSplit>,
     /// The range with which a restart would begin. It is wider until a split is checkpointed.
     pub restart_range: IdRange,
+    /// The horizon with which a restart would begin. Replaying the log from there needs the history above it.
+    pub restart_horizon: Expiry,
+    /// The disk has been told to forget the range's history below this.
+    pub forgotten_below: Expiry,
     /// The bytes applied since the last checkpoint began.
     log_bytes: u64,
 }
 
 impl<M> AppliedState<M> {
     pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
-        Self { machine, range, membership, applied, open_split: None, restart_range: range, log_bytes: 0 }
+        Self {
+            machine,
+            range,
+            membership,
+            applied,
+            open_split: None,
+            restart_range: range,
+            restart_horizon: Expiry::ZERO,
+            forgotten_below: Expiry::ZERO,
+            log_bytes: 0,
+        }
     }
 
     pub fn restored(machine: M, header: &CheckpointHeader) -> Self {
         let state = Self::new(machine, header.range, header.membership.clone(), header.position);
-        Self { open_split: header.open_split, ..state }
+        Self { open_split: header.open_split, restart_horizon: header.horizon, ..state }
     }
 
-    fn header(&self) -> CheckpointHeader {
+    fn header(&self) -> CheckpointHeader
+    where
+        M: StateMachine,
+    {
         let Self { applied: position, range, open_split, .. } = *self;
-        CheckpointHeader { position, range, membership: self.membership.clone(), open_split }
+        CheckpointHeader {
+            position,
+            range,
+            membership: self.membership.clone(),
+            horizon: self.machine.horizon(),
+            open_split,
+        }
     }
 }
 
@@ -183,6 +207,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// `None` while the replica is uninitialized.
+    pub fn state_mut(&mut self) -> Option<&mut AppliedState<M>> {
+        self.lifecycle.state_mut()
+    }
+
     pub fn state(&self) -> Option<&AppliedState<M>> {
         self.lifecycle.state()
     }

@@ -1,30 +1,36 @@
 //! The history of accepted payments: recent rows in each lane's memory, and the rest in sorted runs on disk.
 //!
-//! It is a minimal log-structured merge tree. Rows have a fixed size and never change, so there are no
-//! versions or tombstones, and it does not matter which run a row is found in. There is no write-ahead log,
-//! since replaying the Raft log inserts again whatever a crash loses. A look-up never waits for a sync.
+//! Rows have a fixed size and never change, so there are no versions, and it does not matter which run a row is
+//! found in. There is no write-ahead log, since replaying the Raft log inserts again whatever a crash loses. A
+//! look-up never waits for a sync.
+//!
+//! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group, and
+//! once the horizons of the node's shards have passed a group, its runs are deleted with their filters. So a row is
+//! normally written once. Only small runs are merged, so that clients who scatter their expiries cannot multiply
+//! the files: a group has fewer than eight small runs, and expiries are limited to a number of groups ahead.
+//!
+//! One thread makes all changes.
 //!
 //! The *manifest* names the runs and the forgotten ranges. A run is synced before the manifest names it, and
 //! deleted only after the manifest has stopped naming it.
 
 mod filter;
-pub mod merge;
 mod recent;
 mod row;
 mod run;
 mod runs;
 
 use std::{
-    cmp::Reverse,
-    fs, mem,
-    ops::ControlFlow,
+    collections::HashSet,
+    fs,
+    ops::{ControlFlow, Range},
     path::{Path, PathBuf},
     sync::Arc,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tollgate_payment::PaymentId;
 use tollgate_topology::IdRange;
 
@@ -33,8 +39,8 @@ pub use self::{
     row::{Row, key, lowest_id},
 };
 use self::{
-    row::{Key, prefix},
-    run::{Run, RunWriter},
+    row::{Key, expiry, group_of, prefix},
+    run::Run,
     runs::{Forgotten, Runs},
 };
 use crate::{
@@ -44,12 +50,15 @@ use crate::{
 };
 
 const MANIFEST: &str = "manifest";
+/// A bound above every expiry.
+pub const ANY_EXPIRY: u64 = 1 << 32;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
     /// How many times the manifest has been replaced.
     edition: u64,
     next_number: u64,
+    /// Ascending.
     runs: Vec<u64>,
     forgotten: Vec<Forgotten>,
 }
@@ -65,8 +74,8 @@ pub struct HistoryStore {
     dir: PathBuf,
     /// The write lock is held only to swap in a list that is already on disk, so readers never wait for I/O.
     runs: RwLock<Runs>,
-    /// The next run's number. Whoever changes `runs` holds this throughout.
-    next_number: Mutex<u64>,
+    next_number: AtomicU64,
+    written_rows: AtomicU64,
     edition: AtomicU64,
 }
 
@@ -84,15 +93,19 @@ impl HistoryStore {
         }
         // A killed process may have renamed the manifest without syncing the directory.
         dir::sync(dir)?;
+        let named: HashSet<_> = runs.iter().map(|&number| run::path_of(dir, number)).collect();
         for path in dir::list(dir)? {
-            if path != manifest_path && !runs.iter().any(|&number| run::path_of(dir, number) == path) {
+            if path != manifest_path && !named.contains(&path) {
                 fs::remove_file(&path).at(&path)?;
             }
         }
-        let runs = runs.iter().map(|&number| Run::open(dir, number).map(Arc::new)).collect::<Result<_>>()?;
+        let mut opened = Runs::default();
+        opened.forgotten = forgotten;
+        runs.iter().try_for_each(|&number| Run::open(dir, number).map(|run| opened.add(run)))?;
         Ok(Self {
             dir: dir.to_owned(),
-            runs: Runs { runs, forgotten }.into(),
+            runs: opened.into(),
+            written_rows: 0.into(),
             next_number: next_number.into(),
             edition: edition.into(),
         })
@@ -107,75 +120,108 @@ impl HistoryStore {
         self.runs.read().get(key)
     }
 
-    /// The first `limit` rows of `range` from the ID `from` on, ascending.
-    pub fn scan(&self, range: IdRange, from: PaymentId, limit: usize) -> Result<Vec<Row>> {
-        let (runs, mut rows) = (self.runs.read().clone(), Vec::new());
-        runs.scan(key(&from.max(lowest_id(range.first))), |row| {
-            if prefix(row.key) > range.last || rows.len() == limit {
-                return Ok(ControlFlow::Break(()));
+    /// The first `limit` rows of `range` from the ID `from` on that expire in `expiries`, ascending.
+    pub fn scan(
+        &self,
+        range: IdRange,
+        from: PaymentId,
+        expiries: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<Row>> {
+        self.scan_while(range, from, expiries, |rows, _| rows.len() < limit)
+    }
+
+    /// All rows that expire in `expiries`, of a first part of `range` that has about `limit` of them at most.
+    pub fn scan_part(
+        &self,
+        range: IdRange,
+        expiries: Range<u64>,
+        limit: usize,
+    ) -> Result<(IdRange, Vec<Row>)> {
+        let mut part = range;
+        let rows = self.scan_while(range, lowest_id(range.first), expiries, |rows, next| {
+            let is_over =
+                rows.len() >= limit && rows.last().is_some_and(|it| prefix(it.key) < prefix(next.key));
+            if is_over {
+                part.last = prefix(next.key) - 1;
+            }
+            !is_over
+        })?;
+        Ok((part, rows))
+    }
+
+    fn scan_while(
+        &self,
+        range: IdRange,
+        from: PaymentId,
+        expiries: Range<u64>,
+        mut wants: impl FnMut(&[Row], Row) -> bool,
+    ) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        self.runs.read().scan((range, key(&from.max(lowest_id(range.first)))), expiries, |row| {
+            if !wants(&rows, row) {
+                return ControlFlow::Break(());
             }
             rows.push(row);
-            Ok(ControlFlow::Continue(()))
+            ControlFlow::Continue(())
         })?;
         Ok(rows)
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.runs.read().runs.iter().map(|run| run.memory_bytes()).sum()
+        self.runs.read().iter().map(|run| run.memory_bytes()).sum()
     }
 
-    /// Stores distinct, ascending rows, durably.
+    /// The bytes of rows written since the start, including those that were copied.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_rows.load(SeqCst) * Row::BYTES as u64
+    }
+
+    /// Durably stores distinct rows, which are sorted by group and then by ID.
     pub fn add(&self, rows: &[Row]) -> Result<()> {
-        let number = take_number(&mut self.next_number.lock());
-        let mut writer = RunWriter::create(&self.dir, number, rows.len() as u64)?;
-        rows.iter().try_for_each(|&row| writer.push(row))?;
-        self.replace(&[], writer.finish()?)
+        let mut runs = self.runs.read().clone();
+        for group in rows.chunk_by(|a, b| group_of(expiry(a.key)) == group_of(expiry(b.key))) {
+            runs.add(self.write_run(group)?);
+        }
+        self.compact_and_save(runs)
     }
 
-    /// Hides the range's rows at once. Merging frees them.
-    pub fn forget(&self, range: IdRange) -> Result<()> {
-        // Lanes call this at every start, mostly for empty ranges. Recording those would cost a sync each,
-        // and slow down every merge.
-        let runs = self.runs.read().clone();
-        if !runs.has_rows_in(range)? {
+    /// Hides the rows of `range` that expire below `below`, and frees the runs that this leaves all but empty.
+    pub fn forget(&self, range: IdRange, below: u64) -> Result<()> {
+        // Lanes call this at every start, mostly in vain. Recording those calls would cost a sync each.
+        let mut runs = self.runs.read().clone();
+        if !runs.may_have_rows(range, below)? {
             return Ok(());
         }
-        self.change(|runs, next_number| {
-            runs.forgotten.retain(|earlier| earlier.range.without(&range).next().is_some());
-            runs.forgotten.push(Forgotten { range, before: next_number });
-        })
+        runs.forgotten
+            .retain(|earlier| earlier.below > below || earlier.range.without(&range).next().is_some());
+        runs.forgotten.push(Forgotten { range, below, before: self.next_number.load(SeqCst) });
+        self.compact_and_save(runs)
     }
 
-    /// Returns the number for the merged run, and the input runs that `choose` picked.
-    fn begin_merge(&self, choose: impl FnOnce(&Runs) -> Option<Runs>) -> Option<(u64, Runs)> {
-        let mut next_number = self.next_number.lock();
-        let inputs = choose(&self.runs.read())?;
-        Some((take_number(&mut next_number), inputs))
+    fn write_run(&self, rows: &[Row]) -> Result<Run> {
+        self.written_rows.fetch_add(rows.len() as u64, SeqCst);
+        Run::write(&self.dir, self.next_number.fetch_add(1, SeqCst), rows)
     }
 
-    fn replace(&self, old: &[Arc<Run>], new: Option<Run>) -> Result<()> {
-        self.change(|Runs { runs, .. }, _| {
-            runs.retain(|run| !old.iter().any(|old| Arc::ptr_eq(old, run)));
-            runs.extend(new.map(Arc::new));
-            runs.sort_by_key(|run| Reverse(run.number()));
-        })?;
-        old.iter().try_for_each(|run| run.delete())
-    }
-
-    fn change(&self, edit: impl FnOnce(&mut Runs, u64)) -> Result<()> {
-        let next_number = self.next_number.lock();
-        let mut new = self.runs.read().clone();
-        edit(&mut new, *next_number);
-        let runs: Vec<_> = new.runs.iter().map(|run| run.number()).collect();
-        new.forgotten.retain(|forgotten| runs.iter().any(|&number| number < forgotten.before));
-        let (edition, forgotten) = (self.edition() + 1, new.forgotten.clone());
-        Manifest { edition, next_number: *next_number, runs, forgotten }.save(&self.dir)?;
+    fn compact_and_save(&self, mut runs: Runs) -> Result<()> {
+        let replaced: Vec<Vec<Arc<Run>>> = runs.due_for_compaction().collect();
+        for old in &replaced {
+            let rows = runs.rows_left(old)?;
+            runs.remove(old);
+            if !rows.is_empty() {
+                runs.add(self.write_run(&rows)?);
+            }
+        }
+        let mut forgotten = runs.forgotten.clone();
+        forgotten.retain(|forgotten| runs.iter().any(|run| forgotten.applies_to(run)));
+        runs.forgotten.clone_from(&forgotten);
+        let mut numbers: Vec<_> = runs.iter().map(|run| run.number()).collect();
+        numbers.sort_unstable();
+        let (edition, next_number) = (self.edition() + 1, self.next_number.load(SeqCst));
+        Manifest { edition, next_number, runs: numbers, forgotten }.save(&self.dir)?;
         self.edition.store(edition, SeqCst);
-        *self.runs.write() = new;
-        Ok(())
+        *self.runs.write() = runs;
+        replaced.iter().flatten().try_for_each(|run| run.delete())
     }
-}
-
-fn take_number(next_number: &mut u64) -> u64 {
-    mem::replace(next_number, *next_number + 1)
 }

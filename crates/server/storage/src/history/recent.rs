@@ -8,7 +8,7 @@ use std::{collections::VecDeque, hash::BuildHasher, mem, sync::Arc};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 
-use super::row::{Key, Row};
+use super::row::{Key, Row, expiry, group_of};
 use crate::failure::Result;
 
 /// Buffers start this small and grow by this factor, so that a quiet lane takes little memory.
@@ -21,11 +21,16 @@ struct Buffer {
     /// Indexes a prefix of `rows`. New rows are indexed lazily and in batches, so that their cache misses
     /// overlap.
     index: HashTable<u32>,
+    lowest_expiry: u64,
 }
 
 impl Buffer {
     fn new(rows: usize) -> Self {
-        Self { rows: Vec::with_capacity(rows), index: HashTable::with_capacity(rows) }
+        Self {
+            rows: Vec::with_capacity(rows),
+            index: HashTable::with_capacity(rows),
+            lowest_expiry: u64::MAX,
+        }
     }
 
     fn index_all(&mut self, hasher: &DefaultHashBuilder) {
@@ -45,11 +50,11 @@ impl Buffer {
 pub struct Frozen(Mutex<VecDeque<Arc<Buffer>>>);
 
 impl Frozen {
-    /// Gives the oldest buffer's rows to `store`, ascending, and only then frees it.
+    /// Gives the oldest buffer's rows to `store`, by group and then ascending, and only then frees it.
     pub fn flush_oldest(&self, store: impl FnOnce(&[Row]) -> Result<()>) -> Result<()> {
         let buffer = self.0.lock().front().cloned().expect("there is one flush for each freeze");
         let mut rows = buffer.rows.clone();
-        rows.sort_unstable();
+        rows.sort_unstable_by_key(|row| (group_of(expiry(row.key)), *row));
         rows.dedup_by_key(|row| row.key);
         store(&rows)?;
         self.0.lock().pop_front();
@@ -82,16 +87,17 @@ impl Recent {
     /// Returns whether the buffer is now full, and must be frozen.
     pub fn insert(&mut self, row: Row) -> bool {
         self.active.rows.push(row);
+        self.active.lowest_expiry = self.active.lowest_expiry.min(expiry(row.key));
         if self.active.rows.len() - self.active.index.len() >= MAX_UNINDEXED_ROWS {
             self.active.index_all(&self.hasher);
         }
         self.active.rows.len() == self.active.rows.capacity()
     }
 
-    /// Freezes the active buffer and starts a new one, unless it is empty. The caller must then arrange
-    /// exactly one call of [`Frozen::flush_oldest`].
-    pub fn freeze(&mut self) -> Option<Arc<Frozen>> {
-        if self.active.rows.is_empty() {
+    /// Freezes the active buffer and starts a new one, if it has a row that expires below `below`. The
+    /// caller must then arrange exactly one call of [`Frozen::flush_oldest`].
+    pub fn freeze(&mut self, below: u64) -> Option<Arc<Frozen>> {
+        if self.active.lowest_expiry >= below {
             return None;
         }
         self.active.index_all(&self.hasher);

@@ -16,6 +16,16 @@ pub fn prefix(key: Key) -> u32 {
     (key[0] >> 32) as u32
 }
 
+/// The same value as [`PaymentId::expiry`]. It is widened so that a bound can lie above every expiry.
+pub fn expiry(key: Key) -> u64 {
+    key[3] & u64::from(u32::MAX)
+}
+
+/// Rows are grouped by the 64 seconds in which they expire, which is the usual step of the horizon.
+pub fn group_of(expiry: u64) -> u64 {
+    expiry / 64
+}
+
 pub fn lowest_id(prefix: u32) -> PaymentId {
     let mut id = PaymentId([0; 32]);
     id.0[..4].copy_from_slice(&prefix.to_be_bytes());

@@ -1,16 +1,19 @@
-//! A run (an SSTable): sorted rows in a sealed file, with one frame for each block of rows.
+//! A run (an SSTable): sorted rows of one group in a sealed file, with one frame for each block of rows.
 //!
 //! The filter and the first ID of each block stay in memory, at 2.25 bytes a row. So a miss almost never
 //! reads, and a hit reads one block. The operating system's page cache is the only cache.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::IdRange;
 
 use super::{
     filter::Filter,
-    row::{Key, Row, prefix},
+    row::{Key, Row, expiry, prefix},
 };
 use crate::{
     FORMAT_VERSION,
@@ -25,6 +28,7 @@ const BLOCK_BYTES: usize = BLOCK_ROWS as usize * Row::BYTES;
 struct RunSummary {
     number: u64,
     rows: u64,
+    expiries: Range<u64>,
     first_keys: Vec<Key>,
     filter: Filter,
 }
@@ -47,7 +51,29 @@ impl Run {
         Ok(Self { file, summary })
     }
 
-    /// Runs are numbered in the order in which they were begun.
+    /// Writes distinct, ascending rows, of which there is at least one.
+    pub fn write(dir: &Path, number: u64, rows: &[Row]) -> Result<Self> {
+        let mut writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?;
+        let (mut filter, mut bytes) = (Filter::new(rows.len() as u64), Vec::with_capacity(BLOCK_BYTES));
+        for block in rows.chunks(BLOCK_ROWS as usize) {
+            filter.add(block.iter().map(|row| row.key));
+            bytes.clear();
+            block.iter().for_each(|row| bytes.extend_from_slice(&row.to_bytes()));
+            writer.append(&bytes)?;
+        }
+        let first_keys = rows.iter().step_by(BLOCK_ROWS as usize).map(|row| row.key).collect();
+        let expiries = rows.iter().map(|row| expiry(row.key));
+        let expiries = expiries.clone().min().expect("it has rows")..expiries.max().expect("it has rows") + 1;
+        let summary = RunSummary { number, rows: rows.len() as u64, expiries, first_keys, filter };
+        Ok(Self { file: writer.seal(&summary)?, summary })
+    }
+
+    /// The narrowest range that holds the expiry of every row.
+    pub fn expiries(&self) -> &Range<u64> {
+        &self.summary.expiries
+    }
+
+    /// Runs are numbered in the order in which they were written.
     pub fn number(&self) -> u64 {
         self.summary.number
     }
@@ -121,49 +147,5 @@ impl RunReader<'_> {
     /// The next row, unless it lies in the next block.
     fn peek(&self) -> Option<Row> {
         self.block.as_chunks().0.get(self.at).map(Row::from_bytes)
-    }
-}
-
-pub struct RunWriter {
-    writer: Writer,
-    summary: RunSummary,
-    block: Vec<u8>,
-}
-
-impl RunWriter {
-    /// The filter is sized for `expected_rows`.
-    pub fn create(dir: &Path, number: u64, expected_rows: u64) -> Result<Self> {
-        let writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?;
-        let first_keys = Vec::with_capacity(expected_rows.div_ceil(BLOCK_ROWS) as usize);
-        let summary = RunSummary { number, rows: 0, first_keys, filter: Filter::new(expected_rows) };
-        Ok(Self { writer, summary, block: Vec::with_capacity(BLOCK_BYTES) })
-    }
-
-    /// Rows must be pushed in ascending order.
-    pub fn push(&mut self, row: Row) -> Result<()> {
-        if self.block.is_empty() {
-            self.summary.first_keys.push(row.key);
-        }
-        self.block.extend_from_slice(&row.to_bytes());
-        self.summary.rows += 1;
-        if self.block.len() == BLOCK_BYTES { self.end_block() } else { Ok(()) }
-    }
-
-    /// `None` if there were no rows.
-    pub fn finish(mut self) -> Result<Option<Run>> {
-        if self.summary.rows == 0 {
-            return Ok(None);
-        }
-        if !self.block.is_empty() {
-            self.end_block()?;
-        }
-        Ok(Some(Run { file: self.writer.seal(&self.summary)?, summary: self.summary }))
-    }
-
-    fn end_block(&mut self) -> Result<()> {
-        self.summary.filter.add(self.block.as_chunks().0.iter().map(|row| Row::from_bytes(row).key));
-        self.writer.append(&self.block)?;
-        self.block.clear();
-        Ok(())
     }
 }

@@ -18,7 +18,7 @@ use tollgate_multiraft::disk::{
     CheckpointHeader, Cursor, Disk, DiskDone, DiskJob, Entry, History, HistoryRecord, LogWrite, Piece,
     Position,
 };
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Expiry, PaymentId};
 use tollgate_storage::{Failure, LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
@@ -176,6 +176,7 @@ pub fn header(index: u64, range: IdRange) -> CheckpointHeader {
         range,
         membership: Membership::default(),
         open_split: None,
+        horizon: Expiry::ZERO,
     }
 }
 
@@ -183,10 +184,12 @@ pub fn state(fill: u8, bytes: usize) -> Piece {
     Piece::State(vec![fill; bytes].into())
 }
 
+/// They expire in the first two minutes of Unix time.
 pub fn rows(seed: u64, count: u64) -> Vec<(PaymentId, HistoryRecord)> {
     let mut random = SmallRng::seed_from_u64(seed);
     let record = |serial| HistoryRecord { serial: (1 << 48) - 1 - serial, outputs: serial as u16 };
-    (0..count).map(|serial| (PaymentId(random.random()), record(serial))).collect()
+    let mut id = || PaymentId(random.random()).with_expiry(Expiry(random.random_range(0..120)));
+    (0..count).map(|serial| (id(), record(serial))).collect()
 }
 
 /// Every file under `dir`, in order.
