@@ -91,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let issuer_seed: [u8; 32] = rand::random();
     let issuer = args.issuer.map_or_else(|| SecretKey::from_seed(&issuer_seed).public(), |address| address.0);
-    let ledger = Ledger { id: LedgerId(rand::random()), issuer };
+    let ledger = Ledger { id: LedgerId::new(std::time::SystemTime::now(), rand::random()), issuer };
     let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
     let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
     let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();

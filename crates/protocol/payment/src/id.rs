@@ -1,7 +1,7 @@
 //! Identifiers and amounts, each a type of its own with one text form.
 
 use std::hash::{Hash, Hasher};
-use std::{fmt, num::NonZeroU64, str::FromStr};
+use std::{fmt, num::NonZeroU64, str::FromStr, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -78,9 +78,24 @@ hex_bytes!(
     PublicKey, 32, "a public key"
 );
 hex_bytes!(
-    /// Names one ledger, so that a signature made for it is worthless on any other.
+    /// Names one ledger, so that a signature made for it is worthless on any other. It is the time of the
+    /// ledger's founding, and 12 random bytes.
     LedgerId, 16, "a ledger ID"
 );
+
+impl LedgerId {
+    pub fn new(founded: SystemTime, random: [u8; 12]) -> Self {
+        let mut id = [0; 16];
+        id[..4].copy_from_slice(&Expiry::at(founded).0.to_be_bytes());
+        id[4..].copy_from_slice(&random);
+        Self(id)
+    }
+
+    /// In Unix seconds, by the clock of the machine that made the ID.
+    pub fn founded(&self) -> u32 {
+        u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+}
 
 impl PaymentId {
     /// The first two bytes. A chain of `follow` payments stays in one slot.

@@ -6,8 +6,10 @@
 mod answers;
 mod questions;
 
+use std::time::SystemTime;
+
 use thiserror::Error;
-use tollgate_payment::{Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
+use tollgate_payment::{Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
 
 pub use questions::{coin, coin_bytes, payment_id};
 
@@ -47,6 +49,7 @@ impl From<Ledger> for v1::LedgerInfo {
             max_reference_bytes: MAX_REFERENCE_BYTES as u32,
             max_batch_questions: MAX_BATCH_QUESTIONS as u32,
             max_batch_bytes: MAX_BATCH_BYTES as u32,
+            time: Expiry::at(SystemTime::now()).0,
         }
     }
 }

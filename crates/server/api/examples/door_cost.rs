@@ -93,6 +93,7 @@ async fn links_per_second(endpoint: &Endpoint) -> Result<f64> {
         |parent| Input { coin: PaymentId(parent).coin(0), owner: key.public(), amount: "1".parse().unwrap() };
     let receipts = stream::repeat(coin([2; 32])).take_until(tokio::time::sleep(RUN));
     let (client, start) = (Client::new([endpoint.clone()])?, Instant::now());
-    let swept = client.sweep(coin([1; 32]), receipts, std::slice::from_ref(&key), |_| {}).await?;
+    let swept =
+        client.sweep(coin([1; 32]), Expiry::MAX, receipts, std::slice::from_ref(&key), |_| {}).await?;
     Ok(swept.links as f64 / start.elapsed().as_secs_f64())
 }

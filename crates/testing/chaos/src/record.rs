@@ -20,7 +20,7 @@ use tollgate_topology::IdRange;
 
 use crate::check::Promise;
 
-const MAGIC: &[u8] = b"tollgate record 2\n";
+const MAGIC: &[u8] = b"tollgate record 3\n";
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Microseconds since the record began.
@@ -84,6 +84,8 @@ pub enum RecordedRequest {
 pub enum RecordedReply {
     Accepted,
     Rejected(Rejection),
+    /// The answer to a submission or to a status query.
+    Expired,
     NotFound,
     Unspent,
     Spent,
@@ -149,8 +151,10 @@ impl From<Option<ClientResponse>> for RecordedReply {
             Some(
                 ClientResponse::Submit(Verdict::Accepted) | ClientResponse::Status(PaymentStatus::Accepted),
             ) => Self::Accepted,
+            Some(
+                ClientResponse::Submit(Verdict::EXPIRED) | ClientResponse::Status(PaymentStatus::Expired),
+            ) => Self::Expired,
             Some(ClientResponse::Submit(Verdict::Rejected(rejection))) => Self::Rejected(rejection),
-            Some(ClientResponse::Status(PaymentStatus::Expired)) => Self::NotFound,
             Some(
                 ClientResponse::Status(PaymentStatus::NotFound) | ClientResponse::Coin(CoinStatus::NotFound),
             ) => Self::NotFound,

@@ -67,6 +67,7 @@ impl ScenarioReport {
     /// The figures of the load as a whole.
     pub fn load(&mut self, tally: &Tally) {
         let window = tally.window();
+        self.figure("expired", tally.expired as f64);
         self.figure("p50_ms", window.quantile_ms(0.5));
         self.figure("p99_ms", window.quantile_ms(0.99));
         self.figure("slowest_ms", window.quantile_ms(1.0));

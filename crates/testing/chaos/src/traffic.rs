@@ -11,7 +11,7 @@ use tollgate_bench::{
     Load, Observer, Part, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
 };
 use tollgate_client::{Client, Endpoint};
-use tollgate_payment::{ClientRequest, SecretKey, SignedPayment};
+use tollgate_payment::{ClientRequest, DEFAULT_LIFETIME, SecretKey, SignedPayment};
 
 use crate::record::{RecordEntry, RecordedReply, Recorder};
 use crate::recording_client::RecordingClient;
@@ -35,6 +35,9 @@ pub struct LoadArgs {
     /// Coins to mint for the load
     #[arg(long, default_value_t = 1_000_000)]
     pub coins: u64,
+    /// How long after it is signed a payment expires [default: 300, unless the scenario has its own]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub expire_after: Option<u64>,
 }
 
 impl LoadArgs {
@@ -67,9 +70,10 @@ impl RecordedLoad {
         let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
         mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
         (0..stock.mints()).for_each(|mint| record.write(&RecordEntry::Minted(stock.mint(mint).id().into())));
+        let lifetime = settings.expire_after.map_or(DEFAULT_LIFETIME, Duration::from_secs);
         Ok(Self {
             resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
-            recording_client: Arc::new(RecordingClient::new(record, &endpoints, stock, issuer)?),
+            recording_client: Arc::new(RecordingClient::new(record, &endpoints, stock, issuer, lifetime)?),
             endpoints,
             running: None,
             side_traffic: JoinSet::new(),
@@ -122,7 +126,15 @@ impl RecordedLoad {
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
         let recording_client = self.recording_client.clone();
         let observer: Observer = Arc::new(move |exchanges| recording_client.observe(exchanges));
-        let plan = Plan { start_at: at, observer: Some(observer), ..Plan::new(rate, FOR_EVER_S) };
+        // The recording client checks for early expiries, since it knows whether the clocks are being set wrong.
+        let (lifetime, trusts_clocks) = (self.recording_client.lifetime, false);
+        let plan = Plan {
+            start_at: at,
+            observer: Some(observer),
+            lifetime,
+            trusts_clocks,
+            ..Plan::new(rate, FOR_EVER_S)
+        };
         let load = self.resting.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;
         tokio::time::sleep_until(run.window_starts().into()).await;

@@ -9,7 +9,7 @@ use tollgate_payment::{
     PaymentKind, Placement, PublicKey, RejectReason, SecretKey,
 };
 
-use crate::support::{TestCluster, new_key, rejection, to};
+use crate::support::{EXPIRY, TestCluster, new_key, rejection, to};
 
 /// The draft's bytes, whether or not it obeys the rules, and a signature of zeros.
 fn raw(draft: Draft) -> Vec<u8> {
@@ -22,7 +22,7 @@ fn with_byte(mut bytes: Vec<u8>, at: usize, byte: u8) -> Vec<u8> {
 }
 
 fn signed_by(draft: Draft, ledger: &Ledger, keys: &[&SecretKey]) -> Vec<u8> {
-    let payment = draft.seal().unwrap();
+    let payment = draft.expiring(*EXPIRY).seal().unwrap();
     let signatures: Vec<_> = keys.iter().map(|key| key.sign(&ledger.id, &payment.digest())).collect();
     [&payment.body()[..], signatures.as_flattened()].concat()
 }

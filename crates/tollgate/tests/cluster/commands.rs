@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::Value;
 use tollgate_client::CoinState;
 
-use crate::support::{TestCluster, eventually, to};
+use crate::support::{EXPIRY, TestCluster, eventually, to};
 
 const FORTY_OWNERS: &str = "--coins 800 --rate 200 --seconds 2 --warm-up 1 --json";
 
@@ -75,7 +75,8 @@ fn bench_brings_its_own_cluster_and_outlasts_its_coins() {
 async fn bench_runs_in_parts_that_resume_merge_and_report() {
     let cluster = TestCluster::start().await;
     let part = |number: u32, more: &str| {
-        let args = format!("bench {FORTY_OWNERS} --seed 5 --part {number}/2 --resume {number}.coins {more}");
+        let coins = format!("{FORTY_OWNERS} --seed 5 --import-expiry {}", *EXPIRY);
+        let args = format!("bench {coins} --part {number}/2 --resume {number}.coins {more}");
         tollgate(&cluster, &args)
     };
     for number in [1, 2] {

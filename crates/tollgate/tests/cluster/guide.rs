@@ -7,11 +7,12 @@ pub async fn gather(url: &str, issuer: SecretKey, merchant: SecretKey) -> anyhow
     let client = Client::new([Endpoint::new(url)?])?;
 
     let five = Output { owner: merchant.public(), amount: "5".parse()? };
-    let takings = Draft::mint(rand::random(), vec![five; 1000]).seal()?;
+    let expiry = client.expiry().await?;
+    let takings = Draft::mint(rand::random(), vec![five; 1000]).expiring(expiry).seal()?;
     client.submit(&takings.sign(&client.ledger().await?, &[&issuer])?).await?;
 
     let receipts = futures::stream::iter((1..1000).map(|index| takings.spend(index)));
-    let swept = client.sweep(takings.spend(0), receipts, &[merchant], |_accepted_link| {}).await?;
+    let swept = client.sweep(takings.spend(0), expiry, receipts, &[merchant], |_accepted_link| {}).await?;
     assert_eq!(swept.head.amount.get(), 5000);
     Ok(())
 }

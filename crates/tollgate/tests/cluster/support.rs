@@ -1,5 +1,6 @@
 //! A cluster for one test, and short ways to make coins and payments on it.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -7,10 +8,15 @@ use tollgate_admin::{Admin, Audit, ShardStatus};
 use tollgate_bench::{audit_when_quiet, endpoints_of};
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_local::{LocalCluster, Spec};
-use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment};
+use tollgate_payment::{
+    Amount, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
+};
 
 /// For whatever has no promised time. It is long, since the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// One expiry for all tests, so that signing a draft twice gives the same payment.
+pub static EXPIRY: LazyLock<Expiry> = LazyLock::new(|| Expiry::after(Duration::from_secs(55 * 60)));
 
 pub struct TestCluster {
     pub local: LocalCluster,
@@ -55,8 +61,9 @@ impl TestCluster {
         eventually("the cluster's status", async || self.admin(0).status().await.ok()).await.shards
     }
 
-    /// With Alice's key and the issuer's, as needed.
+    /// With Alice's key and the issuer's, as needed. A draft that has not been given an expiry gets [`EXPIRY`].
     pub fn sign(&self, draft: &Draft) -> SignedPayment {
+        let draft = draft.clone().expiring(draft.expiry.min(*EXPIRY));
         draft.seal().unwrap().sign(&self.ledger, &[&self.alice, &self.issuer]).unwrap()
     }
 
@@ -67,7 +74,11 @@ impl TestCluster {
 
     pub fn draft(&self, inputs: &[Input]) -> Draft {
         let sum = inputs.iter().map(|input| input.amount.get()).sum();
-        Draft { nonce: rand::random(), ..Draft::transfer(inputs.to_vec(), vec![to(&self.alice, sum)]) }
+        Draft {
+            nonce: rand::random(),
+            expiry: *EXPIRY,
+            ..Draft::transfer(inputs.to_vec(), vec![to(&self.alice, sum)])
+        }
     }
 
     /// Coins of 10, each from a mint of its own, and so on any shards.
@@ -132,6 +143,7 @@ pub fn to(owner: &SecretKey, amount: u64) -> Output {
 /// Scatters the payment, with a nonce that makes `shard` its home.
 pub fn with_home(shard: &ShardStatus, mut draft: Draft) -> Draft {
     draft.placement = tollgate_payment::Placement::Scatter;
+    draft.expiry = draft.expiry.min(*EXPIRY);
     loop {
         draft.nonce = rand::random();
         if shard.range.contains(&draft.seal().unwrap().id()) {

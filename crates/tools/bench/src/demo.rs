@@ -8,7 +8,9 @@ use indicatif::ProgressBar;
 use tokio::time::sleep;
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_local::{LocalCluster, Spec};
-use tollgate_payment::{Amount, Draft, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment};
+use tollgate_payment::{
+    Amount, DEFAULT_LIFETIME, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
+};
 
 use crate::display::{millis, whole};
 use crate::target::unless_interrupted;
@@ -165,7 +167,7 @@ impl Demo {
     }
 
     fn sign(&self, draft: Draft, key: &SecretKey) -> Result<SignedPayment> {
-        Ok(draft.seal()?.sign(&self.ledger, &[key])?)
+        Ok(draft.expiring(Expiry::after(DEFAULT_LIFETIME)).seal()?.sign(&self.ledger, &[key])?)
     }
 }
 

@@ -28,7 +28,9 @@ mod target;
 mod workload;
 
 pub use indicatif::ProgressBar;
-pub use load::{Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, Second, SentMix, Tally};
+pub use load::{
+    Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, Second, SentMix, Tally, is_premature,
+};
 pub use minting::mint_stock;
 pub use part::Part;
 pub use stock::Stock;

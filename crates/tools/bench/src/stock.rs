@@ -1,9 +1,11 @@
 //! The coins that a load starts with, and their owners.
 //!
-//! Everything follows from a seed, so 200 million coins take no memory, and separate machines agree on
+//! Everything follows from a seed and one expiry, so 200 million coins take no memory, and separate machines agree on
 //! them without talking. Coin number `n` belongs to owner `n % owners` and is an output of mint `n / 2`.
 
+use std::collections::HashMap;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use curve25519_dalek::scalar::{Scalar, clamp_integer};
@@ -19,6 +21,11 @@ const COINS_PER_MINT: u64 = 2;
 const FEWEST_COINS_PER_OWNER: u32 = 20;
 /// Large enough to be divided again and again, and small enough that billions of coins add up.
 const SMALLEST_AMOUNT: u64 = 1 << 30;
+/// The time that an import is given: a fixed part, and a part that a slow machine needs for its coins.
+const SHORTEST_IMPORT: Duration = Duration::from_secs(60);
+const SLOWEST_IMPORT_COINS_PER_S: u64 = 20_000;
+/// Within the hour that a cluster allows by default.
+const LONGEST_IMPORT: Duration = Duration::from_secs(55 * 60);
 
 /// An owner's number.
 pub(crate) type Owner = u32;
@@ -42,7 +49,10 @@ pub struct Stock {
     ledger: Ledger,
     seed: u64,
     coins: u64,
+    /// Of all the mints. It is part of every starting coin's ID.
+    expiry: Expiry,
     owners: Vec<Keys>,
+    owners_by_key: OnceLock<HashMap<PublicKey, Owner>>,
     secret_keys: OnceLock<Vec<SecretKey>>,
 }
 
@@ -59,7 +69,26 @@ impl Stock {
             Keys { public: SecretKey::from_seed(&key).public(), secret }
         };
         let owners = (0..owners as usize).into_par_iter().map(expand).collect();
-        Ok(Self { ledger, seed, coins, owners, secret_keys: OnceLock::new() })
+        let import = SHORTEST_IMPORT + Duration::from_secs(coins / SLOWEST_IMPORT_COINS_PER_S);
+        let expiry = Expiry::after(import.min(LONGEST_IMPORT));
+        Ok(Self {
+            ledger,
+            seed,
+            coins,
+            expiry,
+            owners,
+            owners_by_key: OnceLock::new(),
+            secret_keys: OnceLock::new(),
+        })
+    }
+
+    /// For processes that share a stock, and so must agree on its expiry. Otherwise it leaves time for one import.
+    pub fn expiring(self, expiry: Expiry) -> Self {
+        Self { expiry, ..self }
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.expiry
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -85,10 +114,10 @@ impl Stock {
         self.draft(number).seal().expect("a mint of two coins obeys the rules")
     }
 
-    /// A mint scatters, so its ID is its digest. Every input needs one, and sealing would cost twice as much.
+    /// A mint scatters, so its ID is its digest and expiry. Every input needs one, and sealing would cost twice as much.
     pub(crate) fn mint_id(&self, number: u64) -> PaymentId {
         PaymentId(Sha256::digest(self.draft(number).encode().expect("two outputs fit")).into())
-            .with_expiry(Expiry::MAX)
+            .with_expiry(self.expiry)
     }
 
     fn draft(&self, number: u64) -> Draft {
@@ -97,7 +126,7 @@ impl Stock {
             owner: self.public_key((coin % u64::from(self.owners())) as Owner),
             amount: self.amount(coin),
         });
-        Draft::mint(number, outputs.collect())
+        Draft::mint(number, outputs.collect()).expiring(self.expiry)
     }
 
     pub(crate) fn seed(&self) -> u64 {
@@ -118,6 +147,13 @@ impl Stock {
 
     pub(crate) fn input(&self, coin: &StockCoin) -> Input {
         Input { coin: coin.id, owner: self.public_key(coin.owner), amount: coin.amount }
+    }
+
+    /// The reverse of [`Stock::input`].
+    pub(crate) fn coin_of(&self, Input { coin, owner, amount }: Input) -> StockCoin {
+        let owners =
+            self.owners_by_key.get_or_init(|| self.owners.iter().map(|keys| keys.public).zip(0..).collect());
+        StockCoin { id: coin, owner: owners[&owner], amount }
     }
 
     /// How many coins this owner starts with.

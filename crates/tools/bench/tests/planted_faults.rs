@@ -11,8 +11,8 @@ use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_bench::{Load, NEVER_MS, Part, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
 use tollgate_client::Endpoint;
 use tollgate_payment::{
-    Backend, ClientRequest, ClientResponse, CoinId, Ledger, LedgerId, PaymentId, PaymentKind, PaymentStatus,
-    RejectReason, Rejection, Retry, RetryReason, SecretKey, SignedPayment, Verdict, Verifier,
+    Backend, ClientRequest, ClientResponse, CoinId, Expiry, Ledger, LedgerId, PaymentId, PaymentKind,
+    PaymentStatus, RejectReason, Rejection, Retry, RetryReason, SecretKey, SignedPayment, Verdict, Verifier,
 };
 use tollgate_topology::ClientId;
 
@@ -27,6 +27,10 @@ enum PlantedFault {
     DeniesAcks,
     DefersEachPaymentOnce,
     NeverDecidesSome,
+    /// No fault: it stalls some payments until they expire.
+    LetsSomeExpire,
+    ExpiresSomeEarly,
+    CallsAcceptedPaymentsExpired,
 }
 
 struct FaultyLedger {
@@ -45,6 +49,12 @@ impl FaultyLedger {
         match question {
             ClientRequest::Submit(bytes) => {
                 ClientResponse::Submit(self.decide(&SignedPayment::decode(bytes).unwrap()))
+            }
+            ClientRequest::Status(id)
+                if self.accepted.contains(&id)
+                    && self.fault == PlantedFault::CallsAcceptedPaymentsExpired =>
+            {
+                ClientResponse::Status(PaymentStatus::Expired)
             }
             ClientRequest::Status(id)
                 if self.accepted.contains(&id) && self.fault != PlantedFault::DeniesAcks =>
@@ -66,6 +76,14 @@ impl FaultyLedger {
             _ if payment.kind() == PaymentKind::Mint => {}
             PlantedFault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
             PlantedFault::NeverDecidesSome if id.0[16] < 64 => return Verdict::Retry(RETRY),
+            PlantedFault::ExpiresSomeEarly if id.0[16] < 64 => return Verdict::EXPIRED,
+            PlantedFault::LetsSomeExpire if !self.accepted.contains(&id) => {
+                if id.expiry() < Expiry::after(Duration::ZERO) {
+                    return Verdict::EXPIRED;
+                } else if id.0[16] < 16 {
+                    return Verdict::Retry(RETRY);
+                }
+            }
             _ => {}
         }
         if self.accepted.contains(&id) && self.fault != PlantedFault::RejectsResubmissions {
@@ -129,6 +147,9 @@ async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     if fault == PlantedFault::NeverDecidesSome {
         plan.patience = Duration::from_secs(1);
     }
+    if fault == PlantedFault::LetsSomeExpire {
+        (plan.seconds, plan.lifetime) = (5, Duration::from_secs(1));
+    }
     Load::new(workload, stock, Part::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
 }
 
@@ -146,10 +167,20 @@ async fn each_kind_of_wrong_answer_is_a_violation() {
         (PlantedFault::SpendsTwice, "and its rival"),
         (PlantedFault::RejectsResubmissions, "Resubmission"),
         (PlantedFault::DeniesAcks, "StatusAfterAck"),
+        (PlantedFault::ExpiresSomeEarly, "Expired"),
+        (PlantedFault::CallsAcceptedPaymentsExpired, "Status(Expired)"),
     ] {
         let examples = run(fault, false).await.examples;
         assert!(examples.iter().any(|example| example.contains(complaint)), "{complaint}: {examples:?}");
     }
+}
+
+#[tokio::test]
+async fn a_load_goes_on_past_payments_that_expire_and_counts_them_as_unanswered() {
+    let tally = run(PlantedFault::LetsSomeExpire, false).await;
+    assert_eq!((tally.left_open, tally.violations), (0, 0), "{:?}", tally.examples);
+    assert!(tally.expired > 0);
+    assert_eq!((tally.window().unanswered(), tally.accepted), (tally.expired, 5000 - tally.expired));
 }
 
 #[tokio::test]

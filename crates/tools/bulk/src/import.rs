@@ -2,12 +2,13 @@
 //!
 //! The file is read twice. The first reading checks every row, and takes a fingerprint of them all. The
 //! second makes the mints, each with its number as nonce and the fingerprint as reference. So the same rows
-//! always give the same mints, which the ledger accepts once, and two different sets never share one.
+//! always give the same mints, and two different sets never share one. A [`Ladder`] chooses their expiries so that
+//! each is accepted once.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::iter;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,20 +16,26 @@ use csv::{ByteRecord, ReaderBuilder, Trim};
 use indicatif::HumanCount;
 use serde_json::json;
 use sha2::{Digest, Sha256};
+use tokio::task::spawn_blocking;
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
-use tollgate_payment::{Address, Draft, Output, Payment};
+use tollgate_payment::{Address, Draft, Expiry, Output};
 
-use crate::minting::mint_all;
+use crate::minting::Minter;
+use crate::once::Ladder;
 use crate::progress::bar;
 
-/// Changing it would change every coin's ID, and so make an earlier import unsafe to repeat.
+/// Changing either would change the coins' IDs, and so make an earlier import unsafe to repeat.
 const ROWS_PER_MINT: usize = 16;
+/// Three groups are in memory at a time, of about 50 MB each: one is read, one minted and one written out.
+const MINTS_PER_GROUP: u64 = 65_536;
 const MOST_ERRORS_SHOWN: usize = 20;
 
 /// Load an existing set of coins in bulk
 ///
 /// Nothing is minted unless every row is good. Importing the same rows again changes nothing, so an import
-/// that was interrupted is simply repeated. A file with any other rows is a new set, and is minted in full.
+/// that was interrupted is simply repeated: at any later time, from any machine, even while the first is running. It
+/// finds its earlier mints on the ledger, and needs no files of its own. A file with any other rows is a new set, and
+/// is minted in full.
 #[derive(clap::Args)]
 pub struct Args {
     /// A CSV file with a row for each coin: the owner's address or public key, and the amount. It may have a header
@@ -64,12 +71,14 @@ pub async fn run(args: Args) -> Result<()> {
         let same_file = coins_out.canonicalize().ok() == Some(args.file.canonicalize()?);
         ensure!(!same_file, "the coin IDs would overwrite the file that is being imported");
         let (issuer, ledger) = (args.issuer.key()?, args.connect.client()?.ledger().await?);
-        let unfinished = coins_out.with_added_extension("partial");
+        // Two imports at once must not write into one file.
+        let unfinished = coins_out.with_added_extension(format!("{:08x}.partial", rand::random::<u32>()));
+        let progress = bar("Importing", set.coins);
+        let minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
         let ids =
             File::create(&unfinished).with_context(|| format!("cannot write {}", coins_out.display()))?;
-        let mints = mints(&args.file, set.fingerprint, BufWriter::new(ids))?;
         let minted =
-            mint_all(&args.connect.endpoints()?, ledger, &issuer, mints, &bar("Importing", set.coins)).await;
+            mint(&args.file, set.fingerprint, minter, Ladder::of(ledger.id), BufWriter::new(ids)).await;
         if minted.is_err() {
             let _ = fs::remove_file(&unfinished);
         }
@@ -122,29 +131,56 @@ fn check(file: &Path) -> Result<CoinSet> {
     Ok(CoinSet { coins, total, fingerprint: fingerprint.finalize().into() })
 }
 
-/// As it makes each mint, it writes that mint's rows and coin IDs to `ids`.
-fn mints<W: Write>(
+/// Mints the rows, and writes them to `ids` with their coin IDs.
+async fn mint(
     file: &Path,
     fingerprint: [u8; 32],
-    mut ids: W,
-) -> Result<impl Iterator<Item = Result<Payment>> + use<W>> {
+    mut minter: Minter,
+    mut ladder: Ladder,
+    mut ids: BufWriter<File>,
+) -> Result<()> {
     writeln!(ids, "owner,amount,coin")?;
-    let (mut rows, mut number) = (rows(file)?, 0);
-    let mut next_mint = move || {
-        let outputs: Vec<Output> = rows.by_ref().take(ROWS_PER_MINT).collect::<Result<_>>()?;
-        if outputs.is_empty() {
-            ids.flush()?;
-            return Ok(None);
+    let read = |mut rows, first| spawn_blocking(move || (next_group(&mut rows, first, fingerprint), rows));
+    let (mut reading, mut writing) = (read(rows(file)?, 0), spawn_blocking(|| Ok(ids)));
+    for group in 1.. {
+        let (mints, rows) = reading.await?;
+        let mints = mints?;
+        if mints.is_empty() {
+            break;
         }
-        let mint = Draft { reference: fingerprint.into(), ..Draft::mint(number, outputs) }.seal()?;
-        number += 1;
-        let id = mint.id().to_string();
-        for (index, Output { owner, amount }) in mint.outputs().enumerate() {
+        reading = read(rows, group * MINTS_PER_GROUP);
+        let expiries = ladder.mint_once(&mut minter, &mints).await?;
+        let ids = writing.await??;
+        writing = spawn_blocking(move || write_ids(ids, &mints, expiries));
+    }
+    Ok(writing.await??.flush()?)
+}
+
+/// The mints from number `first` on. It is empty at the end of the file.
+fn next_group(
+    rows: &mut impl Iterator<Item = Result<Output>>,
+    first: u64,
+    fingerprint: [u8; 32],
+) -> Result<Arc<[Draft]>> {
+    let mut mints = Vec::new();
+    for number in first..first + MINTS_PER_GROUP {
+        let outputs: Vec<Output> = rows.take(ROWS_PER_MINT).collect::<Result<_>>()?;
+        if outputs.is_empty() {
+            break;
+        }
+        mints.push(Draft { reference: fingerprint.into(), ..Draft::mint(number, outputs) });
+    }
+    Ok(mints.into())
+}
+
+fn write_ids<W: Write>(mut ids: W, mints: &[Draft], expiries: Vec<Expiry>) -> Result<W> {
+    for (mint, expiry) in mints.iter().zip(expiries) {
+        let id = mint.clone().expiring(expiry).seal()?.id().to_string();
+        for (index, Output { owner, amount }) in mint.outputs.iter().enumerate() {
             writeln!(ids, "{owner},{amount},{id}:{index}")?;
         }
-        Ok(Some(mint))
-    };
-    Ok(iter::from_fn(move || next_mint().transpose()))
+    }
+    Ok(ids)
 }
 
 fn rows(file: &Path) -> Result<impl Iterator<Item = Result<Output>> + use<>> {

@@ -7,8 +7,10 @@ mod bulk_client;
 pub mod import;
 mod link;
 mod minting;
+mod once;
 mod progress;
 
 pub use bulk_client::{BulkClient, BulkReply, Exchange, Observer, Purpose};
-pub use minting::mint_all;
+pub use minting::{Minter, mint_all};
+pub use once::{Ladder, MintService};
 pub use progress::bar;

@@ -1,6 +1,7 @@
 //! Minting in bulk, as fast as the cluster takes it.
 //!
-//! The mints are ordinary payments. The same mint always has the same ID, so sending one twice does no harm.
+//! The mints are ordinary payments. Sending one twice does no harm, but signing it with two expiries may: see
+//! [`Ladder`](crate::Ladder).
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,9 +12,12 @@ use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tollgate_client::Endpoint;
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Payment, SecretKey, Verdict};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Ledger, Payment, PaymentId, PaymentStatus, SecretKey, Verdict,
+};
 
 use crate::bulk_client::{BulkClient, Purpose};
+use crate::once::MintService;
 
 const MINTS_PER_CHUNK: usize = 256;
 const MINTS_SIGNED_AT_ONCE: usize = 16_384;
@@ -25,15 +29,17 @@ const OPEN_MINTS_PER_ENDPOINT: usize = 4096;
 const TICK: Duration = Duration::from_millis(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
-struct Mint {
+/// A submission or a status query, by its position in the caller's list.
+struct MintRequest {
+    position: usize,
     coins: u16,
 }
 
-impl Purpose for Mint {}
+impl Purpose for MintRequest {}
 
-type MintChunk = Vec<(Mint, Bytes)>;
+type RequestChunk = Vec<(MintRequest, ClientRequest<Bytes>)>;
 
-/// Signs and submits the mints, and returns when all are accepted.
+/// Signs and submits the mints, and returns when all are accepted. It fails if one expires.
 pub async fn mint_all(
     endpoints: &[Endpoint],
     ledger: Ledger,
@@ -41,71 +47,148 @@ pub async fn mint_all(
     mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     progress: &ProgressBar,
 ) -> Result<()> {
-    ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
-    let (sender, chunks) = crossbeam_channel::bounded(2 * MINTS_SIGNED_AT_ONCE / MINTS_PER_CHUNK);
-    let issuer = issuer.clone();
-    let signer = tokio::task::spawn_blocking(move || sign(mints, ledger, &issuer, sender));
-    let most_open = OPEN_MINTS_PER_ENDPOINT * endpoints.len();
-    submit(BulkClient::connect(endpoints, None).await, chunks, most_open, progress).await?;
-    signer.await?
+    let mut minter = Minter::connect(endpoints, ledger, issuer, progress).await?;
+    minter.sign_and_submit(mints, |_| bail!("the mints expired before all were accepted")).await
 }
 
-fn sign(
-    mut mints: impl Iterator<Item = Result<Payment>>,
+/// The issuer's connection to a cluster.
+pub struct Minter {
+    bulk_client: BulkClient<MintRequest>,
     ledger: Ledger,
-    issuer: &SecretKey,
-    chunks: Sender<MintChunk>,
-) -> Result<()> {
-    let sign_one = |mint: &Payment| {
-        let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
-        (Mint { coins: mint.output_count() }, signed.bytes().clone())
-    };
-    loop {
-        let unsigned: Vec<Payment> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE).collect::<Result<_>>()?;
-        let signed: Vec<MintChunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
-        signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
-        if unsigned.len() < MINTS_SIGNED_AT_ONCE {
-            return Ok(());
+    issuer: SecretKey,
+    most_open: usize,
+    /// When each answer of the last [`WINDOW`] came.
+    lately: VecDeque<Instant>,
+    progress: ProgressBar,
+}
+
+impl Minter {
+    /// `progress` counts the coins of accepted mints.
+    pub async fn connect(
+        endpoints: &[Endpoint],
+        ledger: Ledger,
+        issuer: &SecretKey,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
+        Ok(Self {
+            bulk_client: BulkClient::connect(endpoints, None).await,
+            ledger,
+            issuer: issuer.clone(),
+            most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
+            lately: VecDeque::new(),
+            progress: progress.clone(),
+        })
+    }
+
+    async fn sign_and_submit(
+        &mut self,
+        mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
+        mut expired: impl FnMut(usize) -> Result<()>,
+    ) -> Result<()> {
+        let (sender, chunks) = crossbeam_channel::bounded(2 * MINTS_SIGNED_AT_ONCE / MINTS_PER_CHUNK);
+        let (ledger, issuer, progress) = (self.ledger, self.issuer.clone(), self.progress.clone());
+        let signer = tokio::task::spawn_blocking(move || sign(mints, ledger, &issuer, sender));
+        let hear = |request: MintRequest, answer| match answer {
+            ClientResponse::Submit(Verdict::Accepted) => {
+                progress.inc(request.coins.into());
+                Ok(())
+            }
+            ClientResponse::Submit(Verdict::EXPIRED) => expired(request.position),
+            ClientResponse::Submit(Verdict::Rejected(rejection)) => {
+                bail!("the cluster rejected a mint: {rejection}")
+            }
+            other => bail!("a mint was answered {other:?}"),
+        };
+        self.ask_all(chunks, hear).await?;
+        signer.await?
+    }
+
+    /// Calls `hear` with the final answer to each request.
+    async fn ask_all(
+        &mut self,
+        chunks: Receiver<RequestChunk>,
+        mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
+    ) -> Result<()> {
+        let Self { bulk_client, lately, most_open, .. } = self;
+        let mut last_answer = Instant::now();
+        loop {
+            for reply in bulk_client.collect() {
+                hear(reply.purpose, reply.answer)?;
+                last_answer = reply.at;
+                lately.push_back(reply.at);
+            }
+            let now = Instant::now();
+            while lately.pop_front_if(|at| now - *at > WINDOW).is_some() {}
+            if last_answer.elapsed() > GIVE_UP_AFTER {
+                let commonest = bulk_client.retries.iter().max_by_key(|(_, count)| **count);
+                let why =
+                    commonest.map_or("no endpoint answers".to_owned(), |(reason, _)| reason.to_string());
+                bail!("no mint was decided for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
+            }
+
+            while bulk_client.open() < (FEWEST_OPEN_MINTS + lately.len()).min(*most_open) {
+                match chunks.try_recv() {
+                    Ok(chunk) => {
+                        chunk.into_iter().for_each(|(request, question)| bulk_client.ask(request, question))
+                    }
+                    Err(TryRecvError::Disconnected) if bulk_client.open() == 0 => return Ok(()),
+                    Err(_) => break,
+                }
+            }
+            bulk_client.dispatch();
+            tokio::time::sleep(TICK).await;
         }
     }
 }
 
-async fn submit(
-    mut bulk_client: BulkClient<Mint>,
-    chunks: Receiver<MintChunk>,
-    most_open: usize,
-    progress: &ProgressBar,
-) -> Result<()> {
-    let (mut last_accepted, mut lately) = (Instant::now(), VecDeque::new());
-    loop {
-        let mut coins = 0;
-        for reply in bulk_client.collect() {
-            if let ClientResponse::Submit(Verdict::Rejected(rejection)) = reply.answer {
-                bail!("the cluster rejected a mint: {rejection}");
-            }
-            coins += u64::from(reply.purpose.coins);
-            last_accepted = reply.at;
-            lately.push_back(reply.at);
-        }
-        let now = Instant::now();
-        while lately.pop_front_if(|at| now - *at > WINDOW).is_some() {}
-        progress.inc(coins);
-        if last_accepted.elapsed() > GIVE_UP_AFTER {
-            let commonest = bulk_client.retries.iter().max_by_key(|(_, count)| **count);
-            let why = commonest.map_or("no endpoint answers".to_owned(), |(reason, _)| reason.to_string());
-            bail!("no mint was accepted for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
-        }
+impl MintService for Minter {
+    async fn submit(
+        &mut self,
+        mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
+    ) -> Result<Vec<usize>> {
+        let mut expired = Vec::new();
+        let note = |position| {
+            expired.push(position);
+            Ok(())
+        };
+        self.sign_and_submit(mints, note).await?;
+        Ok(expired)
+    }
 
-        while bulk_client.open() < most_open.min(FEWEST_OPEN_MINTS + lately.len()) {
-            match chunks.try_recv() {
-                Ok(chunk) => chunk
-                    .into_iter()
-                    .for_each(|(mint, bytes)| bulk_client.ask(mint, ClientRequest::Submit(bytes))),
-                Err(TryRecvError::Disconnected) if bulk_client.open() == 0 => return Ok(()),
-                Err(_) => break,
-            }
+    async fn first_unexpired(&mut self, ids: Vec<PaymentId>) -> Result<Option<usize>> {
+        let (sender, chunks) = crossbeam_channel::unbounded();
+        let query = |(position, id)| (MintRequest { position, coins: 0 }, ClientRequest::Status(id));
+        ids.into_iter().enumerate().try_for_each(move |id| sender.send(vec![query(id)]))?;
+        let mut unexpired = Vec::new();
+        let hear = |request: MintRequest, answer| {
+            unexpired.extend(
+                (answer != ClientResponse::Status(PaymentStatus::Expired)).then_some(request.position),
+            );
+            Ok(())
+        };
+        self.ask_all(chunks, hear).await?;
+        Ok(unexpired.into_iter().min())
+    }
+}
+
+fn sign(
+    mints: impl Iterator<Item = Result<Payment>>,
+    ledger: Ledger,
+    issuer: &SecretKey,
+    chunks: Sender<RequestChunk>,
+) -> Result<()> {
+    let sign_one = |&(position, ref mint): &(usize, Payment)| {
+        let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
+        (MintRequest { position, coins: mint.output_count() }, ClientRequest::Submit(signed.bytes().clone()))
+    };
+    let mut mints = mints.enumerate().map(|(position, mint)| Ok((position, mint?)));
+    loop {
+        let unsigned: Vec<_> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE).collect::<Result<_>>()?;
+        let signed: Vec<RequestChunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
+        signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
+        if unsigned.len() < MINTS_SIGNED_AT_ONCE {
+            return Ok(());
         }
-        bulk_client.dispatch();
-        tokio::time::sleep(TICK).await;
     }
 }

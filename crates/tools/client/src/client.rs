@@ -5,17 +5,18 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinStatus, Input, Ledger, MAX_SIGNED_BYTES, Output, PaymentId,
-    PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, CoinStatus, DEFAULT_LIFETIME, Expiry, Input, Ledger, MAX_SIGNED_BYTES,
+    Output, PaymentId, PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
 };
 
+use crate::clock::Clock;
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
 
 /// The pauses between the tries of one call.
@@ -40,6 +41,16 @@ impl Default for Timeouts {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PaymentState {
+    /// Final.
+    Accepted,
+    /// Not accepted so far. It may still be.
+    NotFound,
+    /// Final: it was not accepted, and never will be. Only now is it safe to sign again with a later expiry.
+    Expired,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CoinState {
     Unspent(Output),
     /// Final: the coin is spent, or there never was one with this owner and amount.
@@ -53,6 +64,7 @@ pub enum CoinState {
 pub struct Client {
     shared: Arc<ClientState>,
     pub(crate) timeouts: Timeouts,
+    lifetime: Duration,
 }
 
 #[derive(Debug)]
@@ -61,6 +73,7 @@ struct ClientState {
     /// Counts failovers, and so picks the link in use.
     turn: AtomicUsize,
     ledger: OnceLock<Ledger>,
+    clock: Clock,
 }
 
 /// Why one try failed.
@@ -95,13 +108,34 @@ impl Client {
         if links.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
-        let shared = ClientState { links, turn: AtomicUsize::new(0), ledger: OnceLock::new() };
-        Ok(Self { shared: Arc::new(shared), timeouts })
+        let shared = ClientState {
+            links,
+            turn: AtomicUsize::new(0),
+            ledger: OnceLock::new(),
+            clock: Clock::default(),
+        };
+        Ok(Self { shared: Arc::new(shared), timeouts, lifetime: DEFAULT_LIFETIME })
     }
 
     /// The same client, with another deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeouts: Timeouts { deadline, ..self.timeouts } }
+        Self { timeouts: Timeouts { deadline, ..self.timeouts }, ..self.clone() }
+    }
+
+    /// The same client, but [`Client::expiry`] lies this far ahead, instead of five minutes.
+    pub fn with_lifetime(&self, lifetime: Duration) -> Self {
+        Self { lifetime, ..self.clone() }
+    }
+
+    /// The expiry for a payment that is signed now. It also consults a node's clock, in case this machine's is wrong.
+    pub async fn expiry(&self) -> Result<Expiry, Error> {
+        loop {
+            if let Some(now) = self.shared.clock.now(SystemTime::now()) {
+                return Ok(now.checked_add(self.lifetime).map_or(Expiry::MAX, Expiry::at));
+            }
+            let fetch = |turn| async move { Ok(Connection::open(self.endpoint(turn)).await?.time().await?) };
+            self.shared.clock.heard_node(self.persist(fetch, Error::Unavailable).await?);
+        }
     }
 
     /// The ledger's identity, which signing needs. It is fetched once and cached.
@@ -114,9 +148,13 @@ impl Client {
         Ok(*self.shared.ledger.get_or_init(|| ledger))
     }
 
-    /// `Ok` means accepted, for good.
+    /// `Ok` means accepted, for good. It never signs: however late it is called again, the payment happens once.
     pub async fn submit(&self, payment: &SignedPayment) -> Result<(), Error> {
-        self.submit_bytes(payment.bytes().clone()).await
+        let outcome = self.submit_bytes(payment.bytes().clone()).await;
+        if outcome.as_ref().is_err_and(Error::is_expired) {
+            self.heard_expired(payment.payment().expiry());
+        }
+        outcome
     }
 
     /// Submits a payment that was encoded elsewhere.
@@ -135,16 +173,21 @@ impl Client {
         self.persist(submit, Error::InDoubt).await?
     }
 
-    /// `false` means not so far: a payment in doubt may still be accepted.
-    pub async fn is_accepted(&self, payment: PaymentId) -> Result<bool, Error> {
+    pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
         let look_up = |turn| {
             self.ask(turn, ClientRequest::Status(payment), |answer| match answer {
-                ClientResponse::Status(PaymentStatus::Accepted) => Some(true),
-                ClientResponse::Status(PaymentStatus::NotFound | PaymentStatus::Expired) => Some(false),
+                ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
+                ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
+                ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
                 _ => None,
             })
         };
         self.persist(look_up, Error::Unavailable).await
+    }
+
+    /// `false` means not so far. [`Client::status`] also tells whether the payment may still be accepted.
+    pub async fn is_accepted(&self, payment: PaymentId) -> Result<bool, Error> {
+        Ok(self.status(payment).await? == PaymentState::Accepted)
     }
 
     /// Whether this coin, with this owner and amount, is unspent.
@@ -235,6 +278,10 @@ impl Client {
             let _ = self.shared.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
         }
         Ok(asked_for.max(backoff).mul_f64(rand::random_range(1.0..1.5)))
+    }
+
+    pub(crate) fn heard_expired(&self, expiry: Expiry) {
+        self.shared.clock.heard_expired(expiry);
     }
 
     pub(crate) fn turn(&self) -> usize {

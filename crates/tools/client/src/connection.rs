@@ -46,7 +46,16 @@ impl Connection {
     }
 
     pub async fn ledger(&self) -> Result<Ledger, ConnectionError> {
-        Ok(self.grpc.clone().get_ledger(self.request(v1::Empty {})).await?.into_inner().try_into()?)
+        Ok(self.ledger_info().await?.try_into()?)
+    }
+
+    /// The node's clock, in Unix seconds.
+    pub async fn time(&self) -> Result<u32, ConnectionError> {
+        Ok(self.ledger_info().await?.time)
+    }
+
+    async fn ledger_info(&self) -> Result<v1::LedgerInfo, ConnectionError> {
+        Ok(self.grpc.clone().get_ledger(self.request(v1::Empty {})).await?.into_inner())
     }
 
     /// Opens a stream. Keep reading its answers, or the node stops taking its questions.

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf};
 
 use thiserror::Error;
-use tollgate_payment::Rejection;
+use tollgate_payment::{RejectReason, Rejection};
 use tollgate_proto::BadMessage;
 use tonic::{Code, Status};
 
@@ -68,6 +68,7 @@ pub enum Error {
     #[error("rejected: {0}")]
     Rejected(Rejection),
     /// The deadline passed. The payment may have been accepted, or may yet be: send the same bytes again.
+    /// Signing it again, with another expiry, could pay twice.
     #[error("the payment is in doubt: {0}")]
     InDoubt(String),
     /// The deadline passed on a look-up.
@@ -76,4 +77,11 @@ pub enum Error {
     /// The credential was refused. An earlier try may have got through, so a payment is in doubt.
     #[error("access denied: {0}")]
     Denied(String),
+}
+
+impl Error {
+    /// Whether the payment expired without being accepted, so that it is safe to sign it again with a later expiry.
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Self::Rejected(Rejection { reason: RejectReason::Expired, .. }))
+    }
 }

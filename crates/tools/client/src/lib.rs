@@ -6,6 +6,7 @@
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod client;
+mod clock;
 mod connection;
 mod endpoint;
 mod error;
@@ -13,7 +14,7 @@ mod link;
 mod sweep;
 pub mod wallet;
 
-pub use client::{Client, CoinState, Timeouts};
+pub use client::{Client, CoinState, PaymentState, Timeouts};
 pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};

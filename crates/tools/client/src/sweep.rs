@@ -3,6 +3,10 @@
 //! A link's ID does not depend on any answer, so links are sent without waiting, in order, on one stream.
 //! All of them follow their first input, so they meet in one shard's log. And a link cannot be accepted
 //! before its parent, so the accepted links are always a prefix, and one ack speaks for all before it.
+//!
+//! A link's ID depends on its expiry, and so do the IDs of all later links. A merchant who signed a link twice with
+//! different expiries, not knowing which was accepted, would lose track of the coin that holds everything. So a
+//! sweep has one expiry, which the caller saves first, and it stops when the link after the accepted prefix expires.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::{mem, num::NonZero, pin::pin, sync::Arc, thread, time::Duration};
@@ -12,8 +16,8 @@ use futures::{Stream, StreamExt, future};
 use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
-    Amount, ClientRequest, ClientResponse, Draft, Input, InvalidPayment, Ledger, Output, Payment, PublicKey,
-    Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
+    Amount, ClientRequest, ClientResponse, Draft, Expiry, Input, InvalidPayment, Ledger, Output, Payment,
+    PublicKey, Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
 use crate::{
@@ -54,33 +58,41 @@ pub enum SweepError {
     Invalid(Swept, InvalidPayment),
     #[error("link {}: no secret key was given for {}", .0.links, .1)]
     MissingKey(Swept, PublicKey),
-    /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head
-    /// with the remaining receipts in the same order: that makes the same links.
+    /// The next link expired, so no later one can be accepted, and no receipt is at fault. Save this head with a new
+    /// expiry, and sweep all the remaining receipts from there.
+    #[error("link {}: it expired", .0.links)]
+    Expired(Swept),
+    /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head with the same
+    /// expiry, however late it is, and the remaining receipts in the same order: that makes the same links.
     #[error("link {}: {}", .0.links, .1)]
     Stopped(Swept, Error),
 }
 
 /// The link that adds `receipt` to `head`.
-pub fn sweep_link(head: Input, receipt: Input) -> Result<Payment, InvalidPayment> {
+pub fn sweep_link(head: Input, receipt: Input, expiry: Expiry) -> Result<Payment, InvalidPayment> {
     let total = head.amount.get().checked_add(receipt.amount.get()).and_then(Amount::new);
     let output = Output { owner: head.owner, amount: total.ok_or(InvalidPayment::Overflow)? };
-    Draft::transfer(vec![head, receipt], vec![output]).seal()
+    Draft::transfer(vec![head, receipt], vec![output]).expiring(expiry).seal()
 }
 
 impl Client {
     /// Gathers `receipts` into `head` as they come, and calls `accepted` for each link, in order.
     ///
+    /// Every link has this `expiry`. Save it with `head` before calling, and choose another only when a sweep has
+    /// completed or has returned [`SweepError::Expired`].
+    ///
     /// It rides out faults, and gives up when no link has been accepted for the client's deadline.
     pub async fn sweep(
         &self,
         head: Input,
+        expiry: Expiry,
         receipts: impl Stream<Item = Input>,
         keys: &[SecretKey],
         accepted: impl FnMut(&SignedPayment),
     ) -> Result<Swept, SweepError> {
         let swept = Swept { head, links: 0 };
         let ledger = self.ledger().await.map_err(|error| SweepError::Stopped(swept, error))?;
-        let links = pin!(signed_links(swept, receipts, keys, ledger));
+        let links = pin!(signed_links(swept, expiry, receipts, keys, ledger));
         let chain = Chain {
             client: self,
             links,
@@ -105,6 +117,7 @@ type SignedChunk = Vec<Result<SignedPayment, SweepError>>;
 /// Builds links one after another, since each names the last, and signs them side by side.
 fn signed_links(
     mut swept: Swept,
+    expiry: Expiry,
     receipts: impl Stream<Item = Input>,
     keys: &[SecretKey],
     ledger: Ledger,
@@ -114,8 +127,8 @@ fn signed_links(
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_SIGNING_THREADS);
     let build = move |receipt| {
         let before = swept;
-        let link =
-            sweep_link(before.head, receipt).map_err(|invalid| SweepError::Invalid(before, invalid))?;
+        let link = sweep_link(before.head, receipt, expiry)
+            .map_err(|invalid| SweepError::Invalid(before, invalid))?;
         swept = Swept { head: link.spend(0), links: before.links + 1 };
         Ok((before, link))
     };
@@ -252,8 +265,15 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 ClientResponse::Submit(Verdict::Accepted) => self.accept(position + 1),
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                     let before = Swept { head: self.window[position].0.payment().input(0), links: tag };
+                    let error = Error::Rejected(rejection);
+                    // This is the ending only if all earlier links prove to be accepted. One that is not replaces it.
+                    self.ending = Some(Err(if error.is_expired() {
+                        self.client.heard_expired(self.window[position].0.payment().expiry());
+                        SweepError::Expired(before)
+                    } else {
+                        SweepError::Stopped(before, error)
+                    }));
                     self.window.truncate(position);
-                    self.ending = Some(Err(SweepError::Stopped(before, Error::Rejected(rejection))));
                 }
                 ClientResponse::Submit(Verdict::Retry(retry)) => {
                     *last_retry = Some(retry);

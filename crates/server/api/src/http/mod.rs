@@ -87,7 +87,7 @@ enum Failures {
 
 /// What one must know to sign for this ledger
 #[utoipa::path(get, path = "/v1/ledger", tag = "ledger", responses(
-    (status = 200, body = LedgerReply, description = "It never changes."),
+    (status = 200, body = LedgerReply, description = "Only `time` ever changes."),
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]

@@ -1,8 +1,10 @@
 //! The JSON of successful responses.
 
+use std::time::SystemTime;
+
 use serde::Serialize;
 use tollgate_payment::{
-    Amount, ClientResponse, CoinId, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
+    Amount, ClientResponse, CoinId, Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
     PaymentId, PublicKey, Verdict,
 };
 use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS};
@@ -20,6 +22,9 @@ pub struct LedgerReply {
     /// The key that signs mints and redemptions.
     #[schema(value_type = text::Id32)]
     issuer: PublicKey,
+    /// The node's clock, in Unix seconds. It helps to choose an expiry, and is no promise.
+    #[schema(value_type = u64)]
+    time: u32,
     max_inputs: usize,
     max_outputs: usize,
     max_reference_bytes: usize,
@@ -32,6 +37,7 @@ impl From<Ledger> for LedgerReply {
         Self {
             id,
             issuer,
+            time: Expiry::at(SystemTime::now()).0,
             max_inputs: MAX_INPUTS,
             max_outputs: MAX_OUTPUTS,
             max_reference_bytes: MAX_REFERENCE_BYTES,

@@ -47,6 +47,7 @@ impl ExchangeCheck<'_> {
                 forbid(self.facts.is_accepted(payment), Promise::FinalAnswersStay, "accepted and rejected")?;
                 self.rejection(payment, inputs, rejection)
             }
+            RecordedReply::Expired => self.expiry(payment),
             RecordedReply::NotNow(RetryReason::ParentUnseen) => {
                 let all_made = inputs.iter().all(|coin| self.knew(self.facts.acked(self.part, &coin.parent)));
                 forbid(all_made, self.forgetting(), "every parent had been acked")
@@ -65,8 +66,14 @@ impl ExchangeCheck<'_> {
             RecordedReply::Rejected(rejection) if rejection.reason != RejectReason::BadSignature => {
                 self.rejection(payment, inputs, rejection)
             }
+            RecordedReply::Expired => self.expiry(payment),
             _ => Ok(()),
         }
+    }
+
+    /// The record has no expiries. The recording client checks that this answer does not come too early.
+    fn expiry(&self, payment: &ShortId) -> Ruling {
+        forbid(self.facts.is_accepted(payment), Promise::FinalAnswersStay, "accepted and expired")
     }
 
     /// Checks that a rejection has a cause. The only invalid payments that these clients send are forgeries and wrong
@@ -88,7 +95,10 @@ impl ExchangeCheck<'_> {
             RecordedReply::Accepted => {
                 forbid(!self.was_sent(payment), Promise::OnlySignedPayments, "it was not sent")
             }
+            RecordedReply::Expired => self.expiry(payment),
             RecordedReply::NotFound => {
+                let expired = self.knew(self.facts.expired(self.part, payment));
+                forbid(expired, Promise::FinalAnswersStay, "it had expired")?;
                 let acked = self.knew(self.facts.acked(self.part, payment));
                 forbid(acked, self.forgetting(), "it had been acked")?;
                 self.had_majority(payment, self.exchange.asked)
@@ -117,7 +127,7 @@ impl ExchangeCheck<'_> {
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
             RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
-            RecordedReply::Accepted | RecordedReply::Rejected(_) => Err(MISFIT),
+            RecordedReply::Accepted | RecordedReply::Rejected(_) | RecordedReply::Expired => Err(MISFIT),
         }
     }
 

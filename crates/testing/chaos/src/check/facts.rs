@@ -41,6 +41,7 @@ struct PaymentHistory {
     /// When an answer first called it accepted.
     acked: Micros,
     rejected: Micros,
+    expired: Micros,
     /// When a status query last left that did not find it, or zero.
     last_not_found: Micros,
 }
@@ -101,7 +102,7 @@ impl Facts {
         }
     }
 
-    /// Checks that every payment ends up accepted, rejected, or reported as not found after the faults ended.
+    /// Checks that every payment ends up accepted, rejected, expired, or reported as not found after the faults ended.
     pub fn judge_doubts(&self, judgement: &mut Judgement) {
         for (index, part) in self.parts.iter().enumerate() {
             for (payment, story) in part.payments.iter().filter(|(_, story)| (1..NEVER).contains(&story.sent))
@@ -109,7 +110,7 @@ impl Facts {
                 let counted = self.parts[..index].iter().any(|earlier| earlier.sent(payment) != NEVER);
                 let accepted = self.is_accepted(payment);
                 judgement.accepted += u64::from(accepted && !counted);
-                let decided = story.acked.min(story.rejected);
+                let decided = story.acked.min(story.rejected).min(story.expired);
                 judgement.in_doubt += u64::from(story.sent < part.closing && part.closing <= decided);
                 if !accepted && decided == NEVER && story.last_not_found < part.closing.max(story.sent) {
                     judgement.violation(Promise::Recovers, format_args!("{payment:?} is still in doubt"));
@@ -126,6 +127,11 @@ impl Facts {
     /// When `part` first heard that it was accepted.
     pub fn acked(&self, part: usize, payment: &ShortId) -> Micros {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
+    }
+
+    /// When `part` first heard that it had expired.
+    pub fn expired(&self, part: usize, payment: &ShortId) -> Micros {
+        self.parts[part].payments.get(payment).map_or(NEVER, |story| story.expired)
     }
 
     /// When `part` first knew that the coin was spent.
@@ -160,6 +166,7 @@ impl RecordFacts {
                 lower(&mut story.sent, asked);
                 match reply {
                     RecordedReply::Accepted => lower(&mut story.acked, answered),
+                    RecordedReply::Expired => lower(&mut story.expired, answered),
                     RecordedReply::Rejected(rejection) => {
                         lower(&mut story.rejected, answered);
                         let input = rejection.input.and_then(|position| inputs.get(usize::from(position)));
@@ -174,6 +181,9 @@ impl RecordFacts {
             RecordedRequest::Status(payment) if reply == RecordedReply::Accepted => {
                 lower(&mut self.story(*payment).acked, answered);
             }
+            RecordedRequest::Status(payment) if reply == RecordedReply::Expired => {
+                lower(&mut self.story(*payment).expired, answered);
+            }
             RecordedRequest::Status(payment) if reply == RecordedReply::NotFound => {
                 let story = self.story(*payment);
                 story.last_not_found = story.last_not_found.max(asked);
@@ -184,7 +194,8 @@ impl RecordFacts {
     }
 
     fn story(&mut self, payment: ShortId) -> &mut PaymentHistory {
-        let blank = PaymentHistory { sent: NEVER, acked: NEVER, rejected: NEVER, last_not_found: 0 };
+        let blank =
+            PaymentHistory { sent: NEVER, acked: NEVER, rejected: NEVER, expired: NEVER, last_not_found: 0 };
         self.payments.entry(payment).or_insert(blank)
     }
 

@@ -108,6 +108,16 @@ fn an_honest_history_passes() {
 }
 
 #[test]
+fn expired_is_final_and_ends_a_doubt() {
+    assert_breaks(&[pay(1, 1, &[A], Lost), status(2, 1, Expired), pay(3, 2, &[A], Accepted)], &[]);
+    assert_breaks(&[pay(1, 1, &[A], Expired), pay(2, 1, &[A], Accepted)], &[FinalAnswersStay]);
+    assert_breaks(&[pay(1, 1, &[A], Accepted), status(100, 1, Expired)], &[FinalAnswersStay]);
+    assert_breaks(&[pay(1, 1, &[A], Expired), status(2, 1, NotFound)], &[FinalAnswersStay]);
+    assert_breaks(&[pay(1, 1, &[A], Expired), look(2, A, Spent)], &[AllOrNothing]);
+    assert_breaks(&[pay(1, 1, &[A], Expired), look(2, coin(1, 0), Unspent)], &[AllOrNothing]);
+}
+
+#[test]
 fn a_lost_ack() {
     let ack = || pay(1, 1, &[A], Accepted);
     assert_breaks(&[ack(), status(100, 1, NotFound)], &[AckIsSaved]);

@@ -28,7 +28,7 @@ use crate::record::{Micros, Outage, RecordEntry};
 use crate::recording_client::RecordingClient;
 use crate::report::ScenarioReport;
 use crate::scenarios::{Scenario, measure_rest};
-use crate::traffic::RecordedLoad;
+use crate::traffic::{LoadArgs, RecordedLoad};
 
 const WARM_UP_S: f64 = 2.0;
 /// Node settings that make even a short run write checkpoints, truncate logs and catch replicas up by snapshot.
@@ -99,8 +99,13 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         eprintln!("{} at rest: {:?}", scenario.name, report.figures);
     }
     let threads = if scenario.is_timed { (machine / 5).max(2) } else { args.load.threads() };
+    let load =
+        LoadArgs { expire_after: args.load.expire_after.or(scenario.expire_after), ..args.load.clone() };
     let mut traffic =
-        RecordedLoad::prepare(endpoints, cluster.issuer()?, &args.load, threads, args.seed, &record).await?;
+        RecordedLoad::prepare(endpoints, cluster.issuer()?, &load, threads, args.seed, &record).await?;
+    if scenario.advances_clocks {
+        traffic.recording_client.distrust_clocks();
+    }
     let rate = match args.heat.capacity {
         _ if !scenario.is_timed => args.load.rate,
         Some(capacity) => capacity / 2,

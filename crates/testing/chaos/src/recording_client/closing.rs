@@ -13,7 +13,7 @@ use hashbrown::HashMap;
 use tokio::task::JoinSet;
 use tollgate_payment::{ClientRequest, CoinId, Input, Payment};
 
-use super::{RecordingClient, memory::SeenPayments, outputs, submit};
+use super::{RecordingClient, memory::SeenPayments, outputs};
 use crate::check::Promise;
 use crate::record::{RecordEntry, RecordedReply};
 
@@ -63,7 +63,9 @@ impl Closing {
     async fn try_to_spend(self: Arc<Self>, input: Input) {
         if matches!(self.ask(ClientRequest::Coin(input)).await, RecordedReply::Spent | RecordedReply::Unspent)
         {
-            self.ask(submit(&self.recording_client.take([input]))).await;
+            let (_, reply) =
+                self.recording_client.insist_on_new(|| self.recording_client.take([input])).await;
+            self.demand_an_answer(reply, reply.is_open() || reply == RecordedReply::Expired);
         }
     }
 
@@ -72,11 +74,15 @@ impl Closing {
             return RecordedReply::Lost;
         }
         let reply = self.recording_client.insist(question).await;
-        if reply.is_open() && !self.stuck.swap(true, Relaxed) {
+        self.demand_an_answer(reply, reply.is_open());
+        reply
+    }
+
+    fn demand_an_answer(&self, reply: RecordedReply, is_stuck: bool) {
+        if is_stuck && !self.stuck.swap(true, Relaxed) {
             let description = format!("a closing question was still answered {reply:?} after a minute");
             self.recording_client.fail(Promise::Recovers, description);
         }
-        reply
     }
 
     async fn for_each<T, F>(self: &Arc<Self>, items: Vec<T>, work: fn(Arc<Self>, T) -> F)

@@ -83,6 +83,7 @@ fn success(question: &ClientRequest<Bytes>, body: &Value) -> Result<ClientRespon
         (ClientRequest::Submit(_), Some("accepted")) => ClientResponse::Submit(Verdict::Accepted),
         (ClientRequest::Status(_), Some("accepted")) => ClientResponse::Status(PaymentStatus::Accepted),
         (ClientRequest::Status(_), Some("not_found")) => ClientResponse::Status(PaymentStatus::NotFound),
+        (ClientRequest::Status(_), Some("expired")) => ClientResponse::Status(PaymentStatus::Expired),
         (ClientRequest::Coin(_), Some("spent_or_missing")) => {
             ClientResponse::Coin(CoinStatus::SpentOrMissing)
         }

@@ -28,7 +28,7 @@ pub struct SeenPayments {
     pub misstated: Vec<Input>,
 }
 
-/// An even sample of a stream of unknown length: the payments whose digests end in enough zeros.
+/// An even sample of a stream of unknown length: the payments with enough zero bits at one place in their IDs.
 #[derive(Default)]
 pub struct Sample {
     pub payments: Vec<Payment>,

@@ -8,16 +8,16 @@ mod probes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tollgate_bench::{Stock, Tally};
+use tollgate_bench::{Stock, Tally, is_premature};
 use tollgate_client::{Client, Endpoint};
 use tollgate_payment::{
-    Amount, ClientRequest, Draft, Input, Output, Payment, PublicKey, SecretKey, SignedPayment,
+    Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PublicKey, SecretKey, SignedPayment,
 };
 
 pub use self::http::Http;
@@ -28,6 +28,8 @@ use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedReques
 /// How long to keep asking before a question counts as unanswerable.
 const PERSIST_FOR: Duration = Duration::from_secs(60);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A payment that must be decided is signed again each time that it expires, up to this many times.
+const MOST_SIGNINGS: usize = 30;
 
 pub struct RecordingClient {
     pub record: Recorder,
@@ -40,6 +42,9 @@ pub struct RecordingClient {
     /// Each owner's place among the stock's keys.
     owners: HashMap<PublicKey, usize>,
     issuer: SecretKey,
+    /// How long after it is signed a payment expires, the load's too.
+    pub lifetime: Duration,
+    trusts_clocks: AtomicBool,
     memory: Mutex<SeenPayments>,
 }
 
@@ -49,6 +54,7 @@ impl RecordingClient {
         endpoints: &[Endpoint],
         stock: Arc<Stock>,
         issuer: SecretKey,
+        lifetime: Duration,
     ) -> Result<Self> {
         let clients = endpoints.iter().map(|endpoint| Client::new([endpoint.clone()]));
         Ok(Self {
@@ -59,6 +65,8 @@ impl RecordingClient {
             owners: stock.keys().iter().map(SecretKey::public).zip(0..).collect(),
             stock,
             issuer,
+            lifetime,
+            trusts_clocks: true.into(),
             memory: Mutex::default(),
         })
     }
@@ -68,7 +76,7 @@ impl RecordingClient {
     /// It takes each lock once. Threads that took them for every exchange would keep all clients waiting, and
     /// that would pass for the cluster's latency.
     pub fn observe(&self, exchanges: &[tollgate_bench::Exchange]) {
-        let mut payments = Vec::new();
+        let (mut payments, mut expired) = (Vec::new(), Vec::new());
         self.record.write_all(exchanges.iter().map(|seen| {
             let reply = RecordedReply::from(seen.answer);
             let question = match seen.question {
@@ -76,10 +84,14 @@ impl RecordingClient {
                     let signed =
                         SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
                     let question = RecordedRequest::submit(signed.payment(), seen.forged);
+                    expired.extend((reply == RecordedReply::Expired).then_some(signed.id()));
                     payments.extend((!seen.forged).then(|| (signed.into_payment(), reply)));
                     question
                 }
-                ClientRequest::Status(payment) => RecordedRequest::Status((*payment).into()),
+                ClientRequest::Status(payment) => {
+                    expired.extend((reply == RecordedReply::Expired).then_some(*payment));
+                    RecordedRequest::Status((*payment).into())
+                }
                 ClientRequest::Coin(input) => RecordedRequest::Coin(input.coin.into()),
             };
             let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
@@ -91,10 +103,18 @@ impl RecordingClient {
                 reply,
             })
         }));
+        for id in expired.into_iter().filter(|id| self.trusts_clocks.load(Relaxed) && is_premature(*id)) {
+            self.fail(Promise::RejectionsHaveCauses, format!("{id} was called expired before its expiry"));
+        }
         if !payments.is_empty() {
             let mut memory = self.memory.lock();
             payments.into_iter().for_each(|(payment, reply)| memory.note(payment, reply));
         }
+    }
+
+    /// From now on `expired` may come before the expiry. For a scenario that sets a majority of clocks ahead.
+    pub fn distrust_clocks(&self) {
+        self.trusts_clocks.store(false, Relaxed);
     }
 
     /// Records that the payment states a wrong amount for a coin, of which this is the `truth`.
@@ -153,6 +173,19 @@ impl RecordingClient {
         }
     }
 
+    /// Like [`RecordingClient::insist`], for a payment that is signed again whenever it expires.
+    pub async fn insist_on_new(&self, sign: impl Fn() -> SignedPayment) -> (SignedPayment, RecordedReply) {
+        let mut signings = 0;
+        loop {
+            let payment = sign();
+            let reply = self.insist(submit(&payment)).await;
+            signings += 1;
+            if reply != RecordedReply::Expired || signings == MOST_SIGNINGS {
+                return (payment, reply);
+            }
+        }
+    }
+
     pub fn endpoints(&self) -> usize {
         self.clients.len()
     }
@@ -167,9 +200,11 @@ impl RecordingClient {
         &self.stock.keys()[0]
     }
 
-    /// Signs for the issuer and for any owner of the load's coins.
+    /// Signs for the issuer and for any owner of the load's coins. A draft that has not been given an expiry gets the
+    /// run's lifetime.
     pub fn sign(&self, draft: &Draft) -> SignedPayment {
-        let payment = draft.seal().expect("the draft obeys the rules");
+        let expiry = if draft.expiry == Expiry::MAX { Expiry::after(self.lifetime) } else { draft.expiry };
+        let payment = draft.clone().expiring(expiry).seal().expect("the draft obeys the rules");
         let owners = payment.inputs().map(|input| &self.stock.keys()[self.owners[&input.owner]]);
         let keys: Vec<&SecretKey> = owners.chain([&self.issuer]).collect();
         payment.sign(self.stock.ledger(), &keys).expect("we hold every key")
@@ -190,8 +225,8 @@ impl RecordingClient {
     /// New coins of this amount, each from a mint of its own and so on any shard.
     pub async fn mint(&self, coins: usize, amount: u64) -> Result<Vec<Input>> {
         let mint = async |_| {
-            let mint = self.sign(&Draft::mint(rand::random(), vec![self.output(amount)]));
-            let reply = self.insist(submit(&mint)).await;
+            let draft = Draft::mint(rand::random(), vec![self.output(amount)]);
+            let (mint, reply) = self.insist_on_new(|| self.sign(&draft)).await;
             ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
             Ok(mint.payment().spend(0))
         };

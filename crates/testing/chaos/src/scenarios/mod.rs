@@ -80,6 +80,10 @@ pub struct Scenario {
     pub spare_nodes: usize,
     pub adjust: fn(&mut Spec),
     pub seconds: u64,
+    /// The default of `--expire-after`.
+    pub expire_after: Option<u64>,
+    /// It sets a majority of clocks ahead, so a payment may rightly expire early.
+    pub advances_clocks: bool,
     /// It is about speed. So the nodes run as in production, with no proxies between them, and the load is
     /// at half of their capacity.
     pub is_timed: bool,
@@ -98,6 +102,8 @@ impl Scenario {
             spare_nodes: 0,
             adjust: |_| {},
             seconds: USUAL_SECONDS,
+            expire_after: None,
+            advances_clocks: false,
             is_timed: false,
             is_large: false,
         }

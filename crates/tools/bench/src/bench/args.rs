@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::value_parser;
 use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::IssuerArgs;
+use tollgate_payment::DEFAULT_LIFETIME;
 
 use super::report;
 use crate::Part;
@@ -58,6 +59,9 @@ pub(super) struct BenchOptions {
     /// Seconds of load before each window
     #[arg(long, default_value_t = 3, value_name = "SECONDS", value_parser = value_parser!(u64).range(..=86_400))]
     pub warm_up: u64,
+    /// How long after it is signed a payment expires. One that does counts as unanswered
+    #[arg(long, default_value_t = DEFAULT_LIFETIME.as_secs(), value_name = "SECONDS", value_parser = value_parser!(u64).range(1..))]
+    pub expire_after: u64,
     /// Decides the owners, coins and payments [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -112,17 +116,21 @@ pub(super) struct LocalArgs {
 pub(super) struct RemoteArgs {
     #[command(flatten)]
     pub issuer: IssuerArgs,
+    /// When the mints of the starting coins expire. Like the seed, it decides the coins' IDs, so give the same to every
+    /// run that shares them. Choose a time after the import's end, and at most an hour after its start
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    pub import_expiry: Option<u32>,
     /// This machine's share of the coins, when several make the load: 1/4 to 4/4
-    #[arg(long, default_value_t = Part::WHOLE, value_name = "I/N", requires_all = ["seed", "endpoints"])]
+    #[arg(long, default_value_t = Part::WHOLE, value_name = "I/N", requires_all = ["seed", "import_expiry", "endpoints"])]
     pub part: Part,
     /// Import this part's share of the coins, and stop
-    #[arg(long, requires_all = ["seed", "endpoints"], conflicts_with = "skip_import")]
+    #[arg(long, requires_all = ["seed", "import_expiry", "endpoints"], conflicts_with = "skip_import")]
     pub import_only: bool,
     /// The coins of this seed are there already
-    #[arg(long, requires_all = ["seed", "endpoints"])]
+    #[arg(long, requires_all = ["seed", "import_expiry", "endpoints"])]
     pub skip_import: bool,
     /// Note in this file which coins are left; if it exists, go on from those and import nothing
-    #[arg(long, value_name = "FILE", requires_all = ["seed", "endpoints"])]
+    #[arg(long, value_name = "FILE", requires_all = ["seed", "import_expiry", "endpoints"])]
     pub resume: Option<PathBuf>,
     /// When the first warm-up begins, the same for every part. Leave time for the set-up
     #[arg(long, value_name = "UNIX_SECONDS")]

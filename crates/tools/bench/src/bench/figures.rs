@@ -29,6 +29,8 @@ pub struct Figures {
     pub max_ms: f64,
     pub worst_10s_p99_ms: f64,
     pub unanswered: u64,
+    /// Those of the window also count as unanswered.
+    pub expired: u64,
     pub final_backlog: u64,
     pub violations: u64,
     pub retries: BTreeMap<RetryReason, u64>,
@@ -89,6 +91,7 @@ impl Figures {
             max_ms: window.quantile_ms(1.0),
             worst_10s_p99_ms: tally.worst_p99_ms(10),
             unanswered: window.unanswered(),
+            expired: tally.expired,
             final_backlog: window.backlog,
             violations: tally.violations,
             retries: tally.retries.clone(),

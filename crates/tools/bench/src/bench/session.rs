@@ -13,6 +13,7 @@ use tollgate_admin::Admin;
 use tollgate_bulk::bar;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{LocalCluster, Spec};
+use tollgate_payment::Expiry;
 
 use super::args::{BenchOptions, LocalArgs};
 use super::figures::Figures;
@@ -45,7 +46,9 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let stock = Arc::new(Stock::new(ledger, &workload, options.coins, seed)?);
+    let stock = Stock::new(ledger, &workload, options.coins, seed)?;
+    let expiry = options.remote.import_expiry.map_or(stock.expiry(), Expiry);
+    let stock = Arc::new(stock.expiring(expiry));
     let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options))?;
     let notes = options.remote.resume.as_deref();
     let import_s = match notes.filter(|notes| notes.exists()) {
@@ -157,6 +160,7 @@ impl<'a> BenchSession<'a> {
         let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
+            lifetime: Duration::from_secs(self.options.expire_after),
             prefers_idle: true,
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
             ..Plan::new(rate, seconds)

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use parking_lot::Mutex;
+use tollgate_payment::Expiry;
 
 use super::Plan;
 use super::purses::Purses;
@@ -20,6 +21,8 @@ const TICK: Duration = Duration::from_millis(1);
 const MOST_TURNS_AT_ONCE: u64 = 1024;
 /// Bounds the memory. Further turns wait, while their latency runs.
 const MOST_UNDECIDED: usize = 500_000;
+/// Bounds the memory too. No further turn is played.
+const MOST_EXPIRED: usize = 5_000_000;
 
 /// What a run and its drivers tell each other.
 pub(super) struct SharedProgress {
@@ -60,7 +63,7 @@ impl Driver {
     /// Returns when every question has its final answer, or `patience` after the window.
     pub fn run(
         mut self,
-        Plan { patience, retries_take_turns, .. }: Plan,
+        Plan { patience, lifetime, retries_take_turns, .. }: Plan,
     ) -> Result<(Purses, Tally), OutOfCoins> {
         let mut is_sending = true;
         while !self.board.abandoned.load(Relaxed) {
@@ -68,6 +71,10 @@ impl Driver {
             let end = self.schedule.start_of(self.board.seconds.load(Relaxed));
             let due = self.schedule.turns_before(now.min(end));
             self.traffic.collect().into_iter().for_each(|decision| self.count(decision));
+            for payment in self.traffic.take_newly_expired() {
+                self.decided += 1;
+                self.script.take_back(&payment);
+            }
             if retries_take_turns {
                 self.sent += self.traffic.take_retries();
             }
@@ -79,7 +86,7 @@ impl Driver {
             let may_catch_up = !retries_take_turns && self.traffic.undecided() < MOST_UNDECIDED;
             is_sending &= now < end || now < end + patience / 2 && may_catch_up;
             let to_send = if is_sending { due.saturating_sub(self.sent) } else { 0 };
-            let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now)?;
+            let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now, Expiry::after(lifetime))?;
             self.traffic.dispatch();
             if now >= end && (to_send == 0 && self.traffic.open() == 0 || now >= end + patience) {
                 break;
@@ -95,14 +102,18 @@ impl Driver {
     }
 
     /// Plays up to `turns` turns, and says how many.
-    fn play(&mut self, turns: u64, now: Instant) -> Result<u64, OutOfCoins> {
+    fn play(&mut self, turns: u64, now: Instant, expiry: Expiry) -> Result<u64, OutOfCoins> {
         let first = self.sent;
-        if turns == 0 || self.traffic.undecided() >= MOST_UNDECIDED {
+        if turns == 0
+            || self.traffic.undecided() >= MOST_UNDECIDED
+            || self.traffic.expired().len() >= MOST_EXPIRED
+        {
             return Ok(0);
         }
         while self.sent < first + turns {
             let planned = self.schedule.time_of(self.sent);
-            self.traffic.play(self.script.next_turn()?, planned);
+            let turn = self.script.next_turn(expiry, self.traffic.expired())?;
+            self.traffic.play(turn, planned);
             self.sent += 1;
         }
         let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
@@ -147,7 +158,8 @@ impl Driver {
 
     fn finish(self) -> (Purses, Tally) {
         let (mut purses, mix) = self.script.finish();
-        if self.traffic.undecided() > 0 || self.traffic.violations() > 0 {
+        if self.traffic.undecided() > 0 || self.traffic.violations() > 0 || !self.traffic.expired().is_empty()
+        {
             purses.forget_earned();
         }
         let mut tally = Tally { seconds: self.window, ..self.traffic.finish() };

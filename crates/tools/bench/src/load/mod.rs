@@ -23,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::task::JoinHandle;
 use tollgate_client::Endpoint;
-use tollgate_payment::LedgerId;
+use tollgate_payment::{DEFAULT_LIFETIME, Expiry, LedgerId};
 
 use self::driver::{Driver, SharedProgress};
 use self::purses::Purses;
@@ -31,6 +31,7 @@ use self::schedule::Schedule;
 use self::script::{OutOfCoins, PaymentGenerator};
 pub use self::tally::{Latencies, NEVER_MS, Second, SentMix, Tally};
 use self::traffic::LoadTracker;
+pub use self::traffic::is_premature;
 use crate::{Observer, Part, Stock, Workload};
 use tollgate_bulk::BulkClient;
 
@@ -58,6 +59,10 @@ pub struct Plan {
     pub start_at: Option<SystemTime>,
     /// How long after the window to wait for the last answers.
     pub patience: Duration,
+    /// How long after it is signed a payment expires. One that does is not signed again, and counts as unanswered.
+    pub lifetime: Duration,
+    /// If set, it is a violation to answer `expired` [too early](is_premature) by this machine's clock.
+    pub trusts_clocks: bool,
     /// A retry is sent in place of a new payment. A rate beyond capacity then stays as planned, and builds
     /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
     /// up as unanswered.
@@ -94,6 +99,8 @@ impl Plan {
             warm_up_s: 0,
             start_at: None,
             patience: Duration::from_secs(60),
+            lifetime: DEFAULT_LIFETIME,
+            trusts_clocks: true,
             retries_take_turns: false,
             prefers_idle: false,
             observer: None,
@@ -119,10 +126,10 @@ impl Load {
 
     /// Takes over the coins of a saved load.
     pub fn resume(&mut self, mut from: impl Read) -> Result<()> {
-        let (identity, runs, purses): ((_, _, _, _), _, Vec<Purses>) = borsh::from_reader(&mut from)?;
+        let (identity, runs, purses): ((_, _, _, _, _), _, Vec<Purses>) = borsh::from_reader(&mut from)?;
         ensure!(
             identity == self.identity(),
-            "it was saved for another ledger, seed, or number of coins or owners"
+            "it was saved for another ledger, seed, import expiry, or number of coins or owners"
         );
         (self.runs, self.purses) = (runs, purses);
         Ok(())
@@ -168,7 +175,8 @@ impl Load {
             let script =
                 PaymentGenerator::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
-            let traffic = LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client);
+            let traffic =
+                LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client, plan.trusts_clocks);
             let driver = Driver::new(script, traffic, schedule, board.clone());
             let plan = plan.clone();
             drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));
@@ -177,8 +185,14 @@ impl Load {
         Ok(RunningLoad { load: self, window_starts, board: AbandonOnDrop(board), drivers })
     }
 
-    fn identity(&self) -> (LedgerId, u64, u64, u32) {
-        (self.stock.ledger().id, self.stock.seed(), self.stock.coins(), self.stock.owners())
+    fn identity(&self) -> (LedgerId, u64, Expiry, u64, u32) {
+        (
+            self.stock.ledger().id,
+            self.stock.seed(),
+            self.stock.expiry(),
+            self.stock.coins(),
+            self.stock.owners(),
+        )
     }
 }
 

@@ -1,17 +1,19 @@
 //! The payments of a run, one turn after another, as the workload describes them.
 //!
 //! A script depends on no answer: it takes each payment's outputs for granted, and leaves it to the sender
-//! to hold back a payment whose parent is not acked yet. So a seed always gives the same payments.
+//! to hold back a payment whose parent is not acked yet. So a seed always gives the same payments, but for
+//! their expiries. Only a payment that expires changes that: its outputs are skipped and its inputs used again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hashbrown::HashSet;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
 use smallvec::SmallVec;
 use thiserror::Error;
-use tollgate_payment::{Amount, Draft, Output, Payment, Signature};
+use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PaymentId, Signature};
 
 use super::purses::Purses;
 use super::signer::Signer;
@@ -49,6 +51,8 @@ pub(super) struct PaymentGenerator {
     /// already have left a gap.
     fresh: VecDeque<(u64, Option<StockCoin>)>,
     fresh_owed: u32,
+    /// Of the payments of the present turn.
+    expiry: Expiry,
     mix: SentMix,
 }
 
@@ -75,11 +79,18 @@ impl PaymentGenerator {
             turns_per_s,
             fresh: VecDeque::new(),
             fresh_owed: 0,
+            expiry: Expiry::MAX,
             mix: SentMix::default(),
         }
     }
 
-    pub fn next_turn(&mut self) -> Result<PlannedPayment, OutOfCoins> {
+    /// It spends no output of a payment in `expired`.
+    pub fn next_turn(
+        &mut self,
+        expiry: Expiry,
+        expired: &HashSet<PaymentId>,
+    ) -> Result<PlannedPayment, OutOfCoins> {
+        self.expiry = expiry;
         while let Some(&(turn, coin)) = self.fresh.front()
             && (self.age_s(turn) >= 1.0 || self.fresh.len() as u64 > self.purses.most_earned() / 2)
         {
@@ -90,7 +101,7 @@ impl PaymentGenerator {
             self.fresh_owed = MOST_FRESH_OWED.min(self.fresh_owed + 1);
         }
 
-        let mut inputs = self.draw_inputs(self.fresh_owed > 0)?;
+        let mut inputs = self.draw_inputs(self.fresh_owed > 0, expired)?;
         let (payment, outputs) = self.pay(&inputs);
         let signers = owners_of(&inputs);
         let submission = self.sign(&payment, &signers);
@@ -104,10 +115,15 @@ impl PaymentGenerator {
             self.fresh.extend(outputs.into_iter().map(|coin| (self.mix.payments, Some(coin))));
             None
         };
-        let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge());
+        let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge(expired));
         let turn = PlannedPayment { payment, submission, rival, forgery: forgery.transpose()? };
         self.count(&turn, signers.len());
         Ok(turn)
+    }
+
+    /// Takes back the inputs of a payment that expired. Spending them again also shows that they were released.
+    pub fn take_back(&mut self, expired: &Payment) {
+        expired.inputs().for_each(|input| self.purses.put(self.stock.coin_of(input)));
     }
 
     /// The coins that are left if every payment so far is decided, and what the payments were like.
@@ -120,7 +136,23 @@ impl PaymentGenerator {
         (self.mix.payments - turn) as f64 / self.turns_per_s
     }
 
-    fn draw_inputs(&mut self, with_fresh: bool) -> Result<CoinList, OutOfCoins> {
+    /// Each round uses up a coin, so the loop ends.
+    fn draw_inputs(
+        &mut self,
+        with_fresh: bool,
+        expired: &HashSet<PaymentId>,
+    ) -> Result<CoinList, OutOfCoins> {
+        let mut inputs = self.draw_coins(with_fresh)?;
+        loop {
+            inputs.retain(|coin| !expired.contains(&coin.id.payment));
+            if !inputs.is_empty() {
+                return Ok(inputs);
+            }
+            inputs = self.draw_coins(false)?;
+        }
+    }
+
+    fn draw_coins(&mut self, with_fresh: bool) -> Result<CoinList, OutOfCoins> {
         let count = self.workload.inputs.draw(&mut self.random);
         let shared = count > 1 && self.random.random_bool(self.workload.two_owners);
         let of_second = if shared { self.random.random_range(1..count) } else { 0 };
@@ -181,7 +213,7 @@ impl PaymentGenerator {
             payees.iter().map(output).collect(),
         );
         draft.placement = self.workload.placement.unwrap_or(draft.placement);
-        draft.nonce = self.random.random();
+        (draft.nonce, draft.expiry) = (self.random.random(), self.expiry);
         let payment = draft.seal().expect("the script obeys the rules");
 
         let coin =
@@ -202,8 +234,8 @@ impl PaymentGenerator {
     }
 
     /// Its coins are never used again, so that the signature is all that is ever wrong with it.
-    fn forge(&mut self) -> Result<Bytes, OutOfCoins> {
-        let inputs = self.draw_inputs(false)?;
+    fn forge(&mut self, expired: &HashSet<PaymentId>) -> Result<Bytes, OutOfCoins> {
+        let inputs = self.draw_inputs(false, expired)?;
         let ((forgery, _), mut signers) = (self.pay(&inputs), owners_of(&inputs));
         let forged = self.random.random_range(0..signers.len());
         signers[forged] = (signers[forged] + 1) % self.stock.owners();
@@ -254,7 +286,8 @@ mod tests {
                 PaymentGenerator::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
             let mut fresh_spends = 0;
             for now in 0..turns {
-                let PlannedPayment { payment, submission, .. } = script.next_turn().unwrap();
+                let PlannedPayment { payment, submission, .. } =
+                    script.next_turn(stock.expiry(), &HashSet::new()).unwrap();
                 if now % 100 == 0 {
                     assert_eq!(verifier.verify([&SignedPayment::decode(submission).unwrap()]), [Ok(())]);
                 }

@@ -20,6 +20,9 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     /// Distinct payments accepted.
     pub accepted: u64,
+    /// Payments that expired, with those that were never sent because a parent had.
+    #[serde(default)]
+    pub expired: u64,
     /// Questions of any kind that were still without a final answer at the end.
     pub left_open: u64,
     pub mix: SentMix,
@@ -96,6 +99,7 @@ impl AddAssign<&Self> for Tally {
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Second::default);
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| *ours += theirs);
         self.accepted += other.accepted;
+        self.expired += other.expired;
         self.left_open += other.left_open;
         self.mix += other.mix;
         for (&reason, count) in &other.retries {

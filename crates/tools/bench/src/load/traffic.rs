@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, PaymentId, PaymentStatus, RejectReason, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, Expiry, Payment, PaymentId, PaymentStatus, RejectReason, SignedPayment,
+    Verdict,
 };
 
 use super::script::PlannedPayment;
@@ -17,6 +18,13 @@ use crate::{Stock, Workload};
 use tollgate_bulk::{BulkClient, BulkReply, Purpose};
 
 const RECENT: Duration = Duration::from_secs(1);
+/// How far a cluster's clocks may be ahead of this machine's before they count as wrong.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// Whether it is too early, by this machine's clock, for the payment to have expired.
+pub fn is_premature(expired: PaymentId) -> bool {
+    Expiry::after(CLOCK_TOLERANCE) < expired.expiry()
+}
 
 pub(super) struct LoadTracker {
     workload: Arc<Workload>,
@@ -24,6 +32,10 @@ pub(super) struct LoadTracker {
     bulk_client: BulkClient<RequestRole>,
     random: Xoshiro256PlusPlus,
     undecided: HashMap<PaymentId, Undecided>,
+    /// The payments that expired, and their descendants, which can never be accepted either.
+    expired: HashSet<PaymentId>,
+    newly_expired: Vec<Payment>,
+    trusts_clocks: bool,
     /// The payments without a rival that were planned in the last second.
     recent: VecDeque<(Instant, PaymentId)>,
     /// Holds the violations, and the extras in the mix.
@@ -43,6 +55,8 @@ struct Undecided {
     rival: Option<Bytes>,
     /// The answer to whichever of two rivals was answered first.
     first_answer: Option<(ClientResponse, Instant)>,
+    /// Whether it was accepted, if a resubmission or a status query has already told.
+    told_accepted: Option<bool>,
     /// A payer spends only coins that were acked, so the payment waits for this many parents. The wait counts as
     /// latency.
     parents: usize,
@@ -53,9 +67,10 @@ struct Undecided {
 pub(super) enum RequestRole {
     /// A planned payment, or its rival.
     Payment(PaymentId),
-    Resubmission,
+    Resubmission(PaymentId),
     Forgery,
     StatusAfterAck,
+    StatusAfterExpiry,
     StatusBeforeAck,
     StatusOfUnknown,
 }
@@ -67,9 +82,35 @@ impl Purpose for RequestRole {
 }
 
 impl LoadTracker {
-    pub fn new(workload: Arc<Workload>, stock: Arc<Stock>, bulk_client: BulkClient<RequestRole>) -> Self {
-        let (undecided, recent, tally) = Default::default();
-        Self { workload, stock, bulk_client, random: rand::make_rng(), undecided, recent, tally }
+    pub fn new(
+        workload: Arc<Workload>,
+        stock: Arc<Stock>,
+        bulk_client: BulkClient<RequestRole>,
+        trusts_clocks: bool,
+    ) -> Self {
+        let (undecided, expired, newly_expired, recent, tally) = Default::default();
+        let random = rand::make_rng();
+        Self {
+            workload,
+            stock,
+            bulk_client,
+            random,
+            undecided,
+            expired,
+            newly_expired,
+            trusts_clocks,
+            recent,
+            tally,
+        }
+    }
+
+    pub fn expired(&self) -> &HashSet<PaymentId> {
+        &self.expired
+    }
+
+    /// Those that have joined [`LoadTracker::expired`] since the last call.
+    pub fn take_newly_expired(&mut self) -> Vec<Payment> {
+        std::mem::take(&mut self.newly_expired)
     }
 
     pub fn undecided(&self) -> usize {
@@ -98,10 +139,10 @@ impl LoadTracker {
         if let Some(forgery) = forgery {
             self.bulk_client.ask(RequestRole::Forgery, ClientRequest::Submit(forgery));
         }
-        self.query_statuses(planned);
+        self.query_statuses(planned, payment.expiry());
         if rival.is_none() {
             self.recent.push_back((planned, payment.id()));
-            self.plan_resubmissions(&submission, planned);
+            self.plan_resubmissions(payment.id(), &submission, planned);
         }
 
         let mut parents = 0;
@@ -111,8 +152,15 @@ impl LoadTracker {
                 parents += 1;
             }
         }
-        let undecided =
-            Undecided { planned, submission, rival, first_answer: None, parents, children: Vec::new() };
+        let undecided = Undecided {
+            planned,
+            submission,
+            rival,
+            first_answer: None,
+            told_accepted: None,
+            parents,
+            children: Vec::new(),
+        };
         undecided.submit_if_free(payment.id(), &mut self.bulk_client);
         self.undecided.insert(payment.id(), undecided);
     }
@@ -135,29 +183,30 @@ impl LoadTracker {
         let left_open = self.bulk_client.open() as u64;
         Tally {
             left_open,
+            expired: self.expired.len() as u64,
             retries: self.bulk_client.retries,
             failovers: self.bulk_client.failovers,
             ..self.tally
         }
     }
 
-    fn query_statuses(&mut self, now: Instant) {
+    fn query_statuses(&mut self, now: Instant, expiry: Expiry) {
         while self.recent.front().is_some_and(|(planned, _)| now - *planned > RECENT) {
             self.recent.pop_front();
         }
         for _ in 0..self.times(self.workload.extra.status_queries) {
-            let (role, id) = self.draw_status_query();
+            let (role, id) = self.draw_status_query(expiry);
             self.bulk_client.ask(role, ClientRequest::Status(id));
             self.tally.mix.status_queries += 1;
         }
     }
 
-    fn plan_resubmissions(&mut self, submission: &Bytes, planned: Instant) {
+    fn plan_resubmissions(&mut self, id: PaymentId, submission: &Bytes, planned: Instant) {
         for _ in 0..self.times(self.workload.extra.resubmissions) {
             let time = planned + RECENT.mul_f64(self.random.random());
             self.bulk_client.ask_at(
                 time,
-                RequestRole::Resubmission,
+                RequestRole::Resubmission(id),
                 ClientRequest::Submit(submission.clone()),
             );
             self.tally.mix.resubmissions += 1;
@@ -169,15 +218,18 @@ impl LoadTracker {
         mean as u64 + u64::from(self.random.random_bool(mean.fract()))
     }
 
-    fn draw_status_query(&mut self) -> (RequestRole, PaymentId) {
+    /// An invented ID gets the `expiry` of present payments. With a random one it would be looked for in the archive.
+    fn draw_status_query(&mut self, expiry: Expiry) -> (RequestRole, PaymentId) {
         let (draw, extra) = (self.random.random::<f64>(), &self.workload.extra);
         if draw < extra.status_of_unknown {
-            (RequestRole::StatusOfUnknown, PaymentId(self.random.random()))
+            (RequestRole::StatusOfUnknown, PaymentId(self.random.random()).with_expiry(expiry))
         } else if draw >= extra.status_of_unknown + extra.status_of_old && !self.recent.is_empty() {
             let (_, id) = self.recent[self.random.random_range(0..self.recent.len())];
             (
                 if self.undecided.contains_key(&id) {
                     RequestRole::StatusBeforeAck
+                } else if self.expired.contains(&id) {
+                    RequestRole::StatusAfterExpiry
                 } else {
                     RequestRole::StatusAfterAck
                 },
@@ -189,13 +241,23 @@ impl LoadTracker {
     }
 
     fn check(&mut self, reply: BulkReply<RequestRole>) -> Option<Decision> {
-        let is_right = match (reply.purpose, reply.answer) {
-            (RequestRole::Payment(id), answer) => return self.decide(id, answer, reply.at),
-            (RequestRole::Forgery, answer) => is_rejection(answer, RejectReason::BadSignature),
-            (RequestRole::Resubmission, ClientResponse::Submit(Verdict::Accepted))
-            | (RequestRole::StatusAfterAck, ClientResponse::Status(PaymentStatus::Accepted))
-            | (RequestRole::StatusBeforeAck, ClientResponse::Status(_))
-            | (RequestRole::StatusOfUnknown, ClientResponse::Status(PaymentStatus::NotFound)) => true,
+        let is_right = match (reply.purpose, &reply.question, reply.answer) {
+            (RequestRole::Payment(id), _, answer) => return self.decide(id, answer, reply.at),
+            (RequestRole::Forgery, _, answer) => is_rejection(answer, RejectReason::BadSignature),
+            (RequestRole::Resubmission(id), _, ClientResponse::Submit(verdict)) => match verdict {
+                Verdict::Accepted => self.agrees(id, true),
+                Verdict::EXPIRED => self.agrees(id, false),
+                _ => false,
+            },
+            (role, &ClientRequest::Status(id), ClientResponse::Status(status)) => match (role, status) {
+                (RequestRole::StatusAfterAck, status) => status == PaymentStatus::Accepted,
+                (RequestRole::StatusOfUnknown, PaymentStatus::Expired) => self.may_have_expired(id),
+                (RequestRole::StatusOfUnknown, status) => status == PaymentStatus::NotFound,
+                (_, PaymentStatus::Accepted) => self.agrees(id, true),
+                (_, PaymentStatus::Expired) => self.agrees(id, false),
+                // The descendant of an expired payment is not found until its own expiry.
+                _ => true,
+            },
             _ => false,
         };
         if !is_right {
@@ -205,25 +267,49 @@ impl LoadTracker {
         None
     }
 
+    /// Whether a final answer about a payment without a rival agrees with every other so far.
+    fn agrees(&mut self, id: PaymentId, accepted: bool) -> bool {
+        let known = match self.undecided.get_mut(&id) {
+            Some(undecided) => *undecided.told_accepted.get_or_insert(accepted),
+            None => !self.expired.contains(&id),
+        };
+        known == accepted && (accepted || self.may_have_expired(id))
+    }
+
+    fn may_have_expired(&self, id: PaymentId) -> bool {
+        !(self.trusts_clocks && is_premature(id))
+    }
+
     fn decide(&mut self, id: PaymentId, answer: ClientResponse, at: Instant) -> Option<Decision> {
         let undecided = self.undecided.get_mut(&id).expect("a payment stays until it is decided");
         if undecided.rival.is_some() && undecided.first_answer.is_none() {
             undecided.first_answer = Some((answer, at));
             return None;
         }
-        let Undecided { planned, first_answer, children, .. } = self.undecided.remove(&id)?;
+        let first_answer = undecided.first_answer;
+        let answers = || first_answer.into_iter().chain([(answer, at)]);
+        let has_expired = |answer| is_rejection(answer, RejectReason::Expired);
+        let is_premature = answers().any(|(answer, _)| has_expired(answer)) && !self.may_have_expired(id);
+        if !is_premature && answers().all(|(answer, _)| has_expired(answer)) {
+            self.expire(id);
+            return None;
+        }
+        let Undecided { planned, told_accepted, children, .. } = self.undecided.remove(&id)?;
         for id in children {
-            let child =
-                self.undecided.get_mut(&id).expect("a child is not sent before its parents are decided");
-            child.parents -= 1;
-            child.submit_if_free(id, &mut self.bulk_client);
+            // A child is gone if another of its parents has expired.
+            if let Some(child) = self.undecided.get_mut(&id) {
+                child.parents -= 1;
+                child.submit_if_free(id, &mut self.bulk_client);
+            }
         }
 
-        let answers = || first_answer.into_iter().chain([(answer, at)]);
         let accepted = answers().find(|(answer, _)| *answer == ClientResponse::Submit(Verdict::Accepted));
-        let losers =
-            answers().filter(|(answer, _)| is_rejection(*answer, RejectReason::SpentOrMissing)).count();
-        if accepted.is_none() || losers != answers().count() - 1 {
+        let has_lost = |answer| is_rejection(answer, RejectReason::SpentOrMissing) || has_expired(answer);
+        let losers = answers().filter(|(answer, _)| has_lost(*answer)).count();
+        if accepted.is_some() && told_accepted == Some(false) {
+            self.tally.violation(format!("{id} was both expired and accepted"));
+        }
+        if accepted.is_none() || losers != answers().count() - 1 || is_premature {
             self.tally.violation(match first_answer {
                 None => format!("the honest payment {id} was answered {answer:?}"),
                 Some((first, _)) => format!("{id} and its rival were answered {first:?} and {answer:?}"),
@@ -231,6 +317,21 @@ impl LoadTracker {
         }
         let decided = answers().map(|(_, at)| at).max()?;
         Some(Decision { planned, decided, accepted: accepted.map(|(_, at)| at) })
+    }
+
+    /// Gives up the payment and its descendants, which have been waiting for it.
+    fn expire(&mut self, id: PaymentId) {
+        let mut doomed = vec![id];
+        while let Some(id) = doomed.pop() {
+            let Some(undecided) = self.undecided.remove(&id) else { continue };
+            if undecided.told_accepted == Some(true) {
+                self.tally.violation(format!("{id} was both expired and accepted"));
+            }
+            doomed.extend(undecided.children);
+            self.expired.insert(id);
+            let signed = SignedPayment::decode(undecided.submission).expect("we encoded it");
+            self.newly_expired.push(signed.into_payment());
+        }
     }
 }
 

@@ -5,10 +5,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tollgate_payment::{Address, Amount, CoinId, Input, Output, Payment, PaymentId, SecretKey};
+use tollgate_payment::{
+    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Output, Payment, PaymentId, SecretKey,
+};
 
 use super::{Event, Wallet, read_key};
-use crate::{Client, CoinState, ConnectArgs};
+use crate::{Client, CoinState, ConnectArgs, PaymentState};
 
 const EXAMPLE: &str = "\
 Example, with `tollgate up` running in this folder:
@@ -38,6 +40,10 @@ pub struct Args {
     /// How long to keep trying
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     deadline: u64,
+    /// How long a new payment stays valid, and so the longest that it can stay in doubt while the cluster is up
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_LIFETIME.as_secs())]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=3600))]
+    expire_after: u64,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -197,7 +203,8 @@ impl Args {
     }
 
     fn client(&self) -> Result<Client> {
-        Ok(self.connect.client()?.with_deadline(Duration::from_secs(self.deadline)))
+        let [deadline, lifetime] = [self.deadline, self.expire_after].map(Duration::from_secs);
+        Ok(self.connect.client()?.with_deadline(deadline).with_lifetime(lifetime))
     }
 
     async fn open(&self) -> Result<Wallet> {
@@ -260,10 +267,10 @@ fn doubt(wallet: &Wallet) -> Option<String> {
 }
 
 async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
-    let (text, status) = if client.is_accepted(id).await? {
-        ("accepted", "accepted")
-    } else {
-        ("not found, so far", "not_found")
+    let (text, status) = match client.status(id).await? {
+        PaymentState::Accepted => ("accepted", "accepted"),
+        PaymentState::NotFound => ("not found, so far", "not_found"),
+        PaymentState::Expired => ("expired: it was not accepted, and never will be", "expired"),
     };
     Ok(WalletReport { text: text.into(), json: json!({ "id": id, "status": status }) })
 }

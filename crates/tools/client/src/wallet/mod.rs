@@ -1,9 +1,12 @@
 //! A wallet: a folder with one key, and the coins that it owns on each ledger.
 //!
 //! A payment is written down before it is sent. Until its outcome is known the wallet makes no other,
-//! so that neither a crash nor an impatient second try can pay twice. The ledger has no index by owner:
-//! a payer tells the payee the new coin's ID and amount, and the payee [receives](Wallet::receive) it. So
-//! the wallet keeps a [history](Wallet::history) with the coins of every payment that it has made.
+//! so that neither a crash nor an impatient second try can pay twice. It goes by the ledger's answers alone: a
+//! payment in doubt stays so, however old it looks, until it is called accepted, rejected or expired.
+//!
+//! The ledger has no index by owner: a payer tells the payee the new coin's ID and amount, and the payee
+//! [receives](Wallet::receive) it. So the wallet keeps a [history](Wallet::history) with the coins of every
+//! payment that it has made.
 //!
 //! A coin's ID does not say who paid it, or for what. A payee who must know gives out the address of an
 //! invoice, whose key is derived from the wallet's and is paid for nothing else.
@@ -49,6 +52,8 @@ pub enum WalletError {
     TooManyCoins,
     #[error("payment {0} is in doubt; find out with `tollgate wallet resume`, and do not pay again")]
     InDoubt(PaymentId, #[source] Option<Error>),
+    #[error("payment {0} expired: it was not made and never will be, so it is safe to pay again")]
+    Expired(PaymentId),
     #[error("that key is not this ledger's issuer, which is {0}")]
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
@@ -228,7 +233,8 @@ impl Wallet {
         self.save()
     }
 
-    /// Sends the payment in doubt again, if there is one, and returns it once it is accepted.
+    /// Sends the payment in doubt again, if there is one, and returns it once it is accepted. If it has
+    /// expired, it is not signed again: the payer may no longer want it.
     pub async fn resume(&mut self) -> Result<Option<Payment>, WalletError> {
         match self.in_doubt.clone() {
             Some(signed) => self.conclude(signed).await.map(Some),
@@ -255,7 +261,21 @@ impl Wallet {
         }
     }
 
+    /// A new payment that expires was probably timed by a slow clock. The client has learnt from that, so it gets a
+    /// second try.
     async fn send(&mut self, draft: Draft, issuer: Option<&SecretKey>) -> Result<Payment, WalletError> {
+        match self.sign_and_send(draft.clone(), issuer).await {
+            Err(WalletError::Expired(_)) => self.sign_and_send(draft, issuer).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn sign_and_send(
+        &mut self,
+        draft: Draft,
+        issuer: Option<&SecretKey>,
+    ) -> Result<Payment, WalletError> {
+        let draft = draft.expiring(self.client.expiry().await?);
         let invoice_key = |event: &Event| match event {
             Event::Received { coin, invoice: Some(invoice) } if draft.inputs.contains(coin) => {
                 Some(self.key.for_invoice(invoice))
@@ -289,7 +309,10 @@ impl Wallet {
         }
         self.in_doubt = None;
         self.save()?;
-        Ok(outcome.map(|()| payment)?)
+        match outcome {
+            Err(error) if error.is_expired() => Err(WalletError::Expired(payment.id())),
+            outcome => Ok(outcome.map(|()| payment)?),
+        }
     }
 
     /// In memory only: see [`Wallet::acknowledge`].

@@ -46,6 +46,8 @@ fn client(endpoints: &[Endpoint]) -> Client {
 struct StubLedger {
     accepted: HashSet<PaymentId>,
     unspent: HashMap<CoinId, Output>,
+    /// The ledger's time, in Unix seconds.
+    time: u32,
 }
 
 impl StubLedger {
@@ -56,6 +58,9 @@ impl StubLedger {
             }
             ClientRequest::Status(id) if self.accepted.contains(id) => {
                 ClientResponse::Status(PaymentStatus::Accepted)
+            }
+            ClientRequest::Status(id) if id.expiry().0 < self.time => {
+                ClientResponse::Status(PaymentStatus::Expired)
             }
             ClientRequest::Status(_) => ClientResponse::Status(PaymentStatus::NotFound),
             ClientRequest::Coin(coin) => ClientResponse::Coin(self.coin(*coin)),
@@ -74,6 +79,9 @@ impl StubLedger {
         let payment = signed.payment();
         if self.accepted.contains(&payment.id()) {
             return Verdict::Accepted;
+        }
+        if payment.expiry().0 < self.time {
+            return Verdict::EXPIRED;
         }
         for (position, input) in (0..).zip(payment.inputs()) {
             match self.coin(input) {

@@ -4,6 +4,7 @@ use tollgate_client::{SweepError, Swept};
 use super::*;
 
 const LINKS: usize = 2000;
+const EXPIRY: Expiry = Expiry(1000);
 
 /// A head of 1, and receipts of 2.
 fn coins(cluster: &StubCluster) -> (Input, Vec<Input>) {
@@ -18,7 +19,7 @@ async fn sweep(client: &Client, head: Input, receipts: &[Input]) -> Result<Swept
         assert_eq!(link.id().slot(), head.coin.payment.slot());
         expected = link.payment().spend(0);
     };
-    client.sweep(head, stream::iter(receipts.to_vec()), &[key(1), key(2)], accepted).await
+    client.sweep(head, EXPIRY, stream::iter(receipts.to_vec()), &[key(1), key(2)], accepted).await
 }
 
 fn assert_complete(cluster: &StubCluster, swept: Swept) {
@@ -84,6 +85,35 @@ async fn a_chain_in_doubt_resumes_from_its_last_known_head() {
 }
 
 #[tokio::test]
+async fn a_chain_that_is_resumed_after_its_expiry_finds_its_true_head() {
+    let cluster = StubCluster::default();
+    let (head, receipts) = coins(&cluster);
+    // All links are signed and sent. The first 700 are accepted, but the client hears of only 100.
+    let fails = cluster.endpoint(|asked| match asked {
+        ..100 => StubAction::Answer,
+        100..700 => StubAction::ActSilently,
+        _ => StubAction::Ignore,
+    });
+    let outcome = sweep(&client(&[fails.await]).with_deadline(2 * PATIENCE), head, &receipts).await;
+    let Err(SweepError::Stopped(saved, Error::InDoubt(_))) = outcome else { panic!("{outcome:?}") };
+    cluster.0.lock().time = EXPIRY.0 + 1;
+
+    // The answer to the first link comes after `expired` for the later ones.
+    let reorders =
+        |asked| if asked == 0 { StubAction::Defer(RetryReason::Overloaded, 10) } else { StubAction::Answer };
+    let (client, rest) = (client(&[cluster.endpoint(reorders).await]), &receipts[saved.links as usize..]);
+    let outcome = sweep(&client, saved.head, rest).await;
+    let Err(SweepError::Expired(swept)) = outcome else { panic!("{outcome:?}") };
+    assert_eq!(saved.links + swept.links, 700);
+
+    let (rest, expiry) = (stream::iter(receipts[700..].to_vec()), client.expiry().await.unwrap());
+    assert_complete(
+        &cluster,
+        client.sweep(swept.head, expiry, rest, &[key(1), key(2)], |_| {}).await.unwrap(),
+    );
+}
+
+#[tokio::test]
 async fn a_receipt_without_its_key_ends_the_chain_after_the_links_before_it() {
     let cluster = StubCluster::default();
     let (head, mut receipts) = coins(&cluster);
@@ -103,5 +133,5 @@ async fn waiting_for_receipts_does_not_use_up_the_deadline() {
         *receipt
     });
     let client = client(&[cluster.healthy().await]).with_deadline(2 * PATIENCE);
-    assert_eq!(client.sweep(head, slow, &[key(1), key(2)], |_| {}).await.unwrap().links, 2);
+    assert_eq!(client.sweep(head, EXPIRY, slow, &[key(1), key(2)], |_| {}).await.unwrap().links, 2);
 }

@@ -55,6 +55,7 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
             .await;
         let client_in_trouble = client(&[silent]);
         client_in_trouble.ledger().await.unwrap();
+        client_in_trouble.expiry().await.unwrap();
         let mut wallet =
             Wallet::open(folder.path(), client_in_trouble.with_deadline(PATIENCE / 2)).await.unwrap();
         let Err(WalletError::InDoubt(id, _)) = wallet.pay(&payee, b"").await else { panic!() };
@@ -70,6 +71,38 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
         assert_eq!(wallet.resume().await.unwrap().map(|payment| payment.id()), Some(id));
         assert_eq!((wallet.balance(), wallet.resume().await.unwrap()), (170, None));
     }
+}
+
+#[tokio::test]
+async fn a_mint_in_doubt_that_is_resumed_after_its_expiry_is_never_signed_again() {
+    for arrives in [true, false] {
+        let cluster = StubCluster::default();
+        let (folder, _) = wallet_with(&cluster, &[1]).await;
+        let silent = move |_| if arrives { StubAction::ActSilently } else { StubAction::Ignore };
+        let in_trouble = client(&[cluster.endpoint(silent).await]).with_deadline(2 * PATIENCE);
+        let mut wallet = Wallet::open(folder.path(), in_trouble).await.unwrap();
+        let outcome = wallet.mint(&issuer(), output(wallet.owner(), 100)).await;
+        let Err(WalletError::InDoubt(id, _)) = outcome else { panic!("{outcome:?}") };
+        drop(wallet);
+        cluster.0.lock().time = id.expiry().0 + 86_400;
+
+        let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+        match (arrives, wallet.resume().await) {
+            (true, Ok(Some(mint))) => assert_eq!((mint.id(), wallet.balance()), (id, 101)),
+            (false, Err(WalletError::Expired(expired))) => assert_eq!((expired, wallet.balance()), (id, 1)),
+            other => panic!("{other:?}"),
+        }
+        assert_eq!((wallet.in_doubt(), cluster.0.lock().unspent.len()), (None, 1 + usize::from(arrives)));
+    }
+}
+
+#[tokio::test]
+async fn a_new_payment_that_expires_at_once_is_signed_again_and_made_once() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[100, 100]).await;
+    cluster.0.lock().time = Expiry::after(DEFAULT_LIFETIME * 3 / 2).0;
+    wallet.pay(&[output(key(5).public(), 30)], b"").await.unwrap();
+    assert_eq!((wallet.balance(), cluster.0.lock().accepted.len()), (170, 2));
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use tollgate_bench::Exchange;
 use tollgate_client::{Client, Endpoint, Timeouts};
-use tollgate_payment::{ClientResponse, Input, SignedPayment, Verdict};
+use tollgate_payment::{ClientResponse, Expiry, Input, SignedPayment, Verdict};
 
 use super::background::{BackgroundClients, USUAL};
 use super::coins::{HotSlot, scattered};
@@ -86,7 +86,8 @@ async fn sweep(
     };
     let (client, keys) =
         (Client::in_order(endpoints.to_vec(), Timeouts::default())?, [recording_client.key().clone()]);
-    let swept = client.sweep(head, arrivals.flatten(), &keys, accepted).await?;
+    let expiry = Expiry::after(Duration::from_secs(pace.seconds) + recording_client.lifetime);
+    let swept = client.sweep(head, expiry, arrivals.flatten(), &keys, accepted).await?;
     ensure!(swept.links == receipts.len() as u64, "the chain ended after {} links", swept.links);
     Ok(links)
 }
