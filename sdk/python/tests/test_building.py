@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tollgate import Coin, CoinId, InsufficientFunds, Output, SecretKey, choose_coins, pay
+from tollgate import Coin, CoinId, InsufficientFunds, Output, Payment, SecretKey, choose_coins, pay
 
 ME, YOU = "11" * 32, "22" * 32
 
@@ -33,6 +33,13 @@ def test_change_comes_last_and_only_if_there_is_any() -> None:
 def test_nonsense_makes_no_output(owner: str, amount: int) -> None:
     with pytest.raises(ValueError):
         Output(owner, amount)
+
+
+def test_a_mint_with_a_fixed_nonce_needs_a_fixed_expiry() -> None:
+    with pytest.raises(ValueError, match="same expiry"):
+        Payment.mint([Output(YOU, 1)], nonce=7)
+    first, again, later = (Payment.mint([Output(YOU, 1)], nonce=7, expiry=it) for it in (100, 100, 101))
+    assert first.id == again.id != later.id
 
 
 def test_a_key_file_is_private_and_never_replaced(tmp_path: Path) -> None:

@@ -102,11 +102,12 @@ def test_a_sweep_stops_at_a_spent_receipt_and_goes_on_without_it(cluster: Cluste
     first, *receipts = cluster.mint(BOB, *[1] * 701)
     client.submit(Payment.transfer([receipts[600]], [Output(ALICE.public, 1)]).sign(client.ledger, BOB))
 
-    sweep = client.sweep(first, receipts, BOB)
+    expiry = client.expiry()
+    sweep = client.sweep(first, receipts, BOB, expiry=expiry)
     heads = list(islice(sweep, 600))
     with pytest.raises(Rejected, match="spent_or_missing"):
         next(sweep)
-    *_, last = client.sweep(heads[-1], receipts[601:], BOB)
+    *_, last = client.sweep(heads[-1], receipts[601:], BOB, expiry=expiry)
     assert last.amount == 700 and client.coin(last) == last
 
 
@@ -126,7 +127,7 @@ def test_a_sweep_fails_over_when_its_node_is_lost(fault: signal.Signals) -> None
     with up("--secure") as cluster:
         client = cluster.client()
         first, *receipts = cluster.mint(BOB, *[1] * 1500)
-        for head in client.sweep(first, receipts, BOB):
+        for head in client.sweep(first, receipts, BOB, expiry=client.expiry()):
             if head.amount == 100:
                 os.kill(cluster.pids[0], fault)
         assert head.amount == 1500 and client.coin(head) == head

@@ -26,8 +26,7 @@ from tollgate import (
 
 ALICE = SecretKey.generate()
 MINTS = [
-    Payment.mint([Output(ALICE.public, 1)], nonce).sign(Ledger("00" * 16, ALICE.public), ALICE)
-    for nonce in range(501)
+    Payment.mint([Output(ALICE.public, 1)]).sign(Ledger("00" * 16, ALICE.public), ALICE) for _ in range(501)
 ]
 ID = MINTS[0].id
 
@@ -116,12 +115,13 @@ def test_a_sweep_does_not_blame_its_receipts_for_a_spent_head(cluster: Cluster) 
     head, *receipts = cluster.mint(ALICE, 5, 1, 2, 3)
     client.submit(Payment.transfer([head], [Output(ALICE.public, 5)]).sign(client.ledger, ALICE))
     with pytest.raises(BadHead, match="spent_or_missing"):
-        list(client.sweep(head, receipts, ALICE))
+        list(client.sweep(head, receipts, ALICE, expiry=client.expiry()))
 
 
 def test_a_sweep_yields_every_link_before_one_that_cannot_be_built(cluster: Cluster) -> None:
     head, *receipts = cluster.mint(ALICE, 5, 1, 2) + cluster.mint(ALICE, 2**64 - 1)
-    sweep = cluster.client().sweep(head, receipts, ALICE)
+    client = cluster.client()
+    sweep = client.sweep(head, receipts, ALICE, expiry=client.expiry())
     assert [next(sweep).amount, next(sweep).amount] == [6, 8]
     with pytest.raises(InvalidPayment, match="overflow"):
         next(sweep)

@@ -68,7 +68,7 @@ def test_valid(vector: dict[str, Any]) -> None:
         tuple(Output(o["owner"], int(o["amount"])) for o in fields["outputs"]),
         int(fields["nonce"]),
         bytes.fromhex(fields["reference"]),
-        fields["expiry"],
+        expiry=fields["expiry"],
     )
     assert payment.body.hex() == vector["body"]
     assert payment.digest.hex() == vector["digest"]

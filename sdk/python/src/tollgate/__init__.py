@@ -1,16 +1,18 @@
 """Build, sign, submit and look up Tollgate payments. docs/guide.md shows how."""
 
 from .addresses import format_address, parse_address
-from .client import Absent, Client
+from .client import Absent, Client, Status
 from .coins import choose_coins, pay, sweep_link
 from .errors import (
     BadHead,
     Denied,
+    Expired,
     InDoubt,
     InsufficientFunds,
     InvalidPayment,
     Rejected,
     RequestError,
+    SweepExpired,
     TollgateError,
     Unavailable,
 )
@@ -24,6 +26,7 @@ __all__ = [
     "Coin",
     "CoinId",
     "Denied",
+    "Expired",
     "InDoubt",
     "InsufficientFunds",
     "InvalidPayment",
@@ -36,6 +39,8 @@ __all__ = [
     "RequestError",
     "SecretKey",
     "SignedPayment",
+    "Status",
+    "SweepExpired",
     "TollgateError",
     "Unavailable",
     "choose_coins",

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import httpx
 import tenacity
 
-from .errors import Denied, InDoubt, Rejected, RequestError, Unavailable
+from .errors import Denied, Expired, InDoubt, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -51,7 +51,7 @@ def failure(error: Any) -> Rejected | TryError:
                 f"{message} ({code})", after_ms / 1000, code in _CODES_THAT_BLAME_THE_ENDPOINT, code
             )
         case {"retry": False, "code": str(code), "message": str(message)}:
-            return Rejected(code, message, error.get("input"))
+            return (Expired if code == "expired" else Rejected)(code, message, error.get("input"))
     return unexpected(error)
 
 

@@ -9,11 +9,22 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from ._clock import Clock
 from ._transport import Json, Send, Transport, TryError, failure, unexpected
 from .coins import sweep_link
-from .errors import BadHead, Denied, InDoubt, Rejected, RequestError, TollgateError, Unavailable
+from .errors import (
+    BadHead,
+    Denied,
+    Expired,
+    InDoubt,
+    Rejected,
+    RequestError,
+    SweepExpired,
+    TollgateError,
+    Unavailable,
+)
 from .keys import Ledger, SecretKey
-from .payment import Coin, CoinId, SignedPayment, check_hex
+from .payment import DEFAULT_LIFETIME_S, Coin, CoinId, SignedPayment, check_hex
 
 T = TypeVar("T")
 
@@ -21,6 +32,17 @@ LOCAL_ENDPOINT = "http://127.0.0.1:7400"
 
 _BATCH_PAYMENTS = 500
 _BATCH_BYTES = 1 << 20
+
+
+class Status(Enum):
+    """What has become of a payment."""
+
+    ACCEPTED = "accepted"
+    """Final."""
+    NOT_FOUND = "not_found"
+    """Not accepted so far. It may still be."""
+    EXPIRED = "expired"
+    """Final: it was not accepted, and never will be."""
 
 
 class Absent(Enum):
@@ -63,6 +85,7 @@ class Client:
             token = Path(path).read_text() if path else os.environ.get("TOLLGATE_TOKEN", "")
         ca = os.fspath(ca) if ca else os.environ.get("TOLLGATE_CA")
         self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s)
+        self._clock = Clock(self._node_time)
 
     def __enter__(self) -> Self:
         return self
@@ -85,6 +108,10 @@ class Client:
 
         return self._look_up("/v1/ledger", read)
 
+    def expiry(self, lifetime_s: int = DEFAULT_LIFETIME_S) -> int:
+        """The expiry for a payment that is signed now. It also consults a node's clock, in case ours is wrong."""
+        return self._clock.now() + lifetime_s
+
     def submit(self, payment: SignedPayment) -> None:
         """Returns once the payment is accepted, for good. Of the errors, only `Rejected` says that it was not."""
 
@@ -93,7 +120,11 @@ class Client:
             if (reply.get("id"), reply.get("status")) != (payment.id, "accepted"):
                 raise unexpected(reply)
 
-        self._transport.persist(attempt, InDoubt)
+        try:
+            self._transport.persist(attempt, InDoubt)
+        except Expired:
+            self._clock.heard_expired(payment.payment.expiry)
+            raise
 
     def submit_all(self, payments: Iterable[SignedPayment]) -> list[TollgateError | None]:
         """Submits in batches. For each payment, returns None if it was accepted, or what `submit` would raise.
@@ -102,17 +133,20 @@ class Client:
         """
         return [outcome for batch in list(_batches(payments)) for outcome in self._submit_batch(batch)]
 
-    def is_accepted(self, payment_id: str) -> bool:
-        """False means not so far: a payment in doubt may still be accepted."""
+    def status(self, payment_id: str) -> Status:
         check_hex(payment_id, "a payment ID")
 
-        def read(reply: Json) -> bool:
-            match reply:
-                case {"id": about, "status": "accepted" | "not_found" as status} if about == payment_id:
-                    return bool(status == "accepted")
+        def read(reply: Json) -> Status:
+            match reply if reply.get("id") == payment_id else None:
+                case {"status": "accepted" | "not_found" | "expired" as status}:
+                    return Status(status)
             raise unexpected(reply)
 
         return self._look_up(f"/v1/payments/{payment_id}", read)
+
+    def is_accepted(self, payment_id: str) -> bool:
+        """False means not so far. `status` also tells whether the payment may still be accepted."""
+        return self.status(payment_id) == Status.ACCEPTED
 
     def coin(self, coin: Coin) -> Coin | Absent:
         """The coin, if one with this ID, owner and amount is unspent."""
@@ -129,20 +163,27 @@ class Client:
 
         return self._look_up(f"/v1/coins/{wanted}?owner={coin.owner}&amount={coin.amount:d}", read)
 
-    def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey) -> Iterator[Coin]:
+    def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey, expiry: int) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.
+
+        Every link has this `expiry`, and so the ID of every later head depends on it. Save it with `head` before
+        you start, and choose another only when a sweep has completed or has raised `SweepExpired`.
 
         After `Rejected`, go on from the last head without the next receipt. After `BadHead`, find out what
         became of the head. After any other error, or if you stop early, later links may have been accepted:
-        go on from the last head with the remaining receipts in the same order, which makes the same links.
+        go on from the last head with the same expiry, however late it is, and the remaining receipts in the same
+        order. That makes the same links.
         """
-        links = self._links(head, receipts, keys)
+        links = self._links(head, receipts, keys, expiry)
         window: deque[SignedPayment] = deque()
         unbuilt: Exception | None = None
 
         def accepted_prefix(send: Send) -> int:
             failures = _send_batch(send, window)
             match failures[0]:
+                case Expired() as expired:
+                    self._clock.heard_expired(expiry)
+                    raise SweepExpired(f"the link {window[0].id} expired") from expired
                 case Rejected(input=0) as rejected:
                     raise BadHead(f"{window[0].payment.inputs[0].id}: {rejected}") from rejected
                 case Exception() as failed if None not in failures:
@@ -164,10 +205,10 @@ class Client:
             raise unbuilt
 
     def _links(
-        self, head: Coin, receipts: Iterable[Coin], keys: Iterable[SecretKey]
+        self, head: Coin, receipts: Iterable[Coin], keys: Iterable[SecretKey], expiry: int
     ) -> Iterator[SignedPayment]:
         for receipt in receipts:
-            link = sweep_link(head, receipt)
+            link = sweep_link(head, receipt, expiry)
             head = link.coins[0]
             yield link.sign(self.ledger, *keys)
 
@@ -182,6 +223,8 @@ class Client:
                     try_errors[i] = failed
                 else:
                     final[i] = failed
+                    if isinstance(failed, Expired):
+                        self._clock.heard_expired(payments[i].payment.expiry)
             if len(final) < len(payments):
                 raise max((try_errors[i] for i in rest if i not in final), key=lambda it: it.pause_s)
 
@@ -197,6 +240,15 @@ class Client:
             return final.get(i, ending)
 
         return [outcome(i) for i in range(len(payments))]
+
+    def _node_time(self) -> int:
+        def read(reply: Json) -> int:
+            match reply:
+                case {"time": int(time)}:
+                    return time
+            raise unexpected(reply)
+
+        return self._look_up("/v1/ledger", read)
 
     def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
         return self._transport.persist(lambda send: read(send(path, None)), Unavailable)

@@ -20,7 +20,12 @@ def choose_coins(coins: Iterable[Coin], amount: int) -> list[Coin]:
 
 
 def pay(
-    coins: Iterable[Coin], payees: Iterable[Output], *, change_to: str, reference: bytes = b""
+    coins: Iterable[Coin],
+    payees: Iterable[Output],
+    *,
+    change_to: str,
+    reference: bytes = b"",
+    expiry: int | None = None,
 ) -> Payment:
     """A transfer from some of `coins`. Its outputs are `payees`, in order, and then any change."""
     outputs = list(payees)
@@ -28,9 +33,11 @@ def pay(
     inputs = choose_coins(coins, amount)
     if change := sum(coin.amount for coin in inputs) - amount:
         outputs.append(Output(change_to, change))
-    return Payment.transfer(inputs, outputs, reference)
+    return Payment.transfer(inputs, outputs, reference, expiry=expiry)
 
 
-def sweep_link(head: Coin, receipt: Coin) -> Payment:
+def sweep_link(head: Coin, receipt: Coin, expiry: int) -> Payment:
     """The link of a sweep chain that adds `receipt` to `head`."""
-    return Payment.transfer([head, receipt], [Output(head.owner, head.amount + receipt.amount)])
+    return Payment.transfer(
+        [head, receipt], [Output(head.owner, head.amount + receipt.amount)], expiry=expiry
+    )

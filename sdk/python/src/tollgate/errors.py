@@ -16,6 +16,10 @@ class Rejected(TollgateError):
         return f"{self.message} ({self.code})"
 
 
+class Expired(Rejected):
+    """Final: the payment was not accepted, and never will be. Only now is it safe to sign it again with a later expiry."""
+
+
 class InvalidPayment(Rejected, ValueError):
     """The payment breaks a rule, so it was never sent. A node would reject it with the same code."""
 
@@ -32,6 +36,8 @@ class _Unanswered(TollgateError):
 class InDoubt(_Unanswered):
     """The deadline passed. The payment may have been accepted, or may yet be: submit the same one again.
 
+    Building or signing it again would give it another expiry, and could pay twice.
+
     `code` is the last reason to retry that a node gave, such as `parent_unseen`, or None if none answered.
     """
 
@@ -42,6 +48,10 @@ class Unavailable(_Unanswered):
 
 class BadHead(TollgateError):
     """A sweep's head cannot be spent, so leaving out receipts will not help."""
+
+
+class SweepExpired(TollgateError):
+    """A sweep's next link expired, so no later one can be accepted. No receipt is at fault."""
 
 
 class Denied(TollgateError):

@@ -92,7 +92,11 @@ class Coin:
 
 @dataclass(frozen=True)
 class Payment:
-    """A payment that obeys the rules: making one that does not raises `InvalidPayment`."""
+    """A payment that obeys the rules: making one that does not raises `InvalidPayment`.
+
+    The same fields with another expiry are another payment, so make a payment once and save it. Where `expiry`
+    is optional, it is five minutes ahead by this machine's clock. `Client.expiry` does not rely on that clock.
+    """
 
     kind: Kind
     placement: Placement
@@ -100,29 +104,60 @@ class Payment:
     outputs: tuple[Output, ...]
     nonce: int = 0
     reference: bytes = b""
-    expiry: int = field(default_factory=lambda: int(time.time()) + DEFAULT_LIFETIME_S)
+    expiry: int = field(kw_only=True)
+    """The last second, in Unix time, in which it may be accepted."""
 
     @classmethod
-    def transfer(cls, inputs: Iterable[Coin], outputs: Iterable[Output], reference: bytes = b"") -> Self:
+    def transfer(
+        cls,
+        inputs: Iterable[Coin],
+        outputs: Iterable[Output],
+        reference: bytes = b"",
+        *,
+        expiry: int | None = None,
+    ) -> Self:
         """Follows its first input, unless it is a wide payout."""
         outputs = tuple(outputs)
         placement = Placement.SCATTER if len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW else Placement.FOLLOW
-        return cls(Kind.TRANSFER, placement, tuple(inputs), outputs, reference=reference)
+        return cls(
+            Kind.TRANSFER, placement, tuple(inputs), outputs, reference=reference, expiry=_or_default(expiry)
+        )
 
     @classmethod
-    def mint(cls, outputs: Iterable[Output], nonce: int | None = None, reference: bytes = b"") -> Self:
-        """Mints that are alike in every field are one mint. The nonce is random, unless you give one."""
+    def mint(
+        cls,
+        outputs: Iterable[Output],
+        nonce: int | None = None,
+        reference: bytes = b"",
+        *,
+        expiry: int | None = None,
+    ) -> Self:
+        """Mints that are alike in every field are one mint. The nonce is random, unless you give one and an expiry."""
+        if nonce is not None and expiry is None:
+            raise ValueError("a nonce alone does not make a mint safe to repeat: give the same expiry too")
         nonce = secrets.randbits(64) if nonce is None else nonce
-        return cls(Kind.MINT, Placement.SCATTER, (), tuple(outputs), nonce, reference)
+        return cls(
+            Kind.MINT, Placement.SCATTER, (), tuple(outputs), nonce, reference, expiry=_or_default(expiry)
+        )
 
     @classmethod
-    def redeem(cls, inputs: Iterable[Coin], change: Iterable[Output] = (), reference: bytes = b"") -> Self:
+    def redeem(
+        cls,
+        inputs: Iterable[Coin],
+        change: Iterable[Output] = (),
+        reference: bytes = b"",
+        *,
+        expiry: int | None = None,
+    ) -> Self:
         """Removes from the ledger what `inputs` hold beyond `change`."""
-        return cls(Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), reference=reference)
+        expiry = _or_default(expiry)
+        return cls(Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), 0, reference, expiry=expiry)
 
     def __post_init__(self) -> None:
         if not 0 <= self.nonce < 2**64:
             raise InvalidPayment("malformed", "a nonce is from 0 to 2**64 - 1")
+        if type(self.expiry) is not int or not 0 <= self.expiry < 2**32:
+            raise InvalidPayment("malformed", "an expiry is a Unix time in whole seconds, below 2**32")
         _check_sizes(len(self.reference), len(self.inputs), len(self.outputs))
         self._check_shape()
         self._check_amounts()
@@ -223,6 +258,10 @@ def check_hex(text: str, what: str) -> None:
         raise ValueError(f"{what} is 64 lowercase hexadecimal digits")
 
 
+def _or_default(expiry: int | None) -> int:
+    return int(time.time()) + DEFAULT_LIFETIME_S if expiry is None else expiry
+
+
 def _check_holding(owner: str, amount: int) -> None:
     check_hex(owner, "a public key")
     if type(amount) is not int or amount < 0:
@@ -262,5 +301,5 @@ def _decode_body(data: bytes) -> Payment:
         tuple(Output(owner.hex(), amount) for owner, amount in outputs),
         nonce,
         data[reference_at : reference_at + reference_bytes],
-        expiry,
+        expiry=expiry,
     )
