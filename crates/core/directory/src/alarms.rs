@@ -1,17 +1,27 @@
 //! What an operator should know about, in words that say what to do.
 
+use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::{
-    Alarm, AlarmKind, NodeState, NodeStatus, ReplicaState,
+    Alarm, AlarmKind, NodeState, NodeStatus, ReplicaState, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     timeouts::DOWN_AFTER,
 };
 
+/// A clock that is further than this from the median is wrong. A report's delay counts as an error too.
+const CLOCK_TOLERANCE_S: u64 = 10;
+const LEDGER_TIME_TOLERANCE_S: u64 = 30;
+const _: () = assert!(
+    IDLE_TIME_INTERVAL.as_secs() + DOWN_AFTER.as_secs() + CLOCK_TOLERANCE_S < LEDGER_TIME_TOLERANCE_S,
+    "an idle shard whose clocks are tolerated must raise no alarm"
+);
+
 /// Returns the alarms, the most severe first. Each group raises only its most severe one.
-pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus]) -> Vec<Alarm> {
+pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
     let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).collect();
+    alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms
 }
@@ -39,6 +49,33 @@ fn of_node(node: &NodeStatus) -> Option<Alarm> {
         _ => return None,
     };
     Some(Alarm { kind, node: Some(node.id), group: None, message })
+}
+
+fn of_clock(node: &NodeStatus) -> Option<Alarm> {
+    let (name, seconds) = (&node.name, node.clock_offset_s.unsigned_abs());
+    (seconds > CLOCK_TOLERANCE_S).then(|| {
+        let side = if node.clock_offset_s > 0 { "ahead of" } else { "behind" };
+        let message = format!("the clock of {name} is {seconds} s {side} the other nodes'; correct it");
+        Alarm { kind: AlarmKind::ClockWrong, node: Some(node.id), group: None, message }
+    })
+}
+
+/// Wrong clocks and long outages touch many shards at once, so they share one alarm, which names the worst.
+fn of_ledger_time(shards: &[ShardStatus]) -> Option<Alarm> {
+    let wrong = || shards.iter().filter(|shard| shard.time_offset_s.unsigned_abs() > LEDGER_TIME_TOLERANCE_S);
+    let worst = wrong().max_by_key(|shard| shard.time_offset_s.unsigned_abs())?;
+    let (count, seconds) = (wrong().count(), worst.time_offset_s.unsigned_abs());
+    let trouble = if worst.time_offset_s > 0 {
+        format!("{seconds} s ahead of the clocks, so payments expire that much early. Check the clocks")
+    } else {
+        format!(
+            "{seconds} s behind the clocks. If they are wrong, correct them at once. If the cluster was off, it \
+             will catch up by itself in {} s",
+            seconds / u64::from(LEDGER_TIME_SPEED - 1)
+        )
+    };
+    let message = format!("ledger time is off on {count} of the shards. On {} it is {trouble}", worst.group);
+    Some(Alarm { kind: AlarmKind::LedgerTimeWrong, node: None, group: Some(worst.group), message })
 }
 
 fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {

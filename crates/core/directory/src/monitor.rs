@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
+use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route, Timestamp};
 
 use crate::{
     LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic, View,
@@ -44,6 +44,7 @@ pub(crate) struct LastReport {
     at: Now,
     up_since: Now,
     stopping: bool,
+    wall_clock: Timestamp,
     pub memory: MemoryUsage,
     pub traffic: Traffic,
     /// The replicas of each lane.
@@ -108,12 +109,13 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), Vec::new());
         replicas[usize::from(lane)] = lane_report.replicas;
-        let LaneReport { memory, traffic, stopping, .. } = lane_report;
+        let LaneReport { memory, traffic, stopping, wall_clock, .. } = lane_report;
         let heard = LastReport {
             incarnation,
             at: now,
             up_since,
             stopping,
+            wall_clock,
             memory,
             traffic: *traffic,
             lanes: replicas,
@@ -201,6 +203,18 @@ impl ClusterMonitor {
     /// What the node last said, if it is up.
     pub fn heard(&self, now: Now, node: NodeId) -> Option<&LastReport> {
         self.nodes.get(&node).filter(|heard| now < heard.at + DOWN_AFTER)
+    }
+
+    /// What the node's wall clock reads by now, if it is up.
+    pub fn wall_clock(&self, now: Now, node: NodeId) -> Option<Timestamp> {
+        self.heard(now, node).map(|heard| heard.wall_clock + now.saturating_sub(heard.at))
+    }
+
+    /// The median of the wall clocks of the nodes that are up.
+    pub fn median_clock(&self, now: Now) -> Option<Timestamp> {
+        let mut clocks: Vec<_> = self.nodes.keys().filter_map(|&node| self.wall_clock(now, node)).collect();
+        clocks.sort_unstable();
+        clocks.get(clocks.len() / 2).copied()
     }
 
     pub fn is_steady(&self, now: Now, node: NodeId) -> bool {

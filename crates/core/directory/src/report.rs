@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{Incarnation, NodeId, Route};
+use tollgate_topology::{Incarnation, NodeId, Route, Timestamp};
 
 use crate::Traffic;
 
@@ -24,6 +24,7 @@ pub struct LaneReport {
     pub traffic: Box<Traffic>,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
+    pub wall_clock: Timestamp,
     /// The replicas of this lane, including the directory's if it is here.
     pub replicas: Vec<ReplicaReport>,
 }
@@ -58,6 +59,8 @@ pub struct ReplicaReport {
     pub bytes: u64,
     /// Requests a second, lately. Only a leader's load and split points are read.
     pub load: u32,
+    /// Zero for the directory, and for a shard that has never had a leader.
+    pub ledger_time: Timestamp,
     /// The prefix that halves its coins. Without one, the range is halved.
     pub split_by_coins: Option<u32>,
     /// The slot boundary that best halves its load; none unless each side gets at least a quarter.

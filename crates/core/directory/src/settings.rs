@@ -21,6 +21,8 @@ pub struct Settings {
     pub moves_per_node: u32,
     /// How many replicas each node should hold. By default this depends on the size of the cluster.
     pub replicas_per_node: Option<u32>,
+    /// How far ahead a payment's expiry may lie. Nodes keep an accepted ID at least until its expiry.
+    pub max_lifetime_s: u32,
 }
 
 impl Default for Settings {
@@ -31,6 +33,7 @@ impl Default for Settings {
             grace_s: 60,
             moves_per_node: 2,
             replicas_per_node: None,
+            max_lifetime_s: 3600,
         }
     }
 }
@@ -43,6 +46,7 @@ impl Settings {
             ("grace_s", self.grace_s == 0),
             ("moves_per_node", self.moves_per_node == 0),
             ("replicas_per_node", self.replicas_per_node == Some(0)),
+            ("max_lifetime_s", self.max_lifetime_s == 0),
         ];
         checks.into_iter().find_map(|(name, zero)| zero.then_some(name))
     }

@@ -41,6 +41,8 @@ pub struct NodeStatus {
     /// Whether it has reported in the last few seconds.
     pub up: bool,
     pub silent_s: u64,
+    /// How far its wall clock is ahead of the median node's. It is zero while the node is down.
+    pub clock_offset_s: i64,
     pub replicas: u32,
     pub leaders: u32,
     /// The nodes with which it shares a group.
@@ -85,6 +87,8 @@ pub struct ShardStatus {
     pub load: u32,
     /// Entries that its slowest follower has yet to apply.
     pub lag: u64,
+    /// How far its ledger time is ahead of the median node's clock. An idle shard is a few seconds behind.
+    pub time_offset_s: i64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -128,4 +132,6 @@ pub enum AlarmKind {
     NodeDown,
     MemoryNearLimit,
     UnderReplicated,
+    LedgerTimeWrong,
+    ClockWrong,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Timestamp};
 
 use crate::{
     ClusterStatus, MoveStatus, NodeLifecycle, NodeState, NodeStatus, ReplicaState, ShardStatus, Traffic,
@@ -19,8 +19,11 @@ pub(crate) fn survey(
     monitor: &ClusterMonitor,
     planner: &Planner,
 ) -> ClusterStatus {
-    let nodes = nodes(now, cluster, monitor);
-    let mut shards: Vec<ShardStatus> = cluster.groups.iter().map(|group| shard(cluster, group)).collect();
+    let median_clock = monitor.median_clock(now);
+    let nodes = nodes(now, cluster, monitor, median_clock);
+    let mut shards: Vec<ShardStatus> =
+        cluster.groups.iter().map(|group| shard(cluster, group, median_clock)).collect();
+    let alarms = alarms(cluster, &nodes, &shards);
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
         settings: cluster.settings,
@@ -32,7 +35,7 @@ pub(crate) fn survey(
         moves: cluster.groups.iter().filter_map(|group| move_under_way(cluster, group)).collect(),
         moves_left: planner.moves_left(cluster) as u32,
         settled: planner.is_settled(cluster),
-        alarms: alarms(cluster, &nodes),
+        alarms,
         nodes,
     }
 }
@@ -45,7 +48,12 @@ struct NodeTotals {
     partners: BTreeSet<NodeId>,
 }
 
-fn nodes(now: Now, cluster: &ClusterModel, monitor: &ClusterMonitor) -> Vec<NodeStatus> {
+fn nodes(
+    now: Now,
+    cluster: &ClusterModel,
+    monitor: &ClusterMonitor,
+    median_clock: Option<Timestamp>,
+) -> Vec<NodeStatus> {
     let mut holdings = cluster.hosts.each(NodeTotals::default());
     for group in &cluster.groups {
         for node in group.route.membership.nodes() {
@@ -78,6 +86,7 @@ fn nodes(now: Now, cluster: &ClusterModel, monitor: &ClusterMonitor) -> Vec<Node
             state,
             up: host.is_up(),
             silent_s: monitor.silence(now, host.id).as_secs(),
+            clock_offset_s: offset_s(monitor.wall_clock(now, host.id), median_clock),
             replicas: held.replicas,
             leaders: held.leaders,
             partners: held.partners.len() as u32,
@@ -102,7 +111,14 @@ fn zones(nodes: &[NodeStatus]) -> Vec<ZoneStatus> {
     zones.into_values().collect()
 }
 
-fn shard(cluster: &ClusterModel, group: &GroupInfo) -> ShardStatus {
+/// Zero unless both times are known.
+fn offset_s(time: Option<Timestamp>, reference: Option<Timestamp>) -> i64 {
+    time.zip(reference)
+        .map_or(0, |(time, reference)| time.0.wrapping_sub(reference.0).cast_signed() / 1_000_000)
+}
+
+fn shard(cluster: &ClusterModel, group: &GroupInfo, median_clock: Option<Timestamp>) -> ShardStatus {
+    let ledger_time = group.leader.and(group.report).map(|report| report.ledger_time);
     let lag = |node| match cluster.state(group, node) {
         Some(&ReplicaState::Following { lag }) => lag,
         _ => 0,
@@ -116,6 +132,7 @@ fn shard(cluster: &ClusterModel, group: &GroupInfo) -> ShardStatus {
         bytes: group.bytes(),
         load: group.load(),
         lag: group.voters().map(lag).max().unwrap_or(0),
+        time_offset_s: offset_s(ledger_time.filter(|&time| time != Timestamp::ZERO), median_clock),
     }
 }
 

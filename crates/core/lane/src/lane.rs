@@ -13,9 +13,10 @@ use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route};
+use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route, Timestamp};
 use tollgate_validator::{Dispatch, Validator};
 
+use crate::clocks::WallClocks;
 use crate::group::GroupMachine;
 use crate::report::{Reporter, replica_stats};
 use crate::{Inspection, LaneMessage, LaneStats, LedgerTuning, ReplicaTuning, ValidatorTuning};
@@ -30,8 +31,8 @@ pub struct LaneConfig {
     pub origin: Origin,
     /// New at every start, and for every lane.
     pub seed: u64,
-    /// The time since the Unix epoch. It may be wrong.
-    pub wall_clock: Duration,
+    /// It may be wrong.
+    pub wall_clock: Timestamp,
     pub tuning: LaneTuning,
 }
 
@@ -67,6 +68,7 @@ pub struct Lane<D: Disk + History> {
     validator: Validator,
     agent: Agent,
     reporter: Reporter,
+    clocks: WallClocks,
     /// The routes that this lane's replicas knew at the last tick.
     routes: Vec<Route>,
     /// How many of those replicas were serving as leaders. Serving begins a little after the route names a
@@ -132,6 +134,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             validator: Validator::new(now, wall_clock, me.validator, known.shards.clone(), tuning.validator),
             agent: Agent::new(origin, known.clone(), now),
             reporter: Reporter::default(),
+            clocks: WallClocks::new(origin.node, wall_clock),
             routes: Vec::new(),
             leading: 0,
             memory: MemoryUsage::default(),
@@ -190,6 +193,11 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.hurry();
     }
 
+    /// Call it before each poll. The clock may be wrong, and may jump either way.
+    pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
+        self.clocks.own = wall_clock;
+    }
+
     /// Sets a figure for the whole node, not for this lane alone.
     pub fn set_memory(&mut self, memory: MemoryUsage) {
         self.memory = memory;
@@ -235,7 +243,10 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
             LaneMessage::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
-            LaneMessage::Replica(message) => self.host.receive(now, from, message),
+            LaneMessage::Replica(message, wall_clock) => {
+                self.clocks.hear(now, from, wall_clock);
+                self.host.receive(now, from, message);
+            }
             LaneMessage::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
                 Some(GroupMachine::Directory(directory))
                     if message.is_for_leader() && directory.is_leading() =>
@@ -298,6 +309,9 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.deliver(now, output);
         self.shards_mut().for_each(Shard::begin_turn);
         self.poll_host(now);
+        if self.shards_mut().any(|shard| shard.awaits_clocks()) {
+            self.read_clocks(now);
+        }
         self.again = self.deliver(now, output);
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.poll_validator(now, output);
@@ -330,6 +344,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn tick(&mut self, now: Now) {
         self.validator.tick(now);
         self.search(now);
+        self.read_clocks(now);
         self.tick_shards(now);
         let routes: Vec<Route> = self.host.statuses().filter_map(|status| status.route).collect();
         let leading = routes.iter().filter(|route| self.host.leads(route.group)).count();
@@ -338,6 +353,19 @@ impl<D: Disk + History + 'static> Lane<D> {
             let shards = routes.iter().filter(|route| route.group != GroupId::DIRECTORY);
             shards.for_each(|route| self.validator.learn(route));
             (self.routes, self.leading) = (routes, leading);
+        }
+    }
+
+    /// Tells each shard that this lane leads what its voters' clocks read.
+    fn read_clocks(&mut self, now: Now) {
+        self.clocks.forget_silent_nodes(now);
+        let max_lifetime = Duration::from_secs(self.agent.view().settings.max_lifetime_s.into());
+        let groups: Vec<GroupId> = self.host.machines_mut().map(|(group, _)| group).collect();
+        for group in groups {
+            let clocks = self.host.leads(group).then(|| self.clocks.of_voters(&self.host.membership(group)));
+            if let (Some(clocks), Some(GroupMachine::Shard(shard))) = (clocks, self.host.machine_mut(group)) {
+                shard.read_clocks(now, clocks, max_lifetime);
+            }
         }
     }
 
@@ -376,11 +404,12 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn poll_agent(&mut self, now: Now, output: &mut LaneOutput) {
-        let Self { host, reporter, memory, traffic, stopping, .. } = self;
+        let Self { host, reporter, memory, traffic, stopping, clocks, .. } = self;
         self.agent.tick(now, || LaneReport {
             memory: *memory,
             traffic: Box::new(*traffic),
             stopping: *stopping,
+            wall_clock: clocks.own,
             replicas: reporter.reports(now, host),
         });
         for event in self.agent.take_events() {
@@ -421,7 +450,9 @@ impl<D: Disk + History + 'static> Lane<D> {
         if let Some(GroupMachine::Directory(directory)) = self.host.machine_mut(GroupId::DIRECTORY) {
             directory.tick(now);
         }
-        self.outbox.extend(self.host.poll(now).map(|(to, message)| (to, LaneMessage::Replica(message))));
+        let messages = self.host.poll(now);
+        self.outbox
+            .extend(messages.map(|(to, message)| (to, LaneMessage::Replica(message, self.clocks.own))));
         for (group, machine) in self.host.machines_mut() {
             match machine {
                 GroupMachine::Shard(shard) => {

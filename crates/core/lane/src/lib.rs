@@ -4,6 +4,7 @@
 //! an agent that talks to the directory. Events go in through its methods, and [`Lane::poll`] gives the
 //! effects. A node runs one lane for every few cores, and the simulator runs the same code.
 
+mod clocks;
 mod group;
 mod lane;
 mod message;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
-use tollgate_topology::{GroupId, Route};
+use tollgate_topology::{GroupId, Route, Timestamp};
 
 /// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +34,8 @@ pub enum LaneMessage {
     },
     /// A node sends this repeatedly while it has no memory for more coins. Every member gets it, since any may lead next.
     Full(GroupId),
-    Replica(tollgate_multiraft::ReplicaMessage),
+    /// With the sender's wall clock, from which leaders derive ledger time.
+    Replica(tollgate_multiraft::ReplicaMessage, Timestamp),
     Directory {
         lane_key: u8,
         message: tollgate_directory::DirectoryMessage,
@@ -70,7 +71,7 @@ impl LaneMessage {
             Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
-            Self::Replica(message) => message.group().lane_key(),
+            Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } => asker.lane,
         }
     }
@@ -79,7 +80,7 @@ impl LaneMessage {
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
-            Self::Replica(message) => message.is_urgent(),
+            Self::Replica(message, _) => message.is_urgent(),
             Self::Directory { .. } | Self::Full(_) => false,
             _ => true,
         }

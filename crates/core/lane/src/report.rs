@@ -7,7 +7,7 @@ use tollgate_directory::{ReplicaReport, ReplicaState};
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
 use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
-use tollgate_topology::{GroupId, IdRange, Membership, Now, Route};
+use tollgate_topology::{GroupId, IdRange, Membership, Now, Route, Timestamp};
 
 use crate::group::GroupMachine;
 
@@ -29,6 +29,8 @@ pub struct ReplicaStats {
     pub coins: u64,
     pub claims: u64,
     pub old_claims: Vec<OldClaim>,
+    pub ledger_time: Timestamp,
+    pub watermark: Timestamp,
     /// All zero for the directory, and for an uninitialized replica.
     pub shard: tollgate_ledger::ShardStats,
 }
@@ -37,9 +39,26 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
     let stats = |status: ReplicaStatus| match host.machine(status.group) {
         Some(GroupMachine::Shard(shard)) => {
             let (coins, claims) = (shard.state().coin_count(), shard.state().claim_count());
-            ReplicaStats { status, coins, claims, old_claims: shard.old_claims(), shard: shard.stats() }
+            let (ledger_time, watermark) = (shard.state().ledger_time(), shard.state().watermark());
+            ReplicaStats {
+                status,
+                coins,
+                claims,
+                ledger_time,
+                watermark,
+                old_claims: shard.old_claims(),
+                shard: shard.stats(),
+            }
         }
-        _ => ReplicaStats { status, coins: 0, claims: 0, old_claims: Vec::new(), shard: Default::default() },
+        _ => ReplicaStats {
+            status,
+            coins: 0,
+            claims: 0,
+            ledger_time: Timestamp::ZERO,
+            watermark: Timestamp::ZERO,
+            old_claims: Vec::new(),
+            shard: Default::default(),
+        },
     };
     host.statuses().map(stats).collect()
 }
@@ -87,11 +106,13 @@ impl Reporter {
             coins: 0,
             bytes: 0,
             load: 0,
+            ledger_time: Timestamp::ZERO,
             split_by_coins: None,
             split_by_load: None,
         };
         let Some(GroupMachine::Shard(shard)) = machine else { return report };
         report.coins = shard.state().coin_count();
+        report.ledger_time = shard.state().ledger_time();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;
         if report.state == ReplicaState::Leading {
             report.load = self.load(now, group, shard.stats().requests);

@@ -12,7 +12,7 @@ mod protocol;
 mod shard;
 mod state;
 
-pub use proposer::{LedgerTuning, ShardStats, StaleTicket};
+pub use proposer::{LedgerTuning, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use shard::{OldClaim, Shard};
 pub use state::{ShardAudit, ShardState};

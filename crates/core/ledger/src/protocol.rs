@@ -159,6 +159,9 @@ pub enum ShardReply {
     Accepted,
     /// To a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
     Dead { floor: Ticket },
+    /// To a Commit or a read of a status: the home's time is past the expiry, and the payment was not accepted.
+    /// So it never will be.
+    Expired,
     /// To a Claim, or to a Commit with the position of the input at fault.
     Refused { input: u16, obstacle: Obstacle },
     /// To a read: no such payment or coin so far.
@@ -193,6 +196,9 @@ pub enum Obstacle {
     /// Others want the coin too, so the payment must pass a new dry run before it may ask for it.
     Contested,
     ParentUnseen,
+    /// To a Claim: the time of the coin's shard is past the payment's expiry. That says nothing of the payment's
+    /// fate: it may have been accepted, or may yet be, under claims that were granted earlier.
+    PastExpiry,
 }
 
 impl Obstacle {

@@ -10,7 +10,7 @@ use tollgate_topology::{IdRange, Now};
 use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::{
     LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
-    Ticket, Write, entry,
+    Ticket, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -96,6 +96,19 @@ impl<H: History> Shard<H> {
             proposer.take(now, &self.state, from, request);
         }
         Ok(())
+    }
+
+    /// Whether this replica has begun to lead, and must [read the clocks](Self::read_clocks) before it takes requests.
+    pub fn awaits_clocks(&self) -> bool {
+        self.proposer.as_ref().is_some_and(|proposer| !proposer.timekeeper.has_read_clocks())
+    }
+
+    /// Call it on a leader every few tens of milliseconds. It admits expiries up to `max_lifetime` ahead.
+    pub fn read_clocks(&mut self, now: Now, clocks: VoterClocks, max_lifetime: Duration) {
+        if let Some(proposer) = &mut self.proposer {
+            let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
+            proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
+        }
     }
 
     /// Call it once in each turn of the lane. Between two calls a leader screens only so much.
@@ -219,7 +232,7 @@ impl<H: History> StateMachine for Shard<H> {
     fn split(&mut self, at: u32) -> Self {
         let child = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
         if child.state.claim_count() > 0 {
-            reached("split: claims went with the child");
+            reached("split: claims went with the new shard");
         }
         if let Some(proposer) = &mut self.proposer {
             proposer.screen_parked(&self.state);

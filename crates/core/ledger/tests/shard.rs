@@ -5,6 +5,8 @@ mod contest;
 #[path = "shard/full.rs"]
 mod full;
 mod support;
+#[path = "shard/time.rs"]
+mod time;
 #[path = "shard/work.rs"]
 mod work;
 

@@ -12,7 +12,7 @@ pub use raft::eraftpb::Entry;
 use thiserror::Error;
 use tollgate_payment::{Expiry, PaymentId};
 pub use tollgate_topology::Position;
-use tollgate_topology::{GroupId, IdRange, Membership};
+use tollgate_topology::{GroupId, IdRange, Membership, Timestamp};
 
 /// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
 pub trait Disk: Clone {
@@ -42,6 +42,9 @@ pub trait Disk: Clone {
 pub trait History: Clone {
     fn get(&self, payment: &PaymentId) -> Option<HistoryRecord>;
     fn insert(&self, payment: PaymentId, record: HistoryRecord);
+
+    /// Shows a checker the timestamp of the payment that was just inserted. A real disk has no use for it.
+    fn observe_timestamp(&self, _: PaymentId, _: Timestamp) {}
 }
 
 /// What a shard remembers of an accepted payment, until its horizon has passed the expiry.

@@ -36,6 +36,22 @@ pub enum Bug {
     Recreate,
     /// A contested coin goes to any attempt, with no dry run.
     TrustRivals,
+    /// Ledger time follows the leader's clock, and not the voters' median.
+    LeadersClock,
+    /// Ledger time follows the clocks at any speed.
+    UncappedTime,
+    /// The limit on expiries is measured from the ledger time, even if that lags.
+    LimitFromLedgerTime,
+    /// A payment's timestamp moves its home's ledger time.
+    TimestampMovesTime,
+    /// A validator says `expired` on the word of an input's shard.
+    TrustExpiredClaim,
+    /// A home says `expired` without looking for the payment's record.
+    ExpireAccepted,
+    /// A payment's timestamp ignores its parents on other shards.
+    IgnoreGrants,
+    /// A split's new shard starts with no ledger time and no watermark.
+    SplitForgetsTime,
     /// A log write counts as done before it is synced.
     AckBeforeSync,
     /// A leader answers a read without hearing from a quorum.
@@ -85,13 +101,21 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 28] = [
+    pub const ALL: [(&str, Bug); 36] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
         ("no-floor", Bug::NoFloor),
         ("recreate", Bug::Recreate),
         ("trust-rivals", Bug::TrustRivals),
+        ("leaders-clock", Bug::LeadersClock),
+        ("uncapped-time", Bug::UncappedTime),
+        ("limit-from-ledger-time", Bug::LimitFromLedgerTime),
+        ("timestamp-moves-time", Bug::TimestampMovesTime),
+        ("trust-expired-claim", Bug::TrustExpiredClaim),
+        ("expire-accepted", Bug::ExpireAccepted),
+        ("ignore-grants", Bug::IgnoreGrants),
+        ("split-forgets-time", Bug::SplitForgetsTime),
         ("ack-before-sync", Bug::AckBeforeSync),
         ("read-without-quorum", Bug::ReadWithoutQuorum),
         ("history-ahead", Bug::HistoryAhead),

@@ -35,6 +35,17 @@ pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
 /// How often a replica checks the ages of its claims.
 pub const CLAIM_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 
+// Ledger time.
+
+/// A shard that has nothing else to log logs the time at this interval, so that its watermark moves.
+pub const IDLE_TIME_INTERVAL: Duration = Duration::from_secs(5);
+/// Ledger time runs at most this many times as fast as its leader's monotonic clock.
+pub const LEDGER_TIME_SPEED: u32 = 10;
+/// The most that ledger time gains at one reading of the clocks, however long ago the last one was.
+pub const LONGEST_TIME_STEP: Duration = Duration::from_secs(5);
+/// A leader counts a voter's wall clock for this long after it last heard from it.
+pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
+
 // A validator's requests.
 
 /// A validator answers every client request within this time, if only with `retry`.
@@ -95,6 +106,12 @@ const _: () = {
     assert!(
         ms(REQUEST_DEADLINE) <= ms(RESOLVE_AFTER),
         "a live attempt that blocks nobody must not be aborted"
+    );
+
+    assert!(5 * heartbeat <= ms(CLOCK_READING_LIFE), "a few lost heartbeats must not stop ledger time");
+    assert!(
+        ms(RAFT_TICK) * LEDGER_TIME_SPEED as u128 <= ms(LONGEST_TIME_STEP),
+        "ledger time must be able to reach its full speed"
     );
 
     // A budget, not a proof: the claim grows old and is noticed, its shard and the home each elect a leader,

@@ -92,8 +92,9 @@ enum AttemptStage {
     Claiming,
     Committing,
     Aborting(Next),
-    /// This input is spent. The home must say whether by this very payment.
-    Confirming(u16),
+    /// An input's shard has refused for good, but perhaps only because this very payment was accepted. The home
+    /// must say. This is the answer if the payment has neither been accepted nor expired there.
+    Confirming(Verdict),
     Over,
 }
 
@@ -102,7 +103,7 @@ enum AttemptStage {
 enum Next {
     /// Take a new ticket. If an input is named, it has left home and must be claimed.
     Again(Option<u16>),
-    Confirm(u16),
+    Confirm(Verdict),
     Answer(Verdict),
 }
 
@@ -155,6 +156,10 @@ impl Attempt {
                 self.granted(input, watermark, world)
             }
             (_, ShardReply::Accepted, _) => self.accepted(world),
+            (_, ShardReply::Expired, _) => {
+                reached("attempt: expired at home");
+                self.let_go(Next::Answer(Verdict::EXPIRED), world);
+            }
             (
                 CallKind::Claim { input, .. } | CallKind::DryRun { input: Some(input), .. },
                 ShardReply::Refused { obstacle, .. },
@@ -162,7 +167,9 @@ impl Attempt {
             )
             | (CallKind::DryRun { input: None, .. }, ShardReply::Refused { input, obstacle }, _) => {
                 let next = match obstacle {
-                    Obstacle::Spent { spender: None } => Next::Confirm(input),
+                    Obstacle::Spent { spender: None } => {
+                        Next::Confirm(rejected(RejectReason::SpentOrMissing, input))
+                    }
                     _ => self.facing(input, obstacle, world),
                 };
                 self.let_go(next, world);
@@ -184,8 +191,8 @@ impl Attempt {
             (CallKind::Abort(_), ShardReply::Dead { .. }, AttemptStage::Aborting(next)) => {
                 self.let_go(next, world)
             }
-            (CallKind::Read, ShardReply::NotFound, AttemptStage::Confirming(input)) => {
-                self.end(rejected(RejectReason::SpentOrMissing, input), world);
+            (CallKind::Read, ShardReply::NotFound, AttemptStage::Confirming(verdict)) => {
+                self.end(verdict, world)
             }
             (CallKind::Abort(_) | CallKind::Read, ShardReply::Busy(reason), _) => {
                 self.end(deferred(reason), world)
@@ -293,7 +300,9 @@ impl Attempt {
     }
 
     fn granted(&mut self, input: u16, watermark: Timestamp, world: &mut impl AttemptContext) {
-        self.after = self.after.max(watermark);
+        if !planted(Bug::IgnoreGrants) {
+            self.after = self.after.max(watermark);
+        }
         self.inputs[usize::from(input)] = Hold::Granted;
         self.awaited -= 1;
         if self.awaited == 0 {
@@ -329,6 +338,11 @@ impl Attempt {
                 Next::Again(None)
             }
             Obstacle::ParentUnseen => retry(RetryReason::ParentUnseen),
+            Obstacle::PastExpiry if planted(Bug::TrustExpiredClaim) => Next::Answer(Verdict::EXPIRED),
+            Obstacle::PastExpiry => {
+                reached("attempt: expired at an input's shard");
+                Next::Confirm(deferred(RetryReason::Expiring))
+            }
         }
     }
 
@@ -356,8 +370,8 @@ impl Attempt {
         match next {
             Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
             Next::Again(stray) => self.start(stray, world),
-            Next::Confirm(input) => {
-                self.stage = AttemptStage::Confirming(input);
+            Next::Confirm(verdict) => {
+                self.stage = AttemptStage::Confirming(verdict);
                 let op = Op::Read(Read::Status(self.payment.id()));
                 self.ask(CallKind::Read, op, true, world);
             }
@@ -381,6 +395,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::InputHeld | RetryReason::ParentUnseen => 50,
         RetryReason::ShuttingDown | RetryReason::NotValidating => 50,
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
+        RetryReason::Expiring => 500,
         RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
     };
     Retry { reason, after_ms }

@@ -210,7 +210,7 @@ impl<T> ShardClient<T> {
             && route.membership.on(from).is_some()
             && health.offer_detour(now, from)
         {
-            reached("courier: took a detour");
+            reached("validator: took a detour");
             self.news = true;
             let stuck = self
                 .calls

@@ -1,9 +1,7 @@
 //! The clock from which tickets are drawn.
 
-use std::time::Duration;
-
 use tollgate_ledger::Ticket;
-use tollgate_topology::Now;
+use tollgate_topology::{Now, Timestamp};
 
 /// How far past a shard's floor the clock jumps, so that its tickets do not fall under the next floor at once.
 const MARGIN_US: u64 = 1_000_000;
@@ -16,8 +14,8 @@ pub(crate) struct TicketClock {
 }
 
 impl TicketClock {
-    pub fn new(now: Now, wall_clock: Duration, validator: u64) -> Self {
-        Self { validator, offset_us: wall_clock.saturating_sub(now).as_micros() as u64, last_us: 0 }
+    pub fn new(now: Now, wall_clock: Timestamp, validator: u64) -> Self {
+        Self { validator, offset_us: wall_clock.0.saturating_sub(now.as_micros() as u64), last_us: 0 }
     }
 
     pub fn draw(&mut self, now: Now) -> Ticket {

@@ -11,7 +11,7 @@ use tollgate_payment::{
 };
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
-use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route};
+use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
@@ -106,8 +106,8 @@ struct TaskContext<'a> {
 }
 
 impl Validator {
-    /// `id` is drawn at random at each start. `wall_clock` is the time since the Unix epoch.
-    pub fn new(now: Now, wall_clock: Duration, id: u64, map: RangeMap, tuning: ValidatorTuning) -> Self {
+    /// `id` is drawn at random at each start.
+    pub fn new(now: Now, wall_clock: Timestamp, id: u64, map: RangeMap, tuning: ValidatorTuning) -> Self {
         let (tasks, resolving, output) = Default::default();
         let (shard_client, tickets) = (ShardClient::new(map), TicketClock::new(now, wall_clock, id));
         Self {
@@ -323,12 +323,13 @@ impl TaskKind {
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
             (Self::Status, ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
             (Self::Status, ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
+            (Self::Status, ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
             (Self::Coin, ShardReply::NotFound) => ClientResponse::Coin(CoinStatus::NotFound),
             (Self::Coin, ShardReply::Spent) | (Self::Holder(_), ShardReply::Accepted) => {
                 ClientResponse::Coin(CoinStatus::SpentOrMissing)
             }
             (Self::Coin, ShardReply::Present { output, holder: None })
-            | (&mut Self::Holder(output), ShardReply::NotFound) => {
+            | (&mut Self::Holder(output), ShardReply::NotFound | ShardReply::Expired) => {
                 ClientResponse::Coin(CoinStatus::Unspent(output))
             }
             (Self::Coin, ShardReply::Present { output, holder: Some(holder) }) => {

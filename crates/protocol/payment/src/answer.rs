@@ -171,6 +171,7 @@ reasons!(RetryReason {
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
     NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
+    Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
 });
 
 impl RetryReason {

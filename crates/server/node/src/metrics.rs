@@ -9,6 +9,7 @@ use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::Const
 use prometheus_client::{collector::Collector, registry::Registry};
 use tollgate_admin_api::{NodeStats, OldClaimReport};
 use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_topology::Timestamp;
 
 use crate::meters::RequestLabel;
 use crate::node::{Node, NodeStage};
@@ -98,6 +99,7 @@ impl Snapshot {
         let expires = self.node.identity.expires().duration_since(SystemTime::UNIX_EPOCH);
         page.gauge("ready", "Whether the node is ready", stats.ready.into())?;
         page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
+        page.gauge("clock_seconds", "Unix time by the node's wall clock", process::wall_clock().seconds())?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
         page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
         page.gauge(
@@ -164,6 +166,14 @@ impl Snapshot {
         let counters = |figure| each(figure).map(|(shard, value)| (shard, ConstCounter::new(value)));
         page.family("coins", "Unspent coins", "shard", gauges(|it| it.coins))?;
         page.family("claims", "Claims not yet settled or released", "shard", gauges(|it| it.claims))?;
+        let times = |time: fn(&ReplicaStats) -> Timestamp| {
+            let shards = self.lanes.replicas.iter().filter(move |it| time(it) != Timestamp::ZERO);
+            shards.map(move |it| (it.status.group.to_string(), ConstGauge::new(time(it).seconds())))
+        };
+        let help = "Unix time by which the shard judges expiry";
+        page.family("ledger_time_seconds", help, "shard", times(|it| it.ledger_time))?;
+        let help = "Unix time at or below which the shard will accept nothing more";
+        page.family("watermark_seconds", help, "shard", times(|it| it.watermark))?;
         page.family(
             "replication_lag_entries",
             "Log entries not yet applied or, at a leader, not yet on every voter",

@@ -1,12 +1,14 @@
 //! The process and its machine: what it uses, what it may use, and how it ends when it must.
 
 use std::panic::{self, AssertUnwindSafe};
-use std::{fmt::Display, fs, path::Path, thread, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{fmt::Display, fs, path::Path, thread};
 
 use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
+use tollgate_topology::Timestamp;
 
 /// The names of tokio's threads: those of the mesh and the background tasks, and those of the public API.
 pub const NETWORK_THREAD: &str = "network";
@@ -15,6 +17,10 @@ pub const API_THREAD: &str = "api";
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
 /// supersede each other in turn.
 const SUPERSEDED: i32 = 3;
+
+pub fn wall_clock() -> Timestamp {
+    Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
 /// Exits because another process has started as this node.
 pub fn exit_superseded(evidence: impl Display) -> ! {

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinStatus, Payment, PaymentStatus, RetryReason, Verdict,
+    ClientRequest, ClientResponse, CoinStatus, Input, Payment, PaymentStatus, RetryReason, Verdict,
 };
 
 use crate::ledger_checker::AcceptedCount;
 use crate::server::SimInput;
-use crate::workload::Planned;
+use crate::workload::{MAX_LIFETIME, Planned};
 use crate::world::{Event, World};
 
 const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
@@ -32,6 +32,8 @@ pub struct OpenCall {
     client_request: ClientRequest<Payment>,
     server: usize,
     asked: AcceptedCount,
+    /// Some client had been told that the payment had expired, before this call began.
+    was_expired: bool,
 }
 
 impl World {
@@ -79,16 +81,23 @@ impl World {
         let tag = self.clients.last_tag;
         tracing::debug!(tag, node = ?self.servers[server].node, ?client_request, "asking");
         self.clients.busy += 1;
+        let was_expired =
+            matches!(client_request, ClientRequest::Status(id) if self.ledger_checker.expired.contains(&id));
         self.clients.calls.insert(
             tag,
-            OpenCall { client_request: client_request.clone(), server, asked: self.ledger_checker.moment() },
+            OpenCall {
+                client_request: client_request.clone(),
+                server,
+                asked: self.ledger_checker.moment(),
+                was_expired,
+            },
         );
         self.feed(server, lane_key, SimInput::ClientRequest(tag, client_request));
         tag
     }
 
     pub fn answered(&mut self, tag: u64, answer: ClientResponse) {
-        let OpenCall { client_request, asked, .. } =
+        let OpenCall { client_request, asked, was_expired, .. } =
             self.clients.calls.remove(&tag).expect("a request gets one response");
         self.clients.busy -= 1;
         tracing::debug!(tag, ?client_request, ?answer, "answered");
@@ -96,6 +105,7 @@ impl World {
             self.ledger_checker.allow(&client_request, asked, answer),
             "{answer:?} is a wrong answer to {client_request:?}"
         );
+        self.check_expiry(&client_request, answer, was_expired);
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
         self.clients.told_no_majority +=
             u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
@@ -107,6 +117,10 @@ impl World {
                 let plan = self.workload.acknowledged(payment);
                 self.schedule_requests(plan);
             }
+            // Both can last for hours, if a shard's time is ahead or the payment's expiry is.
+            (ClientResponse::Submit(Verdict::Retry(retry)), ClientRequest::Submit(payment))
+                if (retry.reason == RetryReason::Expiring && !self.is_in_storm)
+                    || (retry.reason == RetryReason::ExpiryTooFar && self.is_too_far_ahead(payment)) => {}
             // A payment with a missing parent must be told `parent_unseen`, or `overloaded` if there is no room to park
             // it.
             (ClientResponse::Submit(Verdict::Retry(retry)), ClientRequest::Submit(payment))
@@ -123,6 +137,38 @@ impl World {
             ) => self.ask_again(client_request, retry.after()),
             _ => {}
         }
+    }
+
+    /// Checks what only the shards' times can justify, and remembers each `expired` so that it is never contradicted.
+    fn check_expiry(&mut self, request: &ClientRequest<Payment>, answer: ClientResponse, was_expired: bool) {
+        let id = match request {
+            ClientRequest::Submit(payment) => payment.id(),
+            ClientRequest::Status(id) => *id,
+            _ => return,
+        };
+        match (answer, request) {
+            (
+                ClientResponse::Submit(Verdict::EXPIRED) | ClientResponse::Status(PaymentStatus::Expired),
+                _,
+            ) => {
+                assert!(self.time_checker.is_past_expiry(&id, &id), "{id} has not expired at its home");
+                self.ledger_checker.expired.insert(id);
+            }
+            (ClientResponse::Status(PaymentStatus::NotFound), _) => {
+                assert!(!was_expired, "{id} was only `not_found` after it had been `expired`")
+            }
+            (ClientResponse::Submit(Verdict::Retry(retry)), ClientRequest::Submit(payment))
+                if retry.reason == RetryReason::Expiring =>
+            {
+                let is_past = |input: Input| self.time_checker.is_past_expiry(&input.coin.payment, &id);
+                assert!(payment.inputs().any(is_past), "{id} has not expired at any input's shard");
+            }
+            _ => {}
+        }
+    }
+
+    fn is_too_far_ahead(&self, payment: &Payment) -> bool {
+        u64::from(payment.expiry().0) > (self.true_time() + MAX_LIFETIME).seconds()
     }
 
     /// Fails the calls to a node that has crashed.

@@ -15,6 +15,7 @@ pub struct Clock {
 
 impl Clock {
     pub const TRUE_PACE: u32 = 100;
+    pub const FASTEST_PACE: u32 = 500;
 
     pub fn start(time: Time) -> Self {
         Self { set_at: time, reading_then: Now::ZERO, pace: Self::TRUE_PACE }

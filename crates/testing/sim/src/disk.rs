@@ -15,7 +15,7 @@ use tollgate_multiraft::disk::{
     LogWrite, Piece, Position, StoredGroup,
 };
 use tollgate_payment::PaymentId;
-use tollgate_topology::GroupId;
+use tollgate_topology::{GroupId, Timestamp};
 
 use crate::rng::SimRng;
 
@@ -73,6 +73,7 @@ pub enum DiskObservation {
     Synced(GroupId, Position),
     /// A replica applied the entry that accepts this payment.
     Recorded(PaymentId, HistoryRecord),
+    Stamped(PaymentId, Timestamp),
 }
 
 #[derive(Default)]
@@ -343,6 +344,10 @@ impl History for SimDisk {
         let drive = &mut *self.drive.borrow_mut();
         drive.observations.push(DiskObservation::Recorded(payment, record));
         drive.unsynced_history.insert(payment, record);
+    }
+
+    fn observe_timestamp(&self, payment: PaymentId, timestamp: Timestamp) {
+        self.drive.borrow_mut().observations.push(DiskObservation::Stamped(payment, timestamp));
     }
 }
 

@@ -50,6 +50,9 @@ pub enum Fault {
     FullMemory,
     ClockLeap,
     ClockPace,
+    /// The wall clocks of one node, several or all jump by up to a year, and are later corrected.
+    WallClockJump,
+    WeekOff,
 }
 
 impl Fault {
@@ -75,6 +78,9 @@ impl Fault {
         Self::FullMemory,
         Self::ClockLeap,
         Self::ClockPace,
+        Self::WallClockJump,
+        Self::WallClockJump,
+        Self::WeekOff,
     ];
 }
 
@@ -89,6 +95,7 @@ pub enum FaultStep {
     Cut(Cut, Duration),
     Resume(usize),
     FreeMemory(usize),
+    CorrectClock(usize),
     Heal(Cut),
 }
 
@@ -198,9 +205,14 @@ impl World {
             }
             Fault::ClockLeap => {
                 process.clock.leap(self.rng.millis(100.0..=100_000.0));
+                self.time_checker.leaps += 1;
                 self.feed_all(victim, || SimInput::Wake);
             }
-            Fault::ClockPace => process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, 500])),
+            Fault::ClockPace => {
+                process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, Clock::FASTEST_PACE]))
+            }
+            Fault::WallClockJump => self.jump_wall_clocks(victim, outage),
+            Fault::WeekOff => self.switch_off_for_a_week(outage),
         }
     }
 
@@ -299,6 +311,7 @@ impl World {
             FaultStep::FreeMemory(server) => {
                 self.feed_all(server, || SimInput::Memory(MemoryUsage::default()))
             }
+            FaultStep::CorrectClock(server) => self.servers[server].clock_error.jump_s = 0,
             FaultStep::Heal(healed) => _ = self.cuts.extract_if(.., |cut| *cut == healed).next(),
         }
     }
@@ -308,6 +321,7 @@ impl World {
         tracing::info!("the storm is over");
         self.is_in_storm = false;
         self.targeted_faults.clear();
+        self.set_workload_time();
         self.mix.conditions.make_reliable();
         for server in 0..self.servers.len() {
             self.end_twin(server);

@@ -3,7 +3,7 @@
 //! A payment enters the reference ledger at the instant when any replica first applies it. That is before any client
 //! can hear of it, so this check is stricter than linearizability.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_multiraft::disk::HistoryRecord;
 use tollgate_payment::{
@@ -20,6 +20,8 @@ pub struct LedgerChecker {
     submitted: BTreeMap<PaymentId, Payment>,
     accepted: BTreeMap<PaymentId, (AcceptedCount, HistoryRecord)>,
     spenders: BTreeMap<CoinId, PaymentId>,
+    /// The payments of which some client has been told `expired`.
+    pub expired: BTreeSet<PaymentId>,
 }
 
 impl LedgerChecker {
@@ -31,12 +33,17 @@ impl LedgerChecker {
         self.submitted.entry(payment.id()).or_insert_with(|| payment.clone());
     }
 
+    pub fn payment(&self, id: PaymentId) -> &Payment {
+        self.submitted.get(&id).unwrap_or_else(|| panic!("nobody submitted {id}"))
+    }
+
     /// Records that a replica has applied the payment. The first time it must be valid, and later records must match.
     pub fn record(&mut self, id: PaymentId, record: HistoryRecord) {
         if let Some((_, first)) = self.accepted.get(&id) {
             return assert_eq!(*first, record, "{id} was accepted twice");
         }
-        let payment = self.submitted.get(&id).unwrap_or_else(|| panic!("nobody submitted {id}")).clone();
+        assert!(!self.expired.contains(&id), "{id} was accepted after a client was told that it had expired");
+        let payment = self.payment(id).clone();
         assert_eq!(record.outputs, payment.output_count(), "{id} is recorded wrongly");
         for Input { coin, owner, amount } in payment.inputs() {
             let stated = Some(Output { owner, amount });
@@ -62,6 +69,7 @@ impl LedgerChecker {
         match (client_request, answer) {
             (ClientRequest::Submit(payment), ClientResponse::Submit(verdict)) => match verdict {
                 Verdict::Accepted => self.was_accepted(payment.id(), now),
+                Verdict::EXPIRED => !self.was_accepted(payment.id(), now),
                 Verdict::Rejected(rejection) => self.has_cause(payment, rejection),
                 Verdict::Retry(retry) if retry.reason == RetryReason::ParentUnseen => {
                     payment.inputs().any(|input| !self.was_accepted(input.coin.payment, asked))

@@ -8,7 +8,9 @@ use std::time::Duration;
 use tollgate_directory::Settings;
 use tollgate_lane::{LaneTuning, LedgerTuning, ReplicaTuning};
 
-use crate::{faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng};
+use crate::{
+    faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng, workload::MAX_LIFETIME,
+};
 
 #[derive(Debug)]
 pub struct Mix {
@@ -58,6 +60,7 @@ impl Mix {
                 grace_s: rng.pick(&[2, 4, 8]),
                 moves_per_node: rng.pick(&[1, 2]),
                 replicas_per_node: Some(rng.pick(&[1, 2, 3])),
+                max_lifetime_s: MAX_LIFETIME.as_secs() as u32,
             },
             tuning: draw_tuning(rng),
             conditions: NetworkConditions::draw(rng),
@@ -96,6 +99,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
         // With a short timeout the resolver races live validators, which seldom happens with the default.
         resolve_after: rng.pick(&[shipped.resolve_after, shipped.resolve_after, Duration::from_millis(250)]),
         floor_interval: rng.millis(50.0..=10_000.0),
+        idle_time_interval: rng.pick(&[shipped.idle_time_interval, Duration::from_secs(2)]),
         max_entry_bytes: rng.pick(&[300, 1 << 20, 1 << 20]),
         max_queued_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),
         max_parked_bytes: rng.pick(&[4_000, 1 << 20, 1 << 20]),

@@ -61,7 +61,7 @@ pub struct Cut {
 
 impl Cut {
     fn blocks(&self, sender: NodeId, receiver: NodeId, message: &LaneMessage) -> bool {
-        let group = if let LaneMessage::Replica(message) = message { Some(message.group()) } else { None };
+        let group = if let LaneMessage::Replica(message, _) = message { Some(message.group()) } else { None };
         self.from.contains(&sender)
             && self.to.contains(&receiver)
             && (self.only.is_none() || self.only == group)

@@ -13,9 +13,9 @@ use crate::clock::Clock;
 use crate::disk::{DiskImage, DiskObservation, DiskQueue, Drive, SimDisk};
 use crate::event_queue::Time;
 use crate::twins::Twin;
+use crate::wall_clocks::ClockError;
 use crate::world::{Event, World};
 
-const EPOCH_TO_START: Duration = Duration::from_secs(1_800_000_000);
 /// How long the mesh goes on trusting a relay that has died.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -32,6 +32,7 @@ pub struct Server {
     pub process: Option<Process>,
     /// An earlier process of the same node, on another machine.
     pub twin: Option<Twin>,
+    pub clock_error: ClockError,
     stopped_at: Time,
 }
 
@@ -87,6 +88,7 @@ impl Server {
             backups,
             process: None,
             twin: None,
+            clock_error: ClockError::default(),
             stopped_at: Time::ZERO,
         }
     }
@@ -113,13 +115,16 @@ impl World {
 
     /// Starts a server's process. Does nothing if it is running already, or has yet to join the cluster.
     pub fn start(&mut self, server: usize) {
+        if self.servers[server].process.is_none() {
+            self.servers[server].clock_error.skew = self.rng.up_to(2 * self.mix.skew);
+        }
+        let wall_clock = self.read_wall_clock(server);
         let Server { node: Some(node), process: None, drive, view, .. } = &self.servers[server] else {
             return;
         };
         let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.max_lanes));
         tracing::info!(%node, lanes, "starting");
         let clock = Clock::start(self.event_queue.now());
-        let wall_clock = EPOCH_TO_START + self.event_queue.now() + self.rng.up_to(2 * self.mix.skew);
         let thread = |lane: usize| {
             let origin = Origin { node: *node, incarnation, lane: lane as u8, lanes: lanes as u8 };
             let config =
@@ -211,7 +216,7 @@ impl World {
 
     pub fn poll(&mut self, place: LaneAddress) {
         let (time, node) = (self.event_queue.now(), self.servers[place.server].node);
-        let is_twins_turn = self.is_twins_turn;
+        let (is_twins_turn, wall_clock) = (self.is_twins_turn, self.read_wall_clock(place.server));
         let (Some(process), Some(node)) = (Self::process_at(&mut self.servers, place), node) else { return };
         let SimLane { lane, polls, .. } = &mut process.threads[place.lane];
         polls.pop();
@@ -220,6 +225,7 @@ impl World {
         }
         let _span = tracing::info_span!("at", %node).entered();
         let mut output = LaneOutput::default();
+        lane.set_wall_clock(wall_clock);
         lane.poll(process.clock.read(time), &mut output);
         let rest = process.clock.until(time, lane.deadline()).max(self.mix.poll_lag);
         if output.superseded.is_some() {
@@ -228,6 +234,9 @@ impl World {
         self.raft_checker.watch(node, lane);
         self.poll_within(place, rest);
         self.watch_disk(place.server);
+        if let Some(process) = Self::process_at(&mut self.servers, place) {
+            self.time_checker.watch(time, &process.threads[place.lane].lane);
+        }
 
         for (to, message) in output.messages {
             self.steps.extend(step_of(&message));
@@ -274,6 +283,9 @@ impl World {
                 }
                 (DiskObservation::Recorded(payment, record), _) => {
                     self.ledger_checker.record(payment, record)
+                }
+                (DiskObservation::Stamped(payment, timestamp), _) => {
+                    self.time_checker.stamped(self.ledger_checker.payment(payment), timestamp)
                 }
             }
         }

@@ -5,10 +5,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_payment::{
-    Amount, ClientRequest, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey,
+    Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey,
 };
+use tollgate_topology::Timestamp;
 
-use crate::{ledger_checker::LedgerChecker, rng::SimRng};
+use crate::{ledger_checker::LedgerChecker, rng::SimRng, wall_clocks::START};
+
+/// The cluster's limit. Clocks are skewed by up to two hours, so a payment that is given half of this neither expires
+/// nor is refused.
+pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A short life is about as long as a few retries.
+const SHORT_LIFETIME: Duration = Duration::from_secs(4);
 
 /// A request, and the delay after which a client will send it.
 pub type Planned = (Duration, ClientRequest<Payment>);
@@ -32,6 +39,7 @@ const EPISODES: &[Episode] = &[
     SimWorkload::replay,
     SimWorkload::spend_again,
     SimWorkload::look_up,
+    SimWorkload::expire_too_far_ahead,
 ];
 
 /// Payments that all want the same coins.
@@ -47,6 +55,10 @@ pub struct SimWorkload {
     rng: SimRng,
     menu: Vec<Episode>,
     scatter_share: f64,
+    short_lived_share: f64,
+    true_time: Timestamp,
+    /// The time from which short lives count, while there are to be any.
+    short_lives_from: Option<Timestamp>,
     /// Outputs of acknowledged payments, which no episode has used yet.
     wallet: Vec<Input>,
     made: Vec<Payment>,
@@ -56,7 +68,21 @@ pub struct SimWorkload {
 impl SimWorkload {
     pub fn new(mut rng: SimRng) -> Self {
         let (menu, scatter_share) = (rng.menu(EPISODES), rng.pick(&[0.1, 0.5, 0.9]));
-        Self { rng, menu, scatter_share, wallet: Vec::new(), made: Vec::new(), acknowledged: BTreeSet::new() }
+        Self {
+            short_lived_share: rng.pick(&[0.0, 0.1, 0.4]),
+            rng,
+            menu,
+            scatter_share,
+            true_time: START,
+            short_lives_from: None,
+            wallet: Vec::new(),
+            made: Vec::new(),
+            acknowledged: BTreeSet::new(),
+        }
+    }
+
+    pub fn set_time(&mut self, true_time: Timestamp, short_lives_from: Option<Timestamp>) {
+        (self.true_time, self.short_lives_from) = (true_time, short_lives_from);
     }
 
     pub fn episode(&mut self) -> Vec<Planned> {
@@ -245,6 +271,15 @@ impl SimWorkload {
         input
     }
 
+    /// The payment is refused unless clocks are far ahead, and must then leave its coins to a later one.
+    fn expire_too_far_ahead(&mut self) -> Option<Vec<Planned>> {
+        let inputs = self.take(2)?;
+        self.wallet.extend(&inputs);
+        let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), 1);
+        let expiry = Expiry((self.true_time + 2 * MAX_LIFETIME).seconds() as u32);
+        Some(vec![submit(self.seal_expiring(Draft::transfer(inputs, outputs), expiry))])
+    }
+
     fn replay(&mut self) -> Option<Vec<Planned>> {
         Some(vec![submit(self.earlier_payment()?)])
     }
@@ -305,7 +340,16 @@ impl SimWorkload {
     }
 
     fn seal(&mut self, draft: Draft) -> Payment {
-        let payment = Draft { nonce: self.rng.bits(), ..draft }.seal().expect("the draft obeys the rules");
+        let end = match self.short_lives_from.filter(|_| self.rng.chance(self.short_lived_share)) {
+            Some(from) => from + self.rng.up_to(SHORT_LIFETIME),
+            None => self.true_time + MAX_LIFETIME / 2,
+        };
+        self.seal_expiring(draft, Expiry(end.seconds() as u32))
+    }
+
+    fn seal_expiring(&mut self, draft: Draft, expiry: Expiry) -> Payment {
+        let payment =
+            Draft { nonce: self.rng.bits(), expiry, ..draft }.seal().expect("the draft obeys the rules");
         self.made.push(payment.clone());
         payment
     }

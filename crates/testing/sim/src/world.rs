@@ -22,6 +22,7 @@ use crate::operator::profile;
 use crate::raft_checker::RaftChecker;
 use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
+use crate::time_checker::TimeChecker;
 use crate::workload::SimWorkload;
 
 const MAINTENANCE_GAP: Duration = Duration::from_millis(250);
@@ -54,6 +55,9 @@ pub struct World {
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
     pub raft_checker: RaftChecker,
+    pub time_checker: TimeChecker,
+    /// True time that passed while every server was off, and that the event queue skipped.
+    pub time_switched_off: Duration,
     pub is_in_storm: bool,
     /// The run ended without progress, because some group had lost its majority for good.
     pub was_excused: bool,
@@ -105,6 +109,8 @@ impl World {
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
             raft_checker: RaftChecker::default(),
+            time_checker: TimeChecker::default(),
+            time_switched_off: Duration::ZERO,
             is_in_storm: true,
             was_excused: false,
             is_twins_turn: false,
@@ -159,6 +165,7 @@ impl World {
             Event::FaultStep(fault_step) => self.follow_up(fault_step),
             Event::Episode | Event::Fault | Event::Change if !self.is_in_storm => {}
             Event::Episode => {
+                self.set_workload_time();
                 let plan = self.workload.episode();
                 self.schedule_requests(plan);
                 self.recur(self.mix.episode_gap, event);

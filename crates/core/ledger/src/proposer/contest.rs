@@ -147,7 +147,7 @@ impl Proposer {
                     self.screen(state, pending, false)
                 }
                 Some(holder) => {
-                    reached("desk: a released coin went to a senior");
+                    reached("proposer: a released coin went to the senior payment");
                     let mut wanted = coins_taken(IdRange::ALL, &pending.write);
                     let (input, _) = wanted.find(|(_, it)| *it == coin).expect("it waited for the coin");
                     pending.caller.reply(

@@ -10,6 +10,7 @@ mod capacity;
 mod contest;
 mod parking;
 mod spenders;
+mod timekeeper;
 mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +20,7 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::reached;
-use tollgate_topology::{ClientId, IdRange, Now, timeouts};
+use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
@@ -27,6 +28,8 @@ pub(crate) use self::capacity::Ceiling;
 use self::contest::Contests;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
+use self::timekeeper::Timekeeper;
+pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::state::WriteTags;
 use crate::{
@@ -51,6 +54,8 @@ pub struct LedgerTuning {
     pub resolve_awaited_after: Duration,
     /// How often the floor is raised. An abort record is kept for between one and two of these intervals.
     pub floor_interval: Duration,
+    /// How often a shard that has nothing else to log logs the time.
+    pub idle_time_interval: Duration,
     pub max_entry_bytes: usize,
     /// The limit on writes on their way through the log. Those that finish a payment may go to four times as
     /// much.
@@ -68,6 +73,7 @@ impl Default for LedgerTuning {
             resolve_after: timeouts::RESOLVE_AFTER,
             resolve_awaited_after: timeouts::RESOLVE_AWAITED_AFTER,
             floor_interval: Duration::from_secs(10),
+            idle_time_interval: timeouts::IDLE_TIME_INTERVAL,
             max_entry_bytes: 512 << 10,
             max_queued_bytes: 4 << 20,
             max_parked_bytes: 48 << 20,
@@ -135,8 +141,9 @@ pub(crate) struct Proposer {
     pub replies: Replies,
     /// Writes in log order: those in entries, then those that wait for one.
     queue: VecDeque<PendingWrite>,
-    /// How many writes each unapplied entry holds, and their sum.
-    entries: VecDeque<usize>,
+    /// For each unapplied entry, the time that it begins with and how many queued writes it holds.
+    entries: VecDeque<(Option<Timestamp>, usize)>,
+    /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
     last_claim: Option<Ticket>,
@@ -152,7 +159,10 @@ pub(crate) struct Proposer {
     screened: usize,
     open_reads: Vec<Waiter>,
     closed_reads: Vec<Waiter>,
+    /// Status queries whose payments expire with an entry that is on its way.
+    reads_awaiting_time: Vec<(ReplyTo, Read)>,
     spenders: Spenders,
+    pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
     pub capacity: Capacity,
 }
@@ -178,6 +188,8 @@ impl Proposer {
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
             capacity: Capacity::new(ceiling),
+            reads_awaiting_time: Vec::new(),
+            timekeeper: Timekeeper::default(),
         }
     }
 
@@ -191,15 +203,7 @@ impl Proposer {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
         let is_dry_run = matches!(request.op, Op::DryRun(_));
         match request.op {
-            Op::Read(read) => match state.read(&read) {
-                reply @ (ShardReply::Accepted | ShardReply::Spent | ShardReply::Elsewhere) => {
-                    caller.reply(&mut self.replies, reply)
-                }
-                _ if self.open_reads.len() < self.tuning.max_waiting_reads => {
-                    self.open_reads.push(Waiter::Read(caller, read));
-                }
-                _ => caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded)),
-            },
+            Op::Read(read) => self.take_read(state, caller, read),
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
                 if state.holder(&coin).is_none() || !self.settling.insert(coin) => {}
@@ -209,6 +213,27 @@ impl Proposer {
                     PendingWrite { caller, client, waiting, is_dry_run, arrived: now, progress, write };
                 self.take_write(state, pending);
             }
+        }
+    }
+
+    fn take_read<H: History>(&mut self, state: &ShardState<H>, caller: ReplyTo, read: Read) {
+        let waiting = self.open_reads.len() + self.reads_awaiting_time.len();
+        match (state.read(&read), read) {
+            (
+                reply @ (ShardReply::Accepted
+                | ShardReply::Expired
+                | ShardReply::Spent
+                | ShardReply::Elsewhere),
+                _,
+            ) => caller.reply(&mut self.replies, reply),
+            _ if waiting >= self.tuning.max_waiting_reads => {
+                caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded))
+            }
+            // An idle shard's time is seconds old, and one entry turns "not so far" into "never".
+            (_, Read::Status(payment)) if self.timekeeper.hurry_past(&payment) => {
+                self.reads_awaiting_time.push((caller, read))
+            }
+            _ => self.open_reads.push(Waiter::Read(caller, read)),
         }
     }
 
@@ -277,7 +302,7 @@ impl Proposer {
         }
         self.parking.park(awaited, Parked { until: pending.arrived + wait, pending, reply });
         if self.parking.bytes() > self.tuning.max_parked_bytes {
-            reached("desk: parked requests evicted");
+            reached("proposer: parked requests evicted");
             for Parked { pending, .. } in self.parking.evict() {
                 pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
             }
@@ -300,9 +325,14 @@ impl Proposer {
         }
     }
 
-    /// Why there is no room for the write, if there is none. A write that has already waited here is always
-    /// admitted.
+    /// Why the write may not enter the log now, if it may not. A write that has already waited here is not refused
+    /// for the length of the queue.
     fn refusal<H: History>(&self, state: &ShardState<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
+        // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
+        if payment_of(write).is_some_and(|payment| self.timekeeper.is_too_far_ahead(&payment)) {
+            reached("time: an expiry was too far ahead");
+            return Some(RetryReason::ExpiryTooFar);
+        }
         let share = match write {
             Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
                 return Some(RetryReason::LedgerFull);
@@ -335,7 +365,7 @@ impl Proposer {
     }
 
     pub fn has_proposal(&self) -> bool {
-        self.proposed < self.queue.len()
+        self.proposed < self.queue.len() || self.timekeeper.wants_entry()
     }
 
     /// The next entry, and how many writes it holds.
@@ -350,21 +380,28 @@ impl Proposer {
         }
         let count = writes.len();
         self.proposed += count;
-        self.entries.push_back(count);
-        (entry::encode(writes, bytes), count)
+        let time = self.timekeeper.take_time();
+        self.entries.push_back((time, count));
+        (entry::encode(time.map(Write::AdvanceTime).iter().chain(writes), bytes), count)
     }
 
     /// Applies this leader's oldest entry, from the writes that it was made of.
     pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
-        let count = self.entries.pop_front().expect("the entry is ours");
+        let (time, count) = self.entries.pop_front().expect("the entry is ours");
         self.proposed -= count;
+        if let Some(time) = time {
+            state.apply(&Write::AdvanceTime(time));
+            for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
+                self.take_read(state, caller, read);
+            }
+        }
         for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
             self.capacity.note_applied(&pending.write);
             match self.apply_write(state, &pending.write, &tags) {
                 ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
-                    reached("desk: the log overruled the screening");
+                    reached("proposer: the log overruled the screening");
                     self.backlog.push(pending);
                 }
                 reply => {
@@ -466,7 +503,7 @@ impl Proposer {
     /// Redirects every outstanding request to the next leader.
     pub fn close(mut self) -> Replies {
         if self.parking.bytes() > 0 {
-            reached("desk: parked requests sent on to the next leader");
+            reached("proposer: parked requests sent on to the next leader");
         }
         let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
         let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
@@ -474,6 +511,7 @@ impl Proposer {
         let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
             Waiter::Read(caller, _) | Waiter::LastLook(PendingWrite { caller, .. }) => caller,
         });
+        let readers = readers.chain(self.reads_awaiting_time.into_iter().map(|(caller, _)| caller));
         writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, ShardReply::Elsewhere));
         self.replies
     }

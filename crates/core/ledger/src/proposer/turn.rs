@@ -47,7 +47,7 @@ impl Proposer {
         } else if self.backlog.is_over_share(pending.client, self.tuning.max_parked_bytes) {
             pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
         } else {
-            reached("desk: a write waited for the next turn");
+            reached("proposer: a write waited for the next turn");
             self.backlog.push(pending);
         }
     }

@@ -6,6 +6,7 @@
 //!    one tag, so even coins whose tags collide cannot be spent for more than they hold.
 //! 3. A coin leaves only when its spender is accepted, and never comes back.
 //! 4. A payment is accepted once, with all its outputs; a dead ticket stays dead.
+//! 5. Once the ledger time is past a payment's expiry, the payment is neither accepted nor granted a claim here.
 
 mod audit;
 mod capture;
@@ -28,6 +29,7 @@ use tollgate_topology::{IdRange, Now, Timestamp};
 pub use self::audit::ShardAudit;
 pub(crate) use self::tags::WriteTags;
 use self::time::ShardTime;
+pub(crate) use self::time::is_past_expiry;
 use crate::{Obstacle, Read, ShardReply, Ticket, Write};
 
 #[derive(Clone)]
@@ -145,6 +147,12 @@ impl<H: History> ShardState<H> {
             return Err(ShardReply::Elsewhere);
         }
         match write {
+            Write::Claim { payment, .. } if self.is_past_expiry(payment) => {
+                Err(ShardReply::Refused { input: 0, obstacle: Obstacle::PastExpiry })
+            }
+            Write::Commit { payment, .. } if self.is_past_expiry(&payment.id()) => {
+                Err(self.status(&payment.id()))
+            }
             Write::Claim { payment, input, .. } => match self.examine(input, tags[0], payment, &expected) {
                 Ok(_) => Ok(()),
                 Err(obstacle) => Err(ShardReply::Refused { input: 0, obstacle }),
@@ -181,9 +189,7 @@ impl<H: History> ShardState<H> {
     pub fn read(&self, read: &Read) -> ShardReply {
         match read {
             _ if !self.range.contains(&read.address()) => ShardReply::Elsewhere,
-            Read::Status(payment) => {
-                self.record(payment).map_or(ShardReply::NotFound, |_| ShardReply::Accepted)
-            }
+            Read::Status(payment) => self.status(payment),
             Read::Coin(input @ Input { coin, owner, amount }) if self.has(input) => ShardReply::Present {
                 output: Output { owner: *owner, amount: *amount },
                 holder: self.holder(coin),
@@ -349,6 +355,7 @@ impl<H: History> ShardState<H> {
         totals.accepted_digest = totals.accepted_digest.wrapping_add(audit::digest(&payment.id().0));
         self.history
             .insert(payment.id(), HistoryRecord { serial: totals.accepted, outputs: payment.output_count() });
+        self.history.observe_timestamp(payment.id(), timestamp);
     }
 
     fn create_outputs(&mut self, payment: &Payment, tags: &WriteTags) {
@@ -371,7 +378,7 @@ impl<H: History> ShardState<H> {
                 .collect(),
             claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
             aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
-            totals: Totals { minted: 0, redeemed: 0, ..self.totals },
+            totals: Totals { minted: 0, redeemed: 0, time: self.totals.time.inherited(), ..self.totals },
             history: self.history.clone(),
             captured: Vec::new(),
         }

@@ -12,9 +12,13 @@
 //!    one shard with wrong clocks would expire payments on all the others.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_multiraft::disk::History;
+use tollgate_payment::PaymentId;
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::Timestamp;
 
 use super::ShardState;
+use crate::ShardReply;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ShardTime {
@@ -31,11 +35,39 @@ impl ShardTime {
     /// Draws the timestamp of a payment whose parents on other shards are no later than `after`.
     pub fn stamp(&mut self, after: Timestamp) -> Timestamp {
         self.watermark = Timestamp(self.watermark.max(after).0 + 1);
+        if planted(Bug::TimestampMovesTime) {
+            self.ledger_time = self.watermark;
+        }
         self.watermark
+    }
+
+    pub fn inherited(self) -> Self {
+        if planted(Bug::SplitForgetsTime) { Self::default() } else { self }
+    }
+}
+
+/// An expiry is the last second in which the payment may be accepted.
+pub(crate) fn is_past_expiry(time: Timestamp, payment: &PaymentId) -> bool {
+    time.seconds() > u64::from(payment.expiry().0)
+}
+
+impl<H: History> ShardState<H> {
+    /// What the home says of a payment. Only `NotFound` can change.
+    pub(super) fn status(&self, payment: &PaymentId) -> ShardReply {
+        match (self.record(payment), self.is_past_expiry(payment)) {
+            (Some(_), true) if planted(Bug::ExpireAccepted) => ShardReply::Expired,
+            (Some(_), _) => ShardReply::Accepted,
+            (None, true) => ShardReply::Expired,
+            (None, false) => ShardReply::NotFound,
+        }
     }
 }
 
 impl<H> ShardState<H> {
+    pub(super) fn is_past_expiry(&self, payment: &PaymentId) -> bool {
+        is_past_expiry(self.ledger_time(), payment)
+    }
+
     /// The time by which this shard judges expiry. It is zero until the shard's first leader has set it.
     pub fn ledger_time(&self) -> Timestamp {
         self.totals.time.ledger_time

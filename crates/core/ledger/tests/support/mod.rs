@@ -4,12 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use tollgate_ledger::{
-    LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, TagKey, Ticket, Waiting, Write,
+    LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, TagKey, Ticket, VoterClocks,
+    Waiting, Write,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
-use tollgate_topology::{ClientId, IdRange, NodeId};
+use tollgate_topology::{ClientId, IdRange, NodeId, Timestamp};
 
 pub const TAG_KEY: TagKey = TagKey([7; 16]);
 
@@ -108,6 +109,16 @@ impl TestLeader {
     pub fn wait(&mut self, ms: u64) -> Vec<StaleTicket> {
         self.now += Duration::from_millis(ms);
         self.shard.tick(self.now, self.is_full)
+    }
+
+    /// Tells the shard that all its voters' clocks read this Unix time, and that expiries may be an hour ahead.
+    pub fn read_clocks(&mut self, seconds: u64) {
+        let time = Timestamp(seconds * 1_000_000);
+        self.shard.read_clocks(
+            self.now,
+            VoterClocks { earliest: time, latest: time },
+            Duration::from_secs(3600),
+        );
     }
 
     pub fn mint(&mut self, nonce: u64) -> Input {

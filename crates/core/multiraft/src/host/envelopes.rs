@@ -104,7 +104,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         match envelope.payload {
             Payload::Outranked => {}
             Payload::Raft(RaftMessage(message)) if replica.is_overtaken(&message, sent_ms) => {
-                reached("a leader's late message dropped");
+                reached("election: a leader's late message dropped");
             }
             Payload::Raft(RaftMessage(message)) => {
                 let may_fetch = |range| has_room.then(|| (self.new_machine)(group, range));

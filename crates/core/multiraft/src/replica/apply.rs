@@ -37,6 +37,10 @@ impl GroupEntry {
     }
 }
 
+/// An entry counts as at least this much towards a checkpoint. An idle shard's entries hold only the time, but each
+/// also takes memory in the log's index and time at a restart.
+const LEAST_ENTRY_BYTES: usize = 128;
+
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Proposes a group entry. Raft treats each as a change of membership, and so allows only one at a time.
     pub(super) fn propose_change(&mut self, change: GroupEntry) {
@@ -60,7 +64,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
             assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
             state.applied = Position { term: entry.term, index: entry.index };
-            state.log_bytes += entry.data.len() as u64;
+            state.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
             io.recent_log_bytes += entry.data.len() as f64;
             match change {
                 Some(GroupEntry::Split { at }) => self.split(io, at),

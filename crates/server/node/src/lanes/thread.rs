@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
@@ -64,7 +64,7 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
             lanes: count as u8,
         },
         seed: rand::random(),
-        wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        wall_clock: process::wall_clock(),
         tuning: node.config.lane_tuning(),
     };
     let known = node.view.borrow().clone();
@@ -119,6 +119,7 @@ impl LaneThread<'_> {
 
     fn poll(&mut self) {
         let now = self.node.started.elapsed();
+        self.lane.set_wall_clock(process::wall_clock());
         self.lane.poll(now, &mut self.output);
         if let Some(Superseded { group, reported_by }) = self.output.superseded {
             let reported_by = crate::alarms::names(self.lane.view(), [reported_by].into_iter());

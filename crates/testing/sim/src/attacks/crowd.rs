@@ -101,7 +101,7 @@ fn strike(script: &mut AttackScript, event: LeaderEvent, leader: NodeId) {
     match event {
         LeaderEvent::Crash => script.world.crash(script.world.server_of(leader).expect("the node exists")),
         LeaderEvent::StepDown => script.wait_for("the leader to step down", |script| {
-            script.has_reached("desk: parked requests sent on to the next leader")
+            script.has_reached("proposer: parked requests sent on to the next leader")
         }),
         LeaderEvent::Split => {
             script.world.cuts.clear();

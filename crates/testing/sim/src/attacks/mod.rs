@@ -173,6 +173,8 @@ impl Attack {
             settings: Settings {
                 balancing: false,
                 grace_s: 30,
+                // The scripts' own payments have the latest expiry that there is.
+                max_lifetime_s: u32::MAX,
                 replicas_per_node: Some(1),
                 ..drawn.settings
             },

@@ -7,14 +7,17 @@ mod shard;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tollgate_ledger::{Ticket, Write};
-use tollgate_payment::{Amount, Draft, Input, Output, Payment, Placement, PublicKey};
-use tollgate_topology::IdRange;
+use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, Placement, PublicKey};
+use tollgate_topology::{IdRange, Timestamp};
 
 use crate::{model::ModelCase, shard::ModelShard};
 
 const A: u16 = 0;
 const B: u16 = 1;
 const ELSEWHERE: u16 = 2;
+const SOON: Expiry = Expiry(100);
+/// The time of the first shard when the coins are minted. The others have none, so their clocks are far behind.
+const FIRST_SHARDS_TIME: Timestamp = Timestamp(1000);
 
 fn output(amount: usize) -> Vec<Output> {
     vec![Output { owner: PublicKey([0; 32]), amount: Amount::new(amount as u64).unwrap() }]
@@ -30,8 +33,12 @@ fn mint(slot: u16) -> Payment {
 }
 
 fn pay(coins: &[u16], home: u16) -> Payment {
+    pay_by(Expiry::MAX, coins, home)
+}
+
+fn pay_by(expiry: Expiry, coins: &[u16], home: u16) -> Payment {
     let inputs: Vec<Input> = coins.iter().map(|&slot| mint(slot).spend(0)).collect();
-    in_slot(home, Draft::transfer(inputs, output(coins.len())))
+    in_slot(home, Draft::transfer(inputs, output(coins.len())).expiring(expiry))
 }
 
 /// Checks one case. If any validator believes that the first two slots are one shard, they start as one, which may
@@ -43,8 +50,9 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
         ModelShard::empty(IdRange { first: first << 16, last: last << 16 | 0xffff })
     };
     let mut shards: Vec<ModelShard> = slots.iter().map(shard).collect();
-    let mints = [mint(A), mint(B)];
-    for payment in &mints {
+    shards[0].change(|state| state.apply(&Write::AdvanceTime(FIRST_SHARDS_TIME)));
+    let mut coins = Vec::new();
+    for payment in [mint(A), mint(B)] {
         let ticket = Ticket { time_us: 1, validator: 0 };
         let commit = Write::Commit {
             payment: payment.clone(),
@@ -52,11 +60,13 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
             claimed: Vec::new(),
             after: Default::default(),
         };
-        shards.iter_mut().for_each(|shard| _ = shard.change(|shard_state| shard_state.apply(&commit)));
+        let home = shards.iter_mut().find(|shard| shard.range.contains(&payment.id())).unwrap();
+        home.change(|state| state.apply(&commit));
+        coins.push((payment.spend(0), home.state().watermark()));
     }
 
-    let coins = mints.iter().map(|mint| mint.spend(0)).collect();
-    let case = ModelCase { shards, coins, submissions, spare_tickets };
+    let has_expiry = submissions[0].0.expiry() == SOON;
+    let case = ModelCase { shards, coins, submissions, spare_tickets, has_expiry };
     let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
@@ -87,4 +97,26 @@ fn a_rival_comes_and_goes() {
 fn a_split_between_tries() {
     let payment = pay(&[A], B);
     check(vec![(payment.clone(), true), (payment, false), (pay(&[A], A), false)], 1);
+}
+
+#[test]
+fn a_retry_races_the_expiry_and_a_rival() {
+    let payment = pay_by(SOON, &[A], ELSEWHERE);
+    check(vec![(payment.clone(), false), (payment, false), (pay(&[A], A), false)], 0);
+}
+
+#[test]
+fn two_claims_race_the_expiry_and_a_rival() {
+    check(vec![(pay_by(SOON, &[A, B], ELSEWHERE), false), (pay(&[B], A), false)], 0);
+}
+
+#[test]
+fn a_dry_run_races_the_expiry() {
+    check(vec![(pay_by(SOON, &[A], ELSEWHERE), false), (pay(&[A], A), false)], 1);
+}
+
+#[test]
+fn a_split_races_the_expiry() {
+    let payment = pay_by(SOON, &[A], B);
+    check(vec![(payment.clone(), true), (payment, false)], 1);
 }

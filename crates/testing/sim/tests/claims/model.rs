@@ -3,6 +3,9 @@
 //! A shard takes a request in one step, as its log makes it. A request once sent may arrive at any later
 //! time, any number of times, or never, so a validator's crash or pause needs no step of its own. A reply
 //! is heard at once or lost: to hear it late is only to send the next request late.
+//!
+//! In a case with expiry, each shard's time may pass it at any step, whatever the other shards' times are. That
+//! covers every way in which clocks can be wrong.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,17 +13,21 @@ use std::sync::Arc;
 use stateright::{Model, Property};
 use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
 use tollgate_payment::{CoinId, Input, Payment, PaymentId, RetryReason, Verdict};
+use tollgate_topology::Timestamp;
 use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
 
 use crate::shard::ModelShard;
 
 pub struct ModelCase {
     pub shards: Vec<ModelShard>,
-    pub coins: Vec<Input>,
+    /// Each coin, with the timestamp of its parent.
+    pub coins: Vec<(Input, Timestamp)>,
     /// Each validator's payment, and whether it takes the first two slots for one shard.
     pub submissions: Vec<(Payment, bool)>,
     /// How many times in all a validator may go on with a new ticket.
     pub spare_tickets: u64,
+    /// Whether the first payment may expire. Its rivals outlive it unless their expiry is the same.
+    pub has_expiry: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -30,6 +37,8 @@ pub struct ModelState {
     /// Every operation that was ever sent, encoded.
     sent: BTreeSet<Arc<[u8]>>,
     tickets_drawn: u64,
+    /// A status query for the first payment could have been answered `expired`, now or earlier.
+    was_expired: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -55,6 +64,8 @@ pub enum Action {
     /// A shard has seen a ticket on a claim for too long, and asks the home.
     Resolve(CoinId, PaymentId, Ticket),
     RaiseFloor(PaymentId, Ticket),
+    /// This shard's time passes the first payment's expiry.
+    PassExpiry(usize),
     Split,
 }
 
@@ -179,7 +190,7 @@ impl ModelCase {
     fn coins_are_sound(&self, state: &ModelState) -> bool {
         let accepted = self.accepted(state);
         let mut present = accepted.len() as u64;
-        let all_or_nothing = self.coins.iter().all(|&coin| {
+        let all_or_nothing = self.coins.iter().all(|&(coin, _)| {
             let spends = |payment: &&&Payment| payment.inputs().any(|input| input == coin);
             let spenders: Vec<PaymentId> =
                 accepted.iter().filter(spends).map(|payment| payment.id()).collect();
@@ -194,8 +205,24 @@ impl ModelCase {
         all_or_nothing && present == state.shards.iter().map(|shard| shard.state().coin_count()).sum::<u64>()
     }
 
+    /// At the step that accepts a payment, its home's watermark is its timestamp.
+    fn parents_come_first(&self, state: &ModelState) -> bool {
+        self.accepted(state).iter().all(|payment| {
+            let watermark = state.shards[state.shard(payment.id().prefix())].state().watermark();
+            let is_spent = |coin| payment.inputs().any(|input| input == coin);
+            self.coins.iter().all(|&(coin, parent)| !is_spent(coin) || parent < watermark)
+        })
+    }
+
+    fn first_status(&self, state: &ModelState) -> ShardReply {
+        state.read(Read::Status(self.submissions[0].0.id()))
+    }
+
     fn answers_are_true(&self, state: &ModelState) -> bool {
         state.validators.iter().zip(&self.submissions).all(|(validator, (payment, _))| match validator {
+            ModelValidator::Answered(Verdict::EXPIRED) => {
+                state.read(Read::Status(payment.id())) == ShardReply::Expired && !state.is_accepted(payment)
+            }
             ModelValidator::Answered(Verdict::Rejected(rejection)) => {
                 let coin = payment.input(rejection.input.unwrap()).coin;
                 let spends =
@@ -214,8 +241,13 @@ impl Model for ModelCase {
 
     fn init_states(&self) -> Vec<ModelState> {
         let shards = self.shards.iter().cloned().map(Arc::new).collect();
-        let mut state =
-            ModelState { shards, validators: Vec::new(), sent: BTreeSet::new(), tickets_drawn: 0 };
+        let mut state = ModelState {
+            shards,
+            validators: Vec::new(),
+            sent: BTreeSet::new(),
+            tickets_drawn: 0,
+            was_expired: false,
+        };
         for (validator, (payment, _)) in self.submissions.iter().enumerate() {
             let mut world = self.context(validator, &mut state.tickets_drawn);
             let attempt = Attempt::begin(payment.clone(), &mut world);
@@ -246,6 +278,7 @@ impl Model for ModelCase {
             }
             actions.push(Action::Arrive(op));
         }
+        actions.extend((0..state.shards.len()).filter(|_| self.has_expiry).map(Action::PassExpiry));
         actions.extend(state.shards[0].range.contains_prefix(1 << 16).then_some(Action::Split));
     }
 
@@ -277,24 +310,41 @@ impl Model for ModelCase {
             Action::RaiseFloor(payment, ticket) => {
                 _ = state.write(payment.prefix(), &Write::RaiseFloor(ticket))
             }
+            Action::PassExpiry(shard) => {
+                let time = Timestamp((u64::from(self.submissions[0].0.expiry().0) + 1) * 1_000_000);
+                state.write(state.shards[shard].range.first, &Write::AdvanceTime(time));
+            }
             Action::Split => {
                 let new_shard = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
                 state.shards.push(Arc::new(new_shard));
             }
         }
+        state.was_expired |= self.has_expiry && self.first_status(&state) == ShardReply::Expired;
         (state != *before).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always("a coin is free, or marked for its one spender", Self::coins_are_sound),
             Property::always("final answers are true", Self::answers_are_true),
+            Property::always("a payment is later than its parents", Self::parents_come_first),
             Property::sometimes("the first wins", |case: &Self, state: &ModelState| {
                 state.is_accepted(&case.submissions[0].0)
             }),
             Property::sometimes("the first is rejected", |_, state: &ModelState| {
                 matches!(state.validators[0], ModelValidator::Answered(Verdict::Rejected(_)))
             }),
-        ]
+        ];
+        if self.has_expiry {
+            properties.extend([
+                Property::always("`expired` is final", |case: &Self, state: &ModelState| {
+                    !state.was_expired || case.first_status(state) == ShardReply::Expired
+                }),
+                Property::sometimes("the first expires", |_, state: &ModelState| {
+                    state.validators[0] == ModelValidator::Answered(Verdict::EXPIRED)
+                }),
+            ]);
+        }
+        properties
     }
 }

@@ -275,6 +275,7 @@ impl SimulatedCluster {
                 coins: shard.coins,
                 bytes: shard.coins * BYTES_PER_COIN,
                 load: (self.true_load(shard) * noise) as u32,
+                ledger_time: Default::default(),
                 split_by_coins: None,
                 split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
                 state,

@@ -1,0 +1,81 @@
+//! What a lane knows of wall clocks: its own node's, and those of the nodes that it shares groups with.
+//!
+//! Every message between replicas carries its sender's clock, so a leader knows the clocks of a majority from the
+//! moment it is elected, and no message is sent for the purpose. A reading is never extrapolated. One that was
+//! delayed is therefore too early, which can hold ledger time back but never hurry it.
+
+use std::collections::BTreeMap;
+
+use tollgate_ledger::VoterClocks;
+use tollgate_probe::{Bug, planted};
+use tollgate_topology::timeouts::CLOCK_READING_LIFE;
+use tollgate_topology::{Membership, NodeId, Now, Timestamp};
+
+pub(crate) struct WallClocks {
+    me: NodeId,
+    pub own: Timestamp,
+    /// The last reading from each node that was heard lately, and when it arrived.
+    others: BTreeMap<NodeId, (Timestamp, Now)>,
+}
+
+impl WallClocks {
+    pub fn new(me: NodeId, own: Timestamp) -> Self {
+        Self { me, own, others: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, now: Now, from: NodeId, reading: Timestamp) {
+        self.others.insert(from, (reading, now));
+    }
+
+    pub fn forget_silent_nodes(&mut self, now: Now) {
+        self.others.retain(|_, (_, heard)| now < *heard + CLOCK_READING_LIFE);
+    }
+
+    /// The median of the voters' clocks, or the two bounds on it if some voters are silent.
+    pub fn of_voters(&self, membership: &Membership) -> VoterClocks {
+        if planted(Bug::LeadersClock) {
+            return VoterClocks { earliest: self.own, latest: self.own };
+        }
+        let readings = || membership.voters().filter_map(|voter| self.reading(voter.node));
+        let majority_reads = |test: &dyn Fn(Timestamp) -> bool| {
+            membership.has_quorum(|node| self.reading(node).is_some_and(test))
+        };
+        let earliest = readings().filter(|&time| majority_reads(&|other| other >= time)).max();
+        let latest = readings().filter(|&time| majority_reads(&|other| other <= time)).min();
+        VoterClocks { earliest: earliest.unwrap_or_default(), latest: latest.unwrap_or(self.own) }
+    }
+
+    fn reading(&self, node: NodeId) -> Option<Timestamp> {
+        if node == self.me { Some(self.own) } else { self.others.get(&node).map(|(reading, _)| *reading) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first reading is the leader's own. The rest of the voters are silent.
+    fn bounds(voters: u32, readings: &[u64]) -> (u64, u64) {
+        let mut clocks = WallClocks::new(NodeId(0), Timestamp(readings[0]));
+        for (node, &reading) in (0..).zip(readings).skip(1) {
+            clocks.hear(Now::ZERO, NodeId(node), Timestamp(reading));
+        }
+        let VoterClocks { earliest, latest } =
+            clocks.of_voters(&Membership::founding((0..voters).map(NodeId)));
+        (earliest.0, latest.0)
+    }
+
+    #[test]
+    fn a_minority_of_wrong_clocks_counts_for_nothing() {
+        assert_eq!(bounds(3, &[999, 50, 51]), (51, 51));
+        assert_eq!(bounds(3, &[1, 50, 51]), (50, 50));
+        assert_eq!(bounds(5, &[999, 999, 50, 51, 52]), (52, 52));
+        assert_eq!(bounds(1, &[50]), (50, 50));
+    }
+
+    #[test]
+    fn a_silent_voter_could_read_anything() {
+        assert_eq!(bounds(3, &[999, 50]), (50, 999));
+        assert_eq!(bounds(3, &[50]), (0, 50));
+    }
+}

@@ -1,0 +1,92 @@
+//! How a leader moves its shard's ledger time, and how far ahead it lets a payment expire.
+//!
+//! Ledger time can never go back, so a wrong step forward is costly: new payments expire at once until true time
+//! has caught up. It therefore follows what a majority of the voters' clocks have reached, and at a limited speed in
+//! case they are all wrong. A ledger time that lags refuses nothing. Nothing here bears on safety.
+
+use std::time::Duration;
+
+use tollgate_payment::PaymentId;
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
+use tollgate_topology::{Now, Timestamp};
+
+/// Bounds on the median of the wall clocks of a shard's voters. They are equal unless some voter is silent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VoterClocks {
+    /// A majority of the clocks have reached this. It is zero if no majority has been heard from.
+    pub earliest: Timestamp,
+    /// A majority of the clocks have not passed this.
+    pub latest: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Timekeeper {
+    /// The ledger time that the next entry will set, and the one that the last entry set.
+    next: Timestamp,
+    proposed: Timestamp,
+    /// When this leader last read the clocks, and the latest expiry that it has admitted since.
+    last_reading: Option<(Now, Timestamp)>,
+    /// When `next` is to be logged even if no write needs an entry. Every entry puts that off.
+    idle_entry_at: Option<Now>,
+    is_due: bool,
+}
+
+impl Timekeeper {
+    pub fn has_read_clocks(&self) -> bool {
+        self.last_reading.is_some()
+    }
+
+    pub fn read_clocks(
+        &mut self,
+        now: Now,
+        ledger_time: Timestamp,
+        clocks: VoterClocks,
+        max_lifetime: Duration,
+        idle_interval: Duration,
+    ) {
+        // A leader that was paused does not save up its allowance for one leap.
+        let elapsed = self.last_reading.map_or(Duration::ZERO, |(then, _)| now.saturating_sub(then));
+        let (current, step) =
+            (self.next.max(ledger_time), (elapsed * LEDGER_TIME_SPEED).min(LONGEST_TIME_STEP));
+        let is_first = current == Timestamp::ZERO;
+        let limit = if is_first || planted(Bug::UncappedTime) { clocks.earliest } else { current + step };
+        self.next = current.max(clocks.earliest.min(limit));
+        self.proposed = self.proposed.max(ledger_time);
+
+        let present =
+            if planted(Bug::LimitFromLedgerTime) { self.next } else { self.next.max(clocks.latest) };
+        self.last_reading = Some((now, present + max_lifetime));
+
+        // A new leader does not wait as long, or frequent elections would stop the time.
+        let wait = if elapsed.is_zero() { idle_interval / 5 } else { idle_interval };
+        self.is_due |= is_first || now >= *self.idle_entry_at.get_or_insert(now + wait);
+    }
+
+    /// Whether the payment's expiry is further ahead than the cluster allows.
+    pub fn is_too_far_ahead(&self, payment: &PaymentId) -> bool {
+        self.last_reading.is_some_and(|(_, latest)| u64::from(payment.expiry().0) > latest.seconds())
+    }
+
+    /// Whether an entry that is proposed or could be proposed now will pass the payment's expiry. If so, it asks
+    /// for that entry.
+    pub fn hurry_past(&mut self, payment: &PaymentId) -> bool {
+        let passes = crate::state::is_past_expiry(self.next, payment);
+        if passes && !crate::state::is_past_expiry(self.proposed, payment) {
+            reached("time: logged early for a status query");
+            self.is_due = true;
+        }
+        passes
+    }
+
+    /// Whether to propose an entry for the sake of the time alone.
+    pub fn wants_entry(&self) -> bool {
+        self.is_due && self.next > self.proposed
+    }
+
+    /// The time with which to begin the entry that is being made, unless it has not moved since the last.
+    pub fn take_time(&mut self) -> Option<Timestamp> {
+        (self.is_due, self.idle_entry_at) = (false, None);
+        (self.next > std::mem::replace(&mut self.proposed, self.next)).then_some(self.next)
+    }
+}
