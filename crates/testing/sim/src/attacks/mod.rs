@@ -159,6 +159,14 @@ impl Attack {
         if matches!(self, Self::LostHellos) {
             drawn.max_lanes = 1;
         }
+        if matches!(self, Self::SecondVote) {
+            // The script needs equal logs, so its cut-off leader must not log the time.
+            drawn.tuning.ledger.idle_time_interval = Duration::from_secs(3600);
+        }
+        if matches!(self, Self::LateBirth) {
+            // The directory must not split the shard for its size just as the script splits it.
+            drawn.settings.split_coins = Settings::default().split_coins;
+        }
         if matches!(self, Self::SlowLog) {
             drawn.tuning.ledger = resolver::impatient();
         }
