@@ -26,7 +26,8 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
     script.world.cuts.extend(script.world.around(vec![laggard], None));
     script.world.servers[server].process.as_mut().expect("the server is running").backlog = Some(Vec::new());
 
-    // The leader's checkpoint truncates the entries that the follower lacks.
+    // The leader's checkpoint truncates the entries that the follower lacks, once it no longer counts as live.
+    script.wait(Duration::from_secs(2));
     (0..3).for_each(|_| _ = script.pay(leader));
     begin_a_checkpoint(script, leader);
     finish_checkpoints(script, leader);
