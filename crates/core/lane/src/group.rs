@@ -1,5 +1,7 @@
 //! One state machine type for both kinds of Raft group: a shard, and the directory.
 
+use std::ops::Range;
+
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::{StateMachine, disk::History};
@@ -23,6 +25,10 @@ macro_rules! either {
 impl<H: History> StateMachine for GroupMachine<H> {
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
         either!(self, machine => machine.apply(now, entry, ours))
+    }
+
+    fn note_sync(&mut self, time: Option<Range<Now>>) {
+        either!(self, machine => machine.note_sync(time))
     }
 
     fn split(&mut self, at: u32) -> Self {

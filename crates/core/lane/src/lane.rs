@@ -1,6 +1,7 @@
 //! Passes each event to the validator, a replica or the directory agent, and gathers their effects.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -14,11 +15,13 @@ use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route, Timestamp};
+use tollgate_trace::Span;
 use tollgate_validator::{Dispatch, Validator};
 
 use crate::clocks::WallClocks;
 use crate::group::GroupMachine;
 use crate::report::{Reporter, replica_stats};
+use crate::tracer::Tracer;
 use crate::{Inspection, LaneMessage, LaneStats, LedgerTuning, ReplicaTuning, ValidatorTuning};
 
 /// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
@@ -69,6 +72,7 @@ pub struct Lane<D: Disk + History> {
     agent: Agent,
     reporter: Reporter,
     clocks: WallClocks,
+    tracer: Tracer,
     /// The routes that this lane's replicas knew at the last tick.
     routes: Vec<Route>,
     /// How many of those replicas were serving as leaders. Serving begins a little after the route names a
@@ -100,6 +104,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     ) -> Result<Self, Corrupt> {
         let LaneConfig { origin, seed, wall_clock, tuning } = config;
         let mut random = StdRng::seed_from_u64(seed);
+        let sampling = tuning.ledger.sampling;
         let new_machine = {
             let (genesis, history, tuning) = (genesis.clone(), disk.clone(), tuning.ledger);
             move |group: GroupId, range: IdRange| match group {
@@ -135,6 +140,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             agent: Agent::new(origin, known.clone(), now),
             reporter: Reporter::default(),
             clocks: WallClocks::new(origin.node, wall_clock),
+            tracer: Tracer::new(me, sampling),
             routes: Vec::new(),
             leading: 0,
             memory: MemoryUsage::default(),
@@ -154,7 +160,20 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// Starts a client request, which gets exactly one response with this tag. A payment's signatures must have
     /// been checked.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
+        if let ClientRequest::Submit(payment) = &client_request {
+            self.tracer.submitted(now, tag, payment.id());
+        }
         self.validator.ask(now, tag, client, client_request);
+    }
+
+    /// For traces: when the request that was just asked entered and left the node's admission queue.
+    pub fn note_admission(&mut self, tag: u64, time: Range<Now>) {
+        self.tracer.waited(tag, time);
+    }
+
+    /// The spans of sampled payments that have ended since the last call.
+    pub fn take_spans(&mut self) -> impl ExactSizeIterator<Item = Span> {
+        self.tracer.finished.drain(..)
     }
 
     /// Ends in exactly one outcome with this tag.
@@ -215,6 +234,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: LaneMessage) {
+        self.tracer.received(now, &message);
         match message {
             LaneMessage::Requests { group, from: requester, requests } => {
                 self.take_requests(now, group, requester, requests);
@@ -343,6 +363,7 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     fn tick(&mut self, now: Now) {
         self.validator.tick(now);
+        self.tracer.tick(now);
         self.search(now);
         self.read_clocks(now);
         self.tick_shards(now);
@@ -442,6 +463,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
             Dispatch::Probe { group, term } => (to, LaneMessage::Probe { group, term, lane: self.me.lane }),
         }));
+        self.tracer.answered(now, &self.validator.output.responses);
         output.responses.append(&mut self.validator.output.responses);
         output.contested.append(&mut self.validator.output.contested);
     }
@@ -456,6 +478,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         for (group, machine) in self.host.machines_mut() {
             match machine {
                 GroupMachine::Shard(shard) => {
+                    shard.take_traced_syncs().for_each(|sync| self.tracer.synced(group, sync));
                     self.outbox.extend(
                         shard
                             .take_replies()
@@ -478,6 +501,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn deliver(&mut self, now: Now, output: &mut LaneOutput) -> bool {
         let mut took_any = false;
         for (to, message) in std::mem::take(&mut self.outbox) {
+            self.tracer.sent(now, &message);
             if to == self.me.node && message.lane_key() % self.lanes == self.me.lane {
                 took_any = true;
                 self.receive(now, to, message);

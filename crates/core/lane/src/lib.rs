@@ -9,6 +9,7 @@ mod group;
 mod lane;
 mod message;
 mod report;
+mod tracer;
 
 pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning};
 pub use message::{Inspection, LaneMessage};

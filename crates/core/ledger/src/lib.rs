@@ -11,9 +11,11 @@ mod proposer;
 mod protocol;
 mod shard;
 mod state;
+mod trace;
 
 pub use proposer::{LedgerTuning, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use shard::{OldClaim, Shard};
 pub use state::{ShardAudit, ShardState};
 pub use tollgate_coins::TagKey;
+pub use trace::{TracedCall, TracedSync};

@@ -1,6 +1,6 @@
 //! A shard as the state machine of its Raft group, and its periodic work.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_probe::{Bug, planted, reached};
@@ -8,6 +8,7 @@ use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
 use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
+use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
     Ticket, VoterClocks, Write, entry,
@@ -37,6 +38,7 @@ pub struct Shard<H> {
     redirects: Replies,
     ceiling: Ceiling,
     stats: ShardStats,
+    tracer: SyncTracer,
     /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
@@ -60,6 +62,7 @@ impl<H: History> Shard<H> {
             redirects: Replies::new(),
             ceiling: Ceiling::default(),
             stats: ShardStats::default(),
+            tracer: SyncTracer::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -183,6 +186,10 @@ impl<H: History> Shard<H> {
         stale
     }
 
+    pub fn take_traced_syncs(&mut self) -> impl Iterator<Item = TracedSync> {
+        self.tracer.syncs.drain(..)
+    }
+
     pub fn old_claims(&self) -> Vec<OldClaim> {
         self.old_claims.values().copied().collect()
     }
@@ -212,6 +219,11 @@ impl<H: History> Shard<H> {
 impl<H: History> StateMachine for Shard<H> {
     fn apply(&mut self, _: Now, entry: &[u8], ours: bool) {
         if ours {
+            self.tracer.note(
+                self.proposer.iter().flat_map(Proposer::oldest_entry),
+                self.tuning.sampling,
+                true,
+            );
             return self
                 .proposer
                 .as_mut()
@@ -222,11 +234,16 @@ impl<H: History> StateMachine for Shard<H> {
             (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
+            self.tracer.note(writes.iter(), self.tuning.sampling, false);
             for (write, tags) in writes.iter().zip(self.state.prepare(&writes)) {
                 self.state.apply_prepared(write, &tags);
             }
             writes.clear();
         }
+    }
+
+    fn note_sync(&mut self, time: Option<Range<Now>>) {
+        self.tracer.entry = time;
     }
 
     fn split(&mut self, at: u32) -> Self {

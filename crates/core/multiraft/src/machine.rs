@@ -1,5 +1,7 @@
 //! What a Raft group replicates: a shard, or the directory.
 
+use std::ops::Range;
+
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -8,6 +10,9 @@ pub trait StateMachine: Sized {
     /// Applies a committed entry. It is `ours` if it is the oldest unapplied one that
     /// [`StateMachine::take_proposal`] gave since [`StateMachine::lead`] was last called.
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool);
+
+    /// For traces: when the entry that is applied next was appended here, and when it was synced, if that is known.
+    fn note_sync(&mut self, _time: Option<Range<Now>>) {}
 
     /// Gives up the IDs from prefix `at` on, as a new machine. Never called during a capture.
     fn split(&mut self, at: u32) -> Self;

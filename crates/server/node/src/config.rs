@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use serde::Deserialize;
 use tollgate_directory::{NodeProfile, NodeRole};
 use tollgate_payment::Backend;
+use tollgate_trace::Sampling;
 use toml::{Table, Value};
 
 use crate::{FOUNDING_DATA, process};
@@ -55,6 +56,10 @@ pub struct NodeConfig {
     pub log_format: LogFormat,
     /// A level, or a filter such as `info,tollgate_mesh=debug`.
     pub log_level: String,
+    /// One payment in this many is traced, or none if it is zero. Give every node the same number.
+    pub trace_one_in: u32,
+    /// Where to export traces over OTLP/HTTP, such as `http://collector:4318/v1/traces`.
+    pub otlp_traces_url: Option<String>,
     /// How many bytes a second a lane may send to replicas that are moving or catching up.
     pub snapshot_rate: Option<ByteSize>,
     /// How many bytes of checkpoints a second a lane may write.
@@ -106,6 +111,8 @@ impl Default for NodeConfig {
             memory_limit: None,
             log_format: LogFormat::Text,
             log_level: "info".into(),
+            trace_one_in: Sampling::USUAL_ONE_IN,
+            otlp_traces_url: None,
             snapshot_rate: None,
             checkpoint_rate: None,
             checkpoint_after: None,
@@ -264,6 +271,7 @@ impl NodeConfig {
 
     pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
         let mut tuning = tollgate_lane::LaneTuning::default();
+        tuning.ledger.sampling = Sampling::one_in(self.trace_one_in);
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
         set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
         set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);

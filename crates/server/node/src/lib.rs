@@ -38,6 +38,7 @@ mod routes;
 mod signatures;
 mod spent;
 mod torn_write;
+mod traces;
 mod upkeep;
 
 pub use access::{check_name, new_token};

@@ -20,7 +20,7 @@ use tollgate_topology::Incarnation;
 use crate::config::NodeConfig;
 use crate::node::{Node, NodeStage};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters};
-use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, upkeep};
+use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, traces, upkeep};
 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
@@ -69,6 +69,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
         started = start(config) => started?,
         () = told_to_stop() => return Ok(()),
     };
+    traces::start_export(&node, api_runtime.handle())?;
     let (close_api, api_closing) = oneshot::channel::<()>();
     // A socket is polled by the runtime that registers it, so the listener is moved to the API's runtime.
     let api_listener = {
@@ -129,6 +130,7 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         view: watch::Sender::new(Arc::new(view)),
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, threads.lanes, meters.clone()),
         spent: RwLock::default(),
+        spans: Default::default(),
         backpressure: RwLock::default(),
         mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(lanes.clone()))?,
         identity,

@@ -17,6 +17,7 @@ use tollgate_topology::{Incarnation, NodeId};
 
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
+use crate::traces::RecentSpans;
 use crate::{
     backpressure::Backpressure, config::NodeConfig, join, lanes::Lanes, meters::Meters, spent::SpentCoins,
 };
@@ -40,6 +41,7 @@ pub struct Node {
     pub mesh: Mesh,
     pub storage: Storage,
     pub meters: Arc<Meters>,
+    pub spans: RecentSpans,
 }
 
 /// The stage of a node's life cycle. It only moves forward.

@@ -1,6 +1,6 @@
 //! The HTTP routes for operators. `tollgate-admin-api` has their types, and `tollgate-admin` a client.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
@@ -13,7 +13,9 @@ use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
 };
 use tollgate_lane::Phase;
+use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
+use tollgate_trace::Span;
 
 use crate::alarms::{names, own_alarms};
 use crate::metrics::Snapshot;
@@ -39,6 +41,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/vouch", post(vouch))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
+        .route("/v1/node/spans", post(spans))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
         .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
     let for_monitoring =
@@ -100,6 +103,10 @@ async fn awaited(node: &Node) -> Option<String> {
 
 async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
     Json(own_alarms(&node).await)
+}
+
+async fn spans(node: ThisNode, payments: JsonParam<HashSet<PaymentId>>) -> Result<Json<Vec<Span>>> {
+    Ok(Json(node.spans.of(&read(payments)?)))
 }
 
 async fn audit(node: ThisNode) -> Result<Json<Audit>> {

@@ -13,5 +13,6 @@ mod payments;
 mod races;
 mod setting_up;
 mod support;
+mod traces;
 mod twins;
 mod wallet;

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use reqwest::{Certificate, Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_client::Endpoint;
+use tollgate_payment::PaymentId;
+use tollgate_trace::Span;
 
 use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
 
@@ -59,6 +61,11 @@ impl Admin {
     /// What this node's own replicas are waiting for at this moment. It needs no directory.
     pub async fn own_alarms(&self) -> Result<Vec<Alarm>, Error> {
         fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
+    }
+
+    /// The spans of these payments that this node still has.
+    pub async fn spans(&self, payments: &[PaymentId]) -> Result<Vec<Span>, Error> {
+        fetch(self.request(Method::POST, "/v1/node/spans").json(payments)).await
     }
 
     /// Audits the ledger once. Payments that are still settling show as problems.

@@ -29,7 +29,8 @@ mod workload;
 
 pub use indicatif::ProgressBar;
 pub use load::{
-    Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, Second, SentMix, Tally, is_premature,
+    Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, SampledPayment, Second, SentMix, Tally,
+    is_premature,
 };
 pub use minting::mint_stock;
 pub use part::Part;

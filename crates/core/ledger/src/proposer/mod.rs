@@ -21,6 +21,7 @@ use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
+use tollgate_trace::Sampling;
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
@@ -63,6 +64,8 @@ pub struct LedgerTuning {
     pub max_parked_bytes: usize,
     pub max_waiting_reads: usize,
     pub remembered_spenders: usize,
+    /// The payments that are traced.
+    pub sampling: Sampling,
 }
 
 impl Default for LedgerTuning {
@@ -79,6 +82,7 @@ impl Default for LedgerTuning {
             max_parked_bytes: 48 << 20,
             max_waiting_reads: 32_768,
             remembered_spenders: 4096,
+            sampling: Sampling::default(),
         }
     }
 }
@@ -383,6 +387,14 @@ impl Proposer {
         let time = self.timekeeper.take_time();
         self.entries.push_back((time, count));
         (entry::encode(time.map(Write::AdvanceTime).iter().chain(writes), bytes), count)
+    }
+
+    /// The writes of this leader's oldest unapplied entry.
+    pub fn oldest_entry(&self) -> impl Iterator<Item = &Write> {
+        self.queue
+            .iter()
+            .take(self.entries.front().map_or(0, |&(_, count)| count))
+            .map(|pending| &pending.write)
     }
 
     /// Applies this leader's oldest entry, from the writes that it was made of.

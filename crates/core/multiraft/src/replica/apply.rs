@@ -66,6 +66,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             state.applied = Position { term: entry.term, index: entry.index };
             state.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
             io.recent_log_bytes += entry.data.len() as f64;
+            state.machine.note_sync(self.sync_times.apply(entry.index));
             match change {
                 Some(GroupEntry::Split { at }) => self.split(io, at),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,

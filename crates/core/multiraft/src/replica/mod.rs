@@ -14,6 +14,7 @@ mod serve;
 mod snapshot;
 mod split;
 mod supersede;
+mod sync_times;
 
 use std::collections::VecDeque;
 
@@ -61,6 +62,7 @@ pub(crate) struct Replica<M, D: Disk> {
     /// The log job that first recorded this replica.
     created: u64,
     unsynced: VecDeque<Unsynced>,
+    sync_times: sync_times::SyncTimes,
     election_ticks: usize,
     /// The term of the newest message from a leader, and when that leader sent it.
     last_led: (u64, u64),
@@ -183,6 +185,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             new_groups: Vec::new(),
             created: io.sequence,
             unsynced: VecDeque::new(),
+            sync_times: Default::default(),
             election_ticks: draw_election_ticks(io),
             last_led: (0, 0),
             leaders_commit: 0,
@@ -386,6 +389,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let entries = ready.take_entries();
         if !entries.is_empty() {
             self.raft.mut_store().append(&entries);
+            self.sync_times.append(io.now, entries[0].index, io.sequence);
             io.writes.push(LogWrite::Append(self.group, entries));
         }
         let must_sync = ready.must_sync();
@@ -451,6 +455,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Releases what waited for the log jobs that are now synced.
     pub fn logged(&mut self, io: &mut HostContext<D>) {
+        self.sync_times.logged(io.now, io.logged);
         while let Some(write) = self.unsynced.pop_front_if(|write| write.sequence <= io.logged) {
             if !self.is_removed() {
                 self.raft.on_persist_ready(write.ready);

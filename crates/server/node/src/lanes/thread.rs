@@ -105,15 +105,13 @@ impl LaneThread<'_> {
         let waited = (self.node.started + now).saturating_duration_since(started);
         self.node.meters.signatures.lock().record(waited, requests.len());
         let arrived = arrived.saturating_duration_since(self.node.started);
+        let dequeued = started.saturating_duration_since(self.node.started);
         let (number, party) = (stream.number, stream.party);
         self.open_requests.expect(stream, requests.len());
         for CheckedRequest { tag, cost, client_request } in requests {
-            self.lane.ask(
-                now,
-                self.open_requests.add(now, arrived, number, tag, cost),
-                party,
-                client_request,
-            );
+            let key = self.open_requests.add(now, arrived, number, tag, cost);
+            self.lane.ask(now, key, party, client_request);
+            self.lane.note_admission(key, arrived..dequeued);
         }
     }
 
@@ -126,6 +124,7 @@ impl LaneThread<'_> {
             process::exit_superseded(format_args!("{reported_by} has heard from it in group {group}"));
         }
         self.send_messages();
+        self.node.spans.add(self.lane.take_spans());
         self.open_requests.answer(now, &mut self.output.responses, &self.node.meters);
         if !self.output.contested.is_empty() {
             let mut spent = self.node.spent.write();

@@ -6,6 +6,7 @@ use clap::value_parser;
 use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::IssuerArgs;
 use tollgate_payment::DEFAULT_LIFETIME;
+use tollgate_trace::Sampling;
 
 use super::report;
 use crate::Part;
@@ -68,6 +69,9 @@ pub(super) struct BenchOptions {
     /// Threads that send [default: as the rate needs and the machine allows]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// Trace one payment in this many, or none if it is 0. A running cluster must trace at least as many
+    #[arg(long, default_value_t = Sampling::USUAL_ONE_IN, value_name = "N")]
+    pub trace_one_in: u32,
     /// Kept with the results, and names their curve in a report
     #[arg(long, default_value = "", hide_default_value = true)]
     pub label: String,

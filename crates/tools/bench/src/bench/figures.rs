@@ -7,6 +7,7 @@ use serde::Serialize;
 use tollgate_payment::RetryReason;
 
 use super::results::Measurement;
+use super::traces::TraceSummary;
 use super::usage::Usage;
 use crate::display::{millis, whole};
 use crate::{Second, SentMix};
@@ -48,6 +49,7 @@ pub struct Figures {
     /// If this nears the latencies, the generator was the bottleneck.
     pub generator_worst_lag_ms: f64,
     pub mix: SentMix,
+    pub traces: Option<TraceSummary>,
 }
 
 /// A run over time. The first five have a value for each second, the others for each span between samples.
@@ -105,6 +107,7 @@ impl Figures {
             generator_cores: run.generator_cpu_s / tally.seconds.len() as f64,
             generator_worst_lag_ms: window.send_lag_ms,
             mix: tally.mix,
+            traces: run.traces.clone(),
         }
     }
 }
@@ -176,6 +179,7 @@ impl fmt::Display for Figures {
                 self.retries.iter().map(|(why, count)| format!("{count} {}, ", why.code())).collect();
             writeln!(f, "  retries    {retries}{failovers} failovers")?;
         }
+        self.traces.iter().try_for_each(|traces| writeln!(f, "{traces}"))?;
         let lag = millis(self.generator_worst_lag_ms);
         write!(f, "  generator  {:.1} cores, at worst {lag} behind its plan", self.generator_cores)?;
         if self.mix.short_of_inputs > 0 {

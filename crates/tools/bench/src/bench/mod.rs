@@ -8,6 +8,7 @@ mod machine;
 mod report;
 mod results;
 mod session;
+mod traces;
 mod usage;
 
 use std::path::PathBuf;

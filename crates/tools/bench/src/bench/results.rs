@@ -11,6 +11,7 @@ use tollgate_payment::LedgerId;
 
 use super::figures::Figures;
 use super::machine::Machine;
+use super::traces::TraceSummary;
 use super::usage::Usage;
 use crate::{Tally, Workload};
 
@@ -56,6 +57,7 @@ pub struct Measurement {
     /// For each node that could be asked, by its endpoint: samples from the window's start to its end.
     pub servers: BTreeMap<String, Vec<Usage>>,
     pub generator_cpu_s: f64,
+    pub traces: Option<TraceSummary>,
 }
 
 impl Results {
@@ -130,6 +132,7 @@ impl Measurement {
         self.rate += other.rate;
         self.tally += &other.tally;
         self.generator_cpu_s += other.generator_cpu_s;
+        self.traces = self.traces.take().into_iter().chain(other.traces).reduce(TraceSummary::merge);
         // A node that several parts sampled counts once.
         self.servers.extend(other.servers);
         Ok(())

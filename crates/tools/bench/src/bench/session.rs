@@ -14,15 +14,18 @@ use tollgate_bulk::bar;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::Expiry;
+use tollgate_trace::Sampling;
 
 use super::args::{BenchOptions, LocalArgs};
 use super::figures::Figures;
 use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
-use super::{capacity, usage};
+use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
 use crate::{Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
+/// A hung node must not make the next run miss its start.
+const TRACES_WITHIN: Duration = Duration::from_secs(5);
 /// A log gets a line of progress this often.
 const LOG_EVERY_S: u64 = 10;
 /// About half of what a thread can send on a slow processor, so that it soon catches up after a stall.
@@ -84,7 +87,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
 impl<'a> BenchSession<'a> {
     async fn open(options: &'a BenchOptions) -> Result<Self> {
         let cluster = if options.connect.endpoints.is_empty() {
-            Some(start_cluster(&options.local).await?)
+            Some(start_cluster(&options.local, options.trace_one_in).await?)
         } else {
             None
         };
@@ -102,6 +105,23 @@ impl<'a> BenchSession<'a> {
         match self.admins[self.endpoints[0].url()].status().await {
             Ok(status) if self.cluster.is_none() => status.nodes.iter().filter(|node| node.up).count(),
             _ => self.endpoints.len(),
+        }
+    }
+
+    /// A payment leaves spans on nodes that we do not send to.
+    async fn every_node(&self) -> Vec<Admin> {
+        let first = &self.endpoints[0];
+        match self.admins[first.url()].status().await {
+            Ok(status) if status.nodes.iter().filter(|node| node.up).count() > self.admins.len() => {
+                let admin = |url| Admin::new(self.options.connect.endpoint(url).ok()?).ok();
+                status
+                    .nodes
+                    .iter()
+                    .filter(|node| node.up)
+                    .filter_map(|node| admin(&node.api_address))
+                    .collect()
+            }
+            _ => self.admins.values().cloned().collect(),
         }
     }
 
@@ -161,6 +181,7 @@ impl<'a> BenchSession<'a> {
         let plan = Plan {
             warm_up_s: warm_up,
             lifetime: Duration::from_secs(self.options.expire_after),
+            sampling: Sampling::one_in(self.options.trace_one_in),
             prefers_idle: true,
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
             ..Plan::new(rate, seconds)
@@ -188,8 +209,13 @@ impl<'a> BenchSession<'a> {
             run.finish().await
         };
         let ((servers, generator_cpu), (load, tally)) = tokio::try_join!(sampling, following)?;
+        let fetching = async { traces::summarize(&self.every_node().await, &tally.sampled).await };
+        let traces = tokio::time::timeout(TRACES_WITHIN, fetching).await.ok().flatten();
         let generator_cpu_s = generator_cpu.as_secs_f64();
-        Ok((load, Measurement { rate, nodes, warm_up_s, unix_time_s, tally, servers, generator_cpu_s }))
+        Ok((
+            load,
+            Measurement { rate, nodes, warm_up_s, unix_time_s, tally, servers, generator_cpu_s, traces },
+        ))
     }
 
     /// Only a cluster of our own is sure to be quiet.
@@ -226,12 +252,16 @@ fn threads(options: &BenchOptions) -> usize {
     options.threads.map_or(room.min(needed.min(MOST_THREADS) as usize).max(1), usize::from)
 }
 
-async fn start_cluster(local: &LocalArgs) -> Result<LocalCluster> {
+async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalCluster> {
     let setting = |text: &String| {
         let (key, value) = text.split_once('=').with_context(|| format!("--set {text} is not KEY=VALUE"))?;
         Ok((key.to_owned(), value.to_owned()))
     };
-    let settings = local.set.iter().map(setting).collect::<Result<_>>()?;
+    let settings = [format!("trace_one_in={trace_one_in}")]
+        .iter()
+        .chain(&local.set)
+        .map(setting)
+        .collect::<Result<_>>()?;
     let spec = Spec { shards: local.shards, secure: local.secure, settings, ..Spec::new(local.nodes) };
     let replicas = spec.replicas;
     let mut cluster = LocalCluster::temporary(spec)?;

@@ -1,5 +1,6 @@
 //! One thread of a run: it keeps to the schedule whatever the cluster does, and counts what comes back.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -7,16 +8,19 @@ use std::{mem, thread};
 
 use parking_lot::Mutex;
 use tollgate_payment::Expiry;
+use tollgate_trace::Sampling;
 
 use super::Plan;
 use super::purses::Purses;
 use super::schedule::Schedule;
 use super::script::{OutOfCoins, PaymentGenerator};
-use super::tally::{Second, Tally};
+use super::tally::{SampledPayment, Second, Tally};
 use super::traffic::{Decision, LoadTracker};
 
 /// The payments that are due within this interval go out as one batch. The wait counts as latency.
 const TICK: Duration = Duration::from_millis(1);
+/// Of all threads together. Nodes keep only their recent spans, so the last payments are the ones to keep.
+const MOST_SAMPLED: u64 = 8192;
 /// A driver that is behind still looks at its answers after this many turns.
 const MOST_TURNS_AT_ONCE: u64 = 1024;
 /// Bounds the memory. Further turns wait, while their latency runs.
@@ -46,6 +50,8 @@ pub(super) struct Driver {
     /// What has been decided in the present second, which ends at `second_ends`.
     latest: Second,
     second_ends: Instant,
+    sampling: Sampling,
+    sampled: VecDeque<SampledPayment>,
 }
 
 impl Driver {
@@ -54,10 +60,24 @@ impl Driver {
         traffic: LoadTracker,
         schedule: Schedule,
         board: Arc<SharedProgress>,
+        sampling: Sampling,
     ) -> Self {
-        let (sent, decided, accepted, window, latest) = Default::default();
+        let (sent, decided, accepted, window, latest, sampled) = Default::default();
         let second_ends = schedule.start + Duration::from_secs(1);
-        Self { script, traffic, schedule, board, sent, decided, accepted, window, latest, second_ends }
+        Self {
+            script,
+            traffic,
+            schedule,
+            board,
+            sent,
+            decided,
+            accepted,
+            window,
+            latest,
+            second_ends,
+            sampling,
+            sampled,
+        }
     }
 
     /// Returns when every question has its final answer, or `patience` after the window.
@@ -123,12 +143,18 @@ impl Driver {
         Ok(turns)
     }
 
-    fn count(&mut self, Decision { planned, decided, accepted }: Decision) {
+    fn count(&mut self, Decision { id, planned, decided, accepted }: Decision) {
         self.decided += 1;
         self.latest.planned += 1;
         self.latest.latencies.record(decided - planned);
         if let Some(second) = self.second_at(planned) {
             second.latencies.record(decided - planned);
+            if let Some(accepted) = accepted.filter(|_| self.sampling.includes(&id)) {
+                self.sampled.push_back(SampledPayment { id, latency: accepted - planned });
+                if self.sampled.len() as u64 > MOST_SAMPLED / self.schedule.threads {
+                    self.sampled.pop_front();
+                }
+            }
         }
         if let Some(accepted) = accepted {
             self.latest.accepted += 1;
@@ -162,7 +188,7 @@ impl Driver {
         {
             purses.forget_earned();
         }
-        let mut tally = Tally { seconds: self.window, ..self.traffic.finish() };
+        let mut tally = Tally { seconds: self.window, sampled: self.sampled.into(), ..self.traffic.finish() };
         tally.mix += mix;
         tally.accepted = self.accepted + self.latest.accepted;
         tally.seconds.resize_with(self.board.seconds.load(Relaxed) as usize, Second::default);

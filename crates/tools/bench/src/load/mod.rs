@@ -24,12 +24,13 @@ use futures::future::join_all;
 use tokio::task::JoinHandle;
 use tollgate_client::Endpoint;
 use tollgate_payment::{DEFAULT_LIFETIME, Expiry, LedgerId};
+use tollgate_trace::Sampling;
 
 use self::driver::{Driver, SharedProgress};
 use self::purses::Purses;
 use self::schedule::Schedule;
 use self::script::{OutOfCoins, PaymentGenerator};
-pub use self::tally::{Latencies, NEVER_MS, Second, SentMix, Tally};
+pub use self::tally::{Latencies, NEVER_MS, SampledPayment, Second, SentMix, Tally};
 use self::traffic::LoadTracker;
 pub use self::traffic::is_premature;
 use crate::{Observer, Part, Stock, Workload};
@@ -70,6 +71,8 @@ pub struct Plan {
     /// Like a load balancer, send to the quickest endpoint with the fewest open requests. Otherwise, to each in turn.
     pub prefers_idle: bool,
     pub observer: Option<Observer>,
+    /// The payments whose latencies are kept one by one, to be explained by the nodes' traces.
+    pub sampling: Sampling,
 }
 
 /// A load that is running in the background. Dropping it ends that at once.
@@ -104,6 +107,7 @@ impl Plan {
             retries_take_turns: false,
             prefers_idle: false,
             observer: None,
+            sampling: Sampling::default(),
         }
     }
 }
@@ -177,7 +181,7 @@ impl Load {
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
             let traffic =
                 LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client, plan.trusts_clocks);
-            let driver = Driver::new(script, traffic, schedule, board.clone());
+            let driver = Driver::new(script, traffic, schedule, board.clone(), plan.sampling);
             let plan = plan.clone();
             drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));
         }

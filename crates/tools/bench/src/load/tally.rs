@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hdrhistogram::Histogram;
 use hdrhistogram::serialization::{self, Serializer as _, V2DeflateSerializer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-use tollgate_payment::RetryReason;
+use tollgate_payment::{PaymentId, RetryReason};
 
 /// The latency of a payment that got no final answer. JSON has no infinity, and `null` compares as small.
 pub const NEVER_MS: f64 = 1e9;
@@ -33,6 +33,15 @@ pub struct Tally {
     pub violations: u64,
     /// The first few of them, in words.
     pub examples: Vec<String>,
+    /// The last of the window's accepted payments that the nodes trace.
+    #[serde(skip)]
+    pub sampled: Vec<SampledPayment>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct SampledPayment {
+    pub id: PaymentId,
+    pub latency: Duration,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -109,6 +118,7 @@ impl AddAssign<&Self> for Tally {
         self.violations += other.violations;
         self.examples.extend_from_slice(&other.examples);
         self.examples.truncate(MOST_EXAMPLES);
+        self.sampled.extend_from_slice(&other.sampled);
     }
 }
 

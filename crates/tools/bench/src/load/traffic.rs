@@ -44,6 +44,7 @@ pub(super) struct LoadTracker {
 
 /// A planned payment that has its final answer, as has its rival if there is one.
 pub(super) struct Decision {
+    pub id: PaymentId,
     pub planned: Instant,
     pub decided: Instant,
     pub accepted: Option<Instant>,
@@ -316,7 +317,7 @@ impl LoadTracker {
             });
         }
         let decided = answers().map(|(_, at)| at).max()?;
-        Some(Decision { planned, decided, accepted: accepted.map(|(_, at)| at) })
+        Some(Decision { id, planned, decided, accepted: accepted.map(|(_, at)| at) })
     }
 
     /// Gives up the payment and its descendants, which have been waiting for it.

@@ -1,0 +1,78 @@
+//! A shard's part in traces: which call a write belongs to, and when the writes of sampled payments were synced.
+
+use std::ops::Range;
+
+use tollgate_payment::PaymentId;
+use tollgate_topology::Now;
+use tollgate_trace::{Sampling, SpanId, SpanKind};
+
+use crate::{Op, Write};
+
+/// The most that one shard reports in one turn of its lane.
+const MAX_SYNCS: usize = 4096;
+
+/// A call on behalf of a sampled payment. Its span's ID follows from the write alone, so that a follower can name it.
+#[derive(Debug, Clone, Copy)]
+pub struct TracedCall {
+    pub payment: PaymentId,
+    pub kind: SpanKind,
+    pub span: SpanId,
+}
+
+impl TracedCall {
+    #[inline]
+    pub fn of(op: &Op, sampling: Sampling) -> Option<Self> {
+        match op {
+            Op::Write(write) => Self::of_write(write, sampling),
+            Op::DryRun(write) => Self::of_write(write, sampling).map(|call| Self {
+                kind: SpanKind::OtherCall,
+                span: SpanId::of([call.span.0]),
+                ..call
+            }),
+            Op::Read(_) => None,
+        }
+    }
+
+    #[inline]
+    fn of_write(write: &Write, sampling: Sampling) -> Option<Self> {
+        let (payment, ticket, kind, coin) = match write {
+            Write::Claim { payment, ticket, input, .. } => {
+                (*payment, ticket, SpanKind::Claim, Some(&input.coin))
+            }
+            Write::Commit { payment, ticket, .. } => (payment.id(), ticket, SpanKind::Commit, None),
+            Write::Abort { payment, ticket, .. } => (*payment, ticket, SpanKind::OtherCall, None),
+            _ => return None,
+        };
+        sampling.includes(&payment).then(|| {
+            let attempt = [ticket.time_us, ticket.validator, u64::from(kind == SpanKind::Commit)];
+            let parent = coin.into_iter().flat_map(|coin| coin.payment.0.as_chunks().0);
+            let coin = parent.map(|part| u64::from_le_bytes(*part)).chain(coin.map(|coin| coin.index.into()));
+            Self { payment, kind, span: SpanId::of(attempt.into_iter().chain(coin)) }
+        })
+    }
+}
+
+/// The log entry of a traced call, at one replica.
+#[derive(Debug, Clone)]
+pub struct TracedSync {
+    pub call: TracedCall,
+    pub is_leader: bool,
+    /// From appended to synced.
+    pub time: Range<Now>,
+}
+
+#[derive(Default)]
+pub(crate) struct SyncTracer {
+    /// The times of the entry that is being applied, if they are known.
+    pub entry: Option<Range<Now>>,
+    pub syncs: Vec<TracedSync>,
+}
+
+impl SyncTracer {
+    pub fn note<'a>(&mut self, writes: impl Iterator<Item = &'a Write>, sampling: Sampling, is_leader: bool) {
+        let Some(time) = &self.entry else { return };
+        let calls = writes.filter_map(|write| TracedCall::of_write(write, sampling));
+        let syncs = calls.map(|call| TracedSync { call, is_leader, time: time.clone() });
+        self.syncs.extend(syncs.take(MAX_SYNCS - self.syncs.len()));
+    }
+}
