@@ -9,23 +9,27 @@ use serde::Deserialize;
 use tollgate_admin::Scope;
 use tollgate_directory::{Credential, Genesis, JoinInfo, Settings, TagKey};
 use tollgate_node::config::{NodeConfig, merge, parse_setting};
-use tollgate_node::{DataDir, FOUNDING_DATA, check_name, new_token};
+use tollgate_node::{ArchiveLocation, DataDir, FOUNDING_DATA, check_name, new_token};
 use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
 use tollgate_pki::{Authority, write_private};
 use toml::{Table, Value};
 
+use crate::block_on;
 use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node};
 
 const ADMIN: &str = "admin";
+const ARCHIVE: &str = "archive";
 /// How many seeds each node is given: enough that one of them is very likely to be up.
 const SEEDS: usize = 9;
 
 const EXAMPLES: &str = r#"Examples:
-  tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north
+  tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north \
+    --archive s3://payments/ledger
   tollgate init --from cluster.toml
 
 cluster.toml:
   replicas = 3
+  archive = "/mnt/shared/tollgate"
   memory_limit = "24GiB"    # any key of node.toml, for every node
 
   [cluster]                 # as in `tollgate configure`
@@ -38,7 +42,7 @@ cluster.toml:
 
 /// Form a new cluster: write a folder for each node, and one of secrets for you
 ///
-/// It works offline. Copy each node's folder to its machine, anywhere, and run `tollgate node` in it.
+/// It contacts only the archive, which it creates. Copy each node's folder to its machine, anywhere, and run `tollgate node` in it.
 /// The public API gets TLS and credentials unless you say otherwise.
 #[derive(clap::Args)]
 #[command(after_long_help = EXAMPLES)]
@@ -52,6 +56,13 @@ pub struct Args {
     /// Where to write the folders
     #[arg(long, value_name = "DIR", default_value = "tollgate-cluster")]
     out: PathBuf,
+    /// Where every accepted payment is kept: s3://BUCKET/PREFIX, or a directory that all nodes share. Credentials
+    /// come from the AWS_* variables, here and on each node [default: `archive` in --out, for one machine]
+    #[arg(long, value_name = "URL|DIR")]
+    archive: Option<String>,
+    /// For measurements only: encode every payment for the archive and then throw it away, for the ledger's whole life
+    #[arg(long, hide = true, conflicts_with = "archive")]
+    discard_all_payment_records: bool,
     /// Copies of each shard: 1, 3 or 5 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
@@ -95,7 +106,7 @@ pub fn run(args: Args) -> Result<()> {
     let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
     let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
     let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();
-    let genesis = Genesis::lay_out(
+    let mut genesis = Genesis::lay_out(
         ledger,
         TagKey(rand::random()),
         profiles,
@@ -103,6 +114,15 @@ pub fn run(args: Args) -> Result<()> {
         credentials.collect(),
         plan.cluster,
     )?;
+    genesis.discards_payments = args.discard_all_payment_records;
+    let archive = NodeConfig::from_table(plan.shared.clone())?.archive_location()?;
+    ensure!(
+        archive.is_none() || !genesis.discards_payments,
+        "a cluster that discards its records has no `archive`"
+    );
+    if let Some(archive) = &archive {
+        block_on(archive.found(&genesis))?;
+    }
 
     let authority = Authority::generate()?;
     authority.save(&admin)?;
@@ -116,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
     plan.shared.entry("seeds").or_insert_with(|| seeds(&genesis, None));
     fs::write(admin.join(SHARED_SETTINGS), plan.shared.to_string())?;
     write_founders(&args.out, founders, &genesis, &authority)?;
-    explain(&args.out, &genesis);
+    explain(&args.out, &genesis, archive);
     Ok(())
 }
 
@@ -133,6 +153,17 @@ impl ClusterPlan {
         args.set.iter().for_each(|setting| merge(&mut plan.shared, setting.clone()));
         if args.allow_insecure_api {
             merge(&mut plan.shared, toml::toml! { secure = false allow_insecure_api = true });
+        }
+        let named = plan.shared.get(ARCHIVE).and_then(Value::as_str).map(String::from);
+        let default =
+            (!args.discard_all_payment_records).then(|| args.out.join(ARCHIVE).display().to_string());
+        if let Some(mut archive) = args.archive.clone().or(named).or(default) {
+            // Each node would read a relative path from its own folder.
+            if !archive.contains("://") {
+                archive =
+                    std::path::absolute(&archive).context("bad setting `archive`")?.display().to_string();
+            }
+            plan.shared.insert(ARCHIVE.into(), archive.into());
         }
         plan.shared.entry("secure").or_insert(true.into());
         Ok(plan)
@@ -153,7 +184,7 @@ impl Founder {
         let name = settings.remove("name").or_else(|| settings.get("host").cloned());
         let name = name.as_ref().and_then(Value::as_str).context("each node needs a `name` or a `host`")?;
         check_name(name)?;
-        ensure!(name != ADMIN, "a node cannot be called {ADMIN}");
+        ensure!(![ADMIN, ARCHIVE].contains(&name), "a node cannot be called {name}");
         let config = NodeConfig::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
         Ok(Self { name: name.into(), settings, config })
     }
@@ -182,10 +213,20 @@ fn seeds(genesis: &Genesis, but: Option<&str>) -> Value {
     Vec::from_iter(others.take(SEEDS).map(|profile| profile.peer_address.as_str())).into()
 }
 
-fn explain(out: &Path, genesis: &Genesis) {
+fn explain(out: &Path, genesis: &Genesis, archive: Option<ArchiveLocation>) {
+    let archive = match archive {
+        Some(ArchiveLocation::Directory(path)) => {
+            format!("Its archive is {}, which every node must share.", path.display())
+        }
+        Some(bucket) => {
+            format!("Its archive is {bucket}. Each node needs credentials for it in its environment.")
+        }
+        None => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
+    };
     let (out, first) = (out.display(), &genesis.nodes[0].profile);
     println!(
         "Formed ledger {}: {} nodes, {} shards, {} replicas of each.
+{archive}
 
 1. Copy each node's folder in {out} to its machine, and there run:
      tollgate node --config {}/node.toml

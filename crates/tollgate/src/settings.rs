@@ -20,6 +20,11 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   checkpoint_rate      bytes a second that a lane may write as checkpoints [default: 32MiB]
   checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]
   log_file_size        the size of one file of the Raft log [default: 32MiB]
+  archive              s3://BUCKET/PREFIX, or a directory that all nodes share; `tollgate init` sets it
+  archive_options      for S3: archive_options.endpoint, .region, .allow_http; never credentials
+  archive_interval_s   the seconds between a shard's uploads to the archive [default: 10]
+  spool_memory         memory for each shard's payments that wait for the archive [default: 24MiB]
+  disk_reserve         free disk that those payments may not take [default: 1GiB and thrice the checkpoints]
   mesh.routing         direct, grid (through one relay) or auto [default: auto]
   mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
 

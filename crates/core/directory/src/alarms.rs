@@ -20,7 +20,8 @@ const _: () = assert!(
 /// Returns the alarms, the most severe first. Each group raises only its most severe one.
 pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
-    let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).collect();
+    let reported = cluster.hosts.iter().filter_map(|host| host.heard).flat_map(|heard| heard.alarms.clone());
+    let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).chain(reported).collect();
     alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms

@@ -29,6 +29,11 @@ pub struct Genesis {
     pub directory: Route,
     pub credentials: Vec<Credential>,
     pub settings: Settings,
+    /// The epoch of the archive to which this cluster writes.
+    pub epoch: u32,
+    /// For measurements only: payments are encoded for the archive, and then thrown away. It is fixed here, and is no
+    /// setting of a node, so that no mistake can turn it on for a ledger that matters.
+    pub discards_payments: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -76,7 +81,18 @@ impl Genesis {
         };
         let shards = seats.iter().enumerate().map(shard).collect();
         let directory = route(GroupId::DIRECTORY, IdRange::ALL, &seats[0]);
-        Ok(Self { ledger, tag_key, replication, nodes, shards, directory, credentials, settings })
+        Ok(Self {
+            ledger,
+            tag_key,
+            replication,
+            nodes,
+            shards,
+            directory,
+            credentials,
+            settings,
+            epoch: 0,
+            discards_payments: false,
+        })
     }
 
     /// The view at version zero.

@@ -7,8 +7,8 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route, Timestamp};
 
 use crate::{
-    LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic, View,
-    timeouts::DOWN_AFTER,
+    Alarm, LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic,
+    View, timeouts::DOWN_AFTER,
 };
 
 /// A node that has been up for this long may be given leaderships.
@@ -46,6 +46,7 @@ pub(crate) struct LastReport {
     stopping: bool,
     wall_clock: Timestamp,
     pub memory: MemoryUsage,
+    pub alarms: Vec<Alarm>,
     pub traffic: Traffic,
     /// The replicas of each lane.
     pub lanes: Vec<Vec<ReplicaReport>>,
@@ -109,7 +110,7 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), Vec::new());
         replicas[usize::from(lane)] = lane_report.replicas;
-        let LaneReport { memory, traffic, stopping, wall_clock, .. } = lane_report;
+        let LaneReport { memory, traffic, stopping, alarms, wall_clock, .. } = lane_report;
         let heard = LastReport {
             incarnation,
             at: now,
@@ -117,6 +118,7 @@ impl ClusterMonitor {
             stopping,
             wall_clock,
             memory,
+            alarms,
             traffic: *traffic,
             lanes: replicas,
         };

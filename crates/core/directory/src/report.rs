@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{Incarnation, NodeId, Route, Timestamp};
 
-use crate::Traffic;
+use crate::{Alarm, Traffic};
 
 /// One lane, during one start of its node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ pub struct LaneReport {
     pub traffic: Box<Traffic>,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
+    /// What is wrong at the node that the directory cannot see for itself. At most one of each kind.
+    pub alarms: Vec<Alarm>,
     pub wall_clock: Timestamp,
     /// The replicas of this lane, including the directory's if it is here.
     pub replicas: Vec<ReplicaReport>,

@@ -102,7 +102,7 @@ pub struct MoveStatus {
     pub total_bytes: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Alarm {
     pub kind: AlarmKind,
     pub node: Option<NodeId>,
@@ -129,7 +129,15 @@ pub struct Alarm {
 pub enum AlarmKind {
     RejoinStalled,
     NoLeader,
+    /// The archive and a shard disagree about what was accepted.
+    ArchiveMismatch,
+    /// Payments are refused, since the spool has no disk left to wait on.
+    DiskNearlyFull,
     NodeDown,
+    /// The archive is missing, unwritable, damaged, another ledger's or not shared.
+    ArchiveUnusable,
+    /// Accepted payments have waited for the archive for too long.
+    ArchiveBehind,
     MemoryNearLimit,
     UnderReplicated,
     LedgerTimeWrong,

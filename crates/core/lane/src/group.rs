@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::{StateMachine, disk::History};
@@ -80,5 +81,17 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn size_bytes(&self) -> u64 {
         either!(self, machine => machine.size_bytes())
+    }
+
+    fn pages(&self) -> Range<u64> {
+        either!(self, machine => machine.pages())
+    }
+
+    fn take_page(&mut self) -> Option<(u64, Bytes)> {
+        either!(self, machine => machine.take_page())
+    }
+
+    fn obsolete_page_bytes(&self) -> u64 {
+        either!(self, machine => machine.obsolete_page_bytes())
     }
 }

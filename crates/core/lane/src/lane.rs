@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tollgate_directory::{
-    Agent, AgentEvent, CommandOutcome, Directory, DirectoryCommand, Genesis, LaneReport, MemoryUsage, Origin,
-    Traffic, View,
+    Agent, AgentEvent, Alarm, CommandOutcome, Directory, DirectoryCommand, Genesis, LaneReport, MemoryUsage,
+    Origin, Traffic, View,
 };
-use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState};
+use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState, Upload, UploadOutcome};
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
@@ -59,6 +59,8 @@ pub struct LaneOutput {
     pub outcomes: Vec<(u64, CommandOutcome)>,
     /// `None` if the node has no such replica, or only an uninitialized one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
+    /// Each must be answered by one call of [`Lane::finish_upload`], however long that takes.
+    pub uploads: Vec<(GroupId, Upload)>,
     pub view_changed: bool,
     /// Another process has taken this node's place, and this one must end.
     pub superseded: Option<Superseded>,
@@ -82,6 +84,10 @@ pub struct Lane<D: Disk + History> {
     traffic: Traffic,
     /// Shards with a follower that is full, and until when to believe it.
     full_elsewhere: BTreeMap<GroupId, Now>,
+    /// The same two things for the disk.
+    is_disk_full: bool,
+    disk_full_elsewhere: BTreeMap<GroupId, Now>,
+    alarms: Vec<Alarm>,
     has_backpressure: bool,
     stopping: bool,
     tick: Duration,
@@ -146,6 +152,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             memory: MemoryUsage::default(),
             traffic: Traffic::default(),
             full_elsewhere: BTreeMap::new(),
+            is_disk_full: false,
+            disk_full_elsewhere: BTreeMap::new(),
+            alarms: Vec::new(),
             has_backpressure: false,
             stopping: false,
             tick,
@@ -193,6 +202,22 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     pub fn disk_done(&mut self, now: Now, done: DiskDone) {
         self.host.disk_done(now, done);
+    }
+
+    pub fn finish_upload(&mut self, now: Now, group: GroupId, outcome: UploadOutcome) {
+        if let Some(GroupMachine::Shard(shard)) = self.host.machine_mut(group) {
+            shard.finish_upload(now, outcome);
+        }
+    }
+
+    /// Sets whether the node's disk is nearly full, so that no spool may grow on it.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full;
+    }
+
+    /// Sets the alarms that only this node can know of. The lane only passes them on to the directory.
+    pub fn set_alarms(&mut self, alarms: Vec<Alarm>) {
+        self.alarms = alarms;
     }
 
     /// For this long, replicas here trust the disk if they cannot hear from every voter.
@@ -262,6 +287,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneMessage::Route { route, serving, .. } => {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
+            LaneMessage::DiskFull(group) => _ = self.disk_full_elsewhere.insert(group, now + FULL_FOR),
             LaneMessage::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
             LaneMessage::Replica(message, wall_clock) => {
                 self.clocks.hear(now, from, wall_clock);
@@ -323,6 +349,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
             self.tick(now);
+            self.tick_spools(now, output);
         }
         self.poll_agent(now, output);
         self.poll_validator(now, output);
@@ -409,6 +436,19 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
+    fn tick_spools(&mut self, now: Now, output: &mut LaneOutput) {
+        self.disk_full_elsewhere.retain(|_, until| now < *until);
+        for (group, machine) in self.host.machines_mut() {
+            let GroupMachine::Shard(shard) = machine else { continue };
+            if self.is_disk_full && shard.state().spool().is_spilling() {
+                let leader = self.routes.iter().find(|route| route.group == group).and_then(|it| it.leader);
+                self.outbox.extend(leader.map(|leader| (leader, LaneMessage::DiskFull(group))));
+            }
+            let is_full = self.is_disk_full || self.disk_full_elsewhere.contains_key(&group);
+            output.uploads.extend(shard.tick_spool(now, is_full).map(|upload| (group, upload)));
+        }
+    }
+
     /// A silent shard may have left all the nodes that we knew it on, while the directory is down. So every
     /// other node is asked too, one a tick, or fewer in a large cluster.
     fn search(&mut self, now: Now) {
@@ -425,11 +465,12 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn poll_agent(&mut self, now: Now, output: &mut LaneOutput) {
-        let Self { host, reporter, memory, traffic, stopping, clocks, .. } = self;
+        let Self { host, reporter, memory, traffic, stopping, alarms, clocks, .. } = self;
         self.agent.tick(now, || LaneReport {
             memory: *memory,
             traffic: Box::new(*traffic),
             stopping: *stopping,
+            alarms: alarms.clone(),
             wall_clock: clocks.own,
             replicas: reporter.reports(now, host),
         });

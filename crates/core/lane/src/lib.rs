@@ -14,6 +14,6 @@ mod tracer;
 pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning};
 pub use message::{Inspection, LaneMessage};
 pub use report::{LaneStats, ReplicaStats};
-pub use tollgate_ledger::{LedgerTuning, ShardAudit};
+pub use tollgate_ledger::{LedgerTuning, ShardAudit, SpoolSlice, SpoolStart, Upload, UploadOutcome};
 pub use tollgate_multiraft::{Phase, ReplicaStatus, ReplicaTuning, Superseded};
 pub use tollgate_validator::ValidatorTuning;

@@ -34,6 +34,8 @@ pub enum LaneMessage {
     },
     /// A node sends this repeatedly while it has no memory for more coins. Every member gets it, since any may lead next.
     Full(GroupId),
+    /// The same while it has no disk for more of the spool.
+    DiskFull(GroupId),
     /// With the sender's wall clock, from which leaders derive ledger time.
     Replica(tollgate_multiraft::ReplicaMessage, Timestamp),
     Directory {
@@ -67,6 +69,7 @@ impl LaneMessage {
             Self::Requests { group, .. }
             | Self::Probe { group, .. }
             | Self::Full(group)
+            | Self::DiskFull(group)
             | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
@@ -81,7 +84,7 @@ impl LaneMessage {
         match self {
             Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
             Self::Replica(message, _) => message.is_urgent(),
-            Self::Directory { .. } | Self::Full(_) => false,
+            Self::Directory { .. } | Self::Full(_) | Self::DiskFull(_) => false,
             _ => true,
         }
     }

@@ -1,6 +1,8 @@
 //! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
-use tollgate_payment::{Packer, Unpacker};
+use tollgate_archive_rules::StreamCursor;
+use tollgate_payment::{Packer, PaymentId, Unpacker};
+use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
 use crate::{Ticket, Write};
@@ -12,6 +14,7 @@ const SETTLE: u64 = 3;
 const RELEASE: u64 = 4;
 const RAISE_FLOOR: u64 = 5;
 const ADVANCE_TIME: u64 = 6;
+const TRIM_SPOOL: u64 = 10;
 
 /// `bytes` is a guess at the size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -46,6 +49,12 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.coin(coin);
                 ticket.pack(&mut to, &mut last);
             }
+            Write::TrimSpool(StreamCursor { epoch, range, position, serial, hash }) => {
+                to.number(TRIM_SPOOL);
+                [*epoch, range.first, range.last].into_iter().for_each(|number| to.number(number.into()));
+                [*position, *serial].into_iter().for_each(|number| to.number(number));
+                to.id(&PaymentId(*hash));
+            }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
@@ -79,6 +88,13 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
+        TRIM_SPOOL => Write::TrimSpool(StreamCursor {
+            epoch: from.number() as u32,
+            range: IdRange { first: from.number() as u32, last: from.number() as u32 },
+            position: from.number(),
+            serial: from.number(),
+            hash: from.id().0,
+        }),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
     }
 }

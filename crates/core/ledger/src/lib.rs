@@ -10,12 +10,17 @@ mod entry;
 mod proposer;
 mod protocol;
 mod shard;
+mod spool;
 mod state;
 mod trace;
 
 pub use proposer::{LedgerTuning, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use shard::{OldClaim, Shard};
+pub use spool::{
+    Spool, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats, Upload, UploadOutcome,
+    UploadTuning,
+};
 pub use state::{ShardAudit, ShardState};
 pub use tollgate_coins::TagKey;
 pub use trace::{TracedCall, TracedSync};

@@ -4,6 +4,7 @@
 //! moves. Each may be lost, copied, reordered or very late.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::StreamCursor;
 use tollgate_payment::{CoinId, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
 use tollgate_topology::{ClientId, NodeId, Timestamp};
 
@@ -35,6 +36,8 @@ pub enum Write {
     Release { coin: CoinId, ticket: Ticket },
     /// The leader's own: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
+    /// The leader's own: the archive holds the shard's stream up to here, so the spool need not.
+    TrimSpool(StreamCursor),
     /// The leader's own: the ledger time is now at least this.
     AdvanceTime(Timestamp),
 }
@@ -63,14 +66,14 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::RaiseFloor(_) | Self::AdvanceTime(_) => None,
+            Self::RaiseFloor(_) | Self::AdvanceTime(_) | Self::TrimSpool(_) => None,
         }
     }
 
     /// Roughly its size before it is packed.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Commit { payment, .. } => 64 + payment.body().len(),
+            Self::Commit { payment, .. } => 64 + payment.submission().len(),
             Self::Claim { .. } => 128,
             _ => 48,
         }

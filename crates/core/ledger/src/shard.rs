@@ -2,16 +2,18 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use bytes::Bytes;
 use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
 use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
+use crate::spool::Uploader;
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
-    Ticket, VoterClocks, Write, entry,
+    Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -39,6 +41,7 @@ pub struct Shard<H> {
     ceiling: Ceiling,
     stats: ShardStats,
     tracer: SyncTracer,
+    uploader: Uploader,
     /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
@@ -54,7 +57,8 @@ impl<H: History> Shard<H> {
         Self::of(ShardState::new(range, tag_key, history), tuning)
     }
 
-    fn of(state: ShardState<H>, tuning: LedgerTuning) -> Self {
+    fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
+        state.spool.set_limits(tuning.spool);
         Self {
             state,
             tuning,
@@ -63,6 +67,7 @@ impl<H: History> Shard<H> {
             ceiling: Ceiling::default(),
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
+            uploader: Uploader::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -152,6 +157,23 @@ impl<H: History> Shard<H> {
         self.look_at_claims(now)
     }
 
+    /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
+    /// a disk of the shard `is_nearly_full` and the spool is spilling, the shard refuses new payments.
+    pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
+        self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
+        self.proposer.as_mut()?.capacity.is_disk_full = is_nearly_full && self.state.spool().is_spilling();
+        self.uploader.poll(now, &self.state, &self.tuning.upload)
+    }
+
+    pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {
+        let trim = self.uploader.finish(now, outcome, &self.tuning.upload);
+        // The upload may have been an earlier replica's, which had applied more than this one.
+        let trim = trim.filter(|cursor| cursor.position <= self.state.spool().end().position);
+        if let (Some(cursor), Some(proposer)) = (trim, &mut self.proposer) {
+            proposer.write(now, &self.state, Write::TrimSpool(cursor));
+        }
+    }
+
     /// Followers look too, so that a new leader need not start the clock again.
     fn look_at_claims(&mut self, now: Now) -> Vec<StaleTicket> {
         let (mut stale, mut oldest) = (Vec::new(), Duration::ZERO);
@@ -197,7 +219,7 @@ impl<H: History> Shard<H> {
     pub fn stats(&self) -> ShardStats {
         let (queued_bytes, parked_bytes) =
             self.proposer.as_ref().map_or((0, 0), Proposer::bytes_queued_and_parked);
-        ShardStats { queued_bytes, parked_bytes, ..self.stats }
+        ShardStats { queued_bytes, parked_bytes, spool: self.state.spool().stats(), ..self.stats }
     }
 
     /// The start of a slot at which a split would leave each side a quarter or more of the recent requests.
@@ -309,5 +331,17 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn size_bytes(&self) -> u64 {
         self.state.size_bytes()
+    }
+
+    fn pages(&self) -> Range<u64> {
+        self.state.spool.pages()
+    }
+
+    fn take_page(&mut self) -> Option<(u64, Bytes)> {
+        self.state.spool.take_page()
+    }
+
+    fn obsolete_page_bytes(&self) -> u64 {
+        self.state.spool.obsolete_bytes()
     }
 }

@@ -1,8 +1,11 @@
 //! What replicas need from a disk, and no more. `tollgate-storage` is the real one; the simulator has another.
 //!
-//! A disk keeps three things: for each group a Raft log and at most one checkpoint, and for the whole node
-//! the history of accepted payments. Nothing here returns an I/O error once the node runs: a disk that is
+//! A disk keeps for each group a Raft log, at most one checkpoint and the pages of its spool, and for the whole
+//! node the history of accepted payments. Nothing here returns an I/O error once the node runs: a disk that is
 //! full, fails to sync or reads back damaged takes the node out of service and does not return.
+//!
+//! A *page* is a numbered part of a group's state that never changes, and is the same on every replica. It is
+//! written once, outside any checkpoint, and each checkpoint only names the pages that it needs.
 
 use std::ops::Range;
 
@@ -79,6 +82,8 @@ pub struct CheckpointHeader {
     pub open_split: Option<OpenSplit>,
     /// This state needs no history that expires below this, and neither do the entries after it.
     pub horizon: Expiry,
+    /// The pages that are part of this state.
+    pub pages: Range<u64>,
 }
 
 /// A split whose new shard is not yet known to have committed an entry.
@@ -95,17 +100,29 @@ pub struct OpenSplit {
 pub enum Piece {
     /// Bytes that only the group's state machine understands. They are read back as they were written.
     State(Bytes),
+    /// The page with this number.
+    Page(u64, Bytes),
     /// Rows of history, ascending, and beyond those of the checkpoint's earlier pieces.
     History(Vec<(PaymentId, HistoryRecord)>),
 }
 
-/// Where to go on reading a checkpoint: its state, then (for a shard) the history of its range.
+/// Where to go on reading a checkpoint: its state, then (for a shard) its pages and the history of its range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Cursor {
     /// At the state piece with this number, from zero.
     State(u64),
     /// At the first row with this ID or a higher one.
     History(PaymentId),
+    Page(u64),
+}
+
+impl CheckpointHeader {
+    /// Where a shard's checkpoint goes on once its state and its pages before `page` have been read.
+    pub fn cursor_at_page(&self, page: u64) -> Cursor {
+        let mut lowest = PaymentId([0; 32]);
+        lowest.0[..4].copy_from_slice(&self.range.first.to_be_bytes());
+        if page < self.pages.end { Cursor::Page(page) } else { Cursor::History(lowest) }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -128,12 +145,15 @@ pub enum DiskJob {
     BeginCheckpoint(GroupId, CheckpointHeader),
     /// Ends in [`DiskDone::PieceWritten`], whether or not the piece is durable yet.
     WritePiece { group: GroupId, piece: Piece, token: u64 },
+    /// Stores a page, which is durable before any later job ends. After a restart, only those that the group's
+    /// checkpoint names are left.
+    WritePage { group: GroupId, number: u64, bytes: Bytes },
     /// Syncs the new checkpoint and all history so far, and only then puts it in place of the old one,
-    /// atomically. Ends in [`DiskDone::CheckpointFinished`].
+    /// atomically. Then it deletes the pages before the new one's first. Ends in [`DiskDone::CheckpointFinished`].
     FinishCheckpoint { group: GroupId, token: u64 },
     /// Discards an unfinished checkpoint, if there is one.
     AbandonCheckpoint(GroupId),
-    /// Durably deletes the group's checkpoint, if there is one.
+    /// Durably deletes the group's checkpoint, if there is one, and then all its pages.
     DeleteCheckpoint(GroupId),
     /// Frees the history of a range that the node no longer holds. Rows written by later jobs stay.
     ForgetHistory(IdRange),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -51,5 +52,20 @@ pub trait StateMachine: Sized {
     /// The machine will never again read [history](crate::disk::History) that expires below this.
     fn horizon(&self) -> Expiry {
         Expiry::ZERO
+    }
+
+    /// The [pages](crate::disk) that are part of the state. A capture leaves their contents out.
+    fn pages(&self) -> Range<u64> {
+        0..0
+    }
+
+    /// The next page that must go to disk: to free memory, or because a capture that names it has begun.
+    fn take_page(&mut self) -> Option<(u64, Bytes)> {
+        None
+    }
+
+    /// The size of the pages on disk that only the last checkpoint still needs.
+    fn obsolete_page_bytes(&self) -> u64 {
+        0
     }
 }

@@ -56,6 +56,18 @@ pub enum Bug {
     AckBeforeSync,
     /// A leader answers a read without hearing from a quorum.
     ReadWithoutQuorum,
+    /// A checkpoint leaves out the end of the spool.
+    UnsavedSpool,
+    /// The spool takes every Commit in the log, even one that is refused.
+    SpoolRefused,
+    /// A split leaves no record in its source's stream.
+    SilentSplit,
+    /// An upload of a part of the spool promises the shard's latest watermark.
+    WatermarkAhead,
+    /// An uploader that finds its segment's name taken trims as if the file were its own.
+    TrustName,
+    /// An upload replaces a segment that is already there.
+    OverwriteSegment,
     /// A shard believes history that is ahead of its checkpoint.
     HistoryAhead,
     /// History is freed as soon as the horizon is applied, before a checkpoint has it.
@@ -101,7 +113,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 36] = [
+    pub const ALL: [(&str, Bug); 42] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -118,6 +130,12 @@ impl Bug {
         ("split-forgets-time", Bug::SplitForgetsTime),
         ("ack-before-sync", Bug::AckBeforeSync),
         ("read-without-quorum", Bug::ReadWithoutQuorum),
+        ("unsaved-spool", Bug::UnsavedSpool),
+        ("spool-refused", Bug::SpoolRefused),
+        ("silent-split", Bug::SilentSplit),
+        ("watermark-ahead", Bug::WatermarkAhead),
+        ("trust-name", Bug::TrustName),
+        ("overwrite-segment", Bug::OverwriteSegment),
         ("history-ahead", Bug::HistoryAhead),
         ("skip-rejoin", Bug::SkipRejoin),
         ("vote-twice", Bug::VoteTwice),

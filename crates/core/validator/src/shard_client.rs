@@ -449,7 +449,7 @@ mod tests {
         let (mut shard_client, _) = to_one_shard();
         let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
         let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
-        let bytes = payment.body().len();
+        let bytes = payment.submission().len();
         let commit = Op::Write(Write::Commit {
             payment,
             ticket: Ticket::default(),

@@ -2,11 +2,11 @@
 //!
 //! Numbers take only the bytes that they need. An ID or a key that has just been written takes one byte.
 //! An expiry is written as its distance from the one before. A payment's ID is left out, and worked out
-//! again. The rest is digests and keys, which nothing can shorten.
+//! again. The rest is digests, keys and signatures, which nothing can shorten.
 
 use bytes::{BufMut, BytesMut};
 
-use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
 use crate::{Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PublicKey};
 
 /// Packer and unpacker both cache this many names, each at the index that its middle byte picks.
@@ -63,11 +63,14 @@ impl Packer {
         self.bytes.extend_from_slice(&payment.body()[..FLAGS_BYTES]);
         self.number(payment.input_count().into());
         self.number(payment.output_count().into());
+        let signatures = &payment.submission()[payment.body().len()..];
+        self.number((signatures.len() / SIGNATURE_BYTES) as u64);
         self.number(payment.nonce());
         self.expiry(payment.expiry());
         payment.inputs().for_each(|input| self.input(&input));
         payment.outputs().for_each(|output| self.output(&output));
         self.bytes.extend_from_slice(payment.reference());
+        self.bytes.extend_from_slice(signatures);
     }
 
     /// Zigzag-encodes the distance, so that a small step either way takes one byte.
@@ -137,8 +140,8 @@ impl<'a> Unpacker<'a> {
     pub fn payment(&mut self) -> Payment {
         let flags @ [.., reference_bytes] = self.take::<FLAGS_BYTES>();
         let (inputs, outputs) = (self.number() as usize, self.number() as usize);
-        let length =
-            HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference_bytes);
+        let verbatim = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
+        let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + verbatim;
         let mut body = std::mem::take(&mut self.bodies);
         if body.capacity() < length {
             body = BytesMut::with_capacity(length + (2 * self.bytes.len()).min(BODIES_BYTES));
@@ -150,8 +153,8 @@ impl<'a> Unpacker<'a> {
         body.put_u32(self.expiry().0);
         (0..inputs).for_each(|_| self.input().encode(&mut body));
         (0..outputs).for_each(|_| self.output().encode(&mut body));
-        body.put_slice(self.bytes.split_off(..usize::from(reference_bytes)).expect("it was packed whole"));
-        let payment = Payment::of_valid_body(body.split().freeze());
+        body.put_slice(self.bytes.split_off(..verbatim).expect("it was packed whole"));
+        let payment = Payment::of_valid_bytes(body.split().freeze());
         self.bodies = body;
         payment
     }

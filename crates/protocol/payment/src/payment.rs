@@ -21,6 +21,7 @@ pub(crate) const VERSION: u8 = 1;
 pub(crate) const HEADER_BYTES: usize = 20;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
+pub(crate) const SIGNATURE_BYTES: usize = size_of::<crate::Signature>();
 const KINDS: [PaymentKind; 3] = [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,13 +63,31 @@ pub struct Input {
     pub amount: Amount,
 }
 
-/// A payment that obeys the rules, without its signatures. Cloning it is cheap.
+/// A payment that obeys the rules. Cloning it is cheap.
+///
+/// One that came from a [`SignedPayment`](crate::SignedPayment) carries its signatures along, so that the ledger
+/// can keep them. They are not part of its identity: two copies with different signatures are equal.
 ///
 /// The borsh form is for nodes and their disks, which trust each other: decoding it checks only the layout.
-#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize)]
+#[derive(Clone, BorshSerialize)]
 pub struct Payment {
     id: PaymentId,
-    body: Bytes,
+    /// The body, then any signatures.
+    bytes: Bytes,
+}
+
+impl PartialEq for Payment {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Payment {}
+
+impl std::hash::Hash for Payment {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.id.hash(state);
+    }
 }
 
 impl AsRef<Self> for Payment {
@@ -80,15 +99,16 @@ impl AsRef<Self> for Payment {
 impl Payment {
     /// Reads the payment at the front of `bytes` and checks every rule. Also returns its digest.
     pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {
-        let body = bytes.slice(..body_length(bytes)?);
-        let digest: [u8; 32] = Sha256::digest(&body).into();
-        let payment = Self { id: PaymentId(digest), body };
+        let digest: [u8; 32] = Sha256::digest(&bytes[..body_length(bytes)?]).into();
+        let payment = Self { id: PaymentId(digest), bytes: bytes.clone() };
         payment.check_rules()?;
         Ok((payment.placed(), digest))
     }
 
-    pub(crate) fn of_valid_body(body: Bytes) -> Self {
-        Self { id: PaymentId(Sha256::digest(&body).into()), body }.placed()
+    pub(crate) fn of_valid_bytes(bytes: Bytes) -> Self {
+        let mut payment = Self { id: PaymentId([0; 32]), bytes };
+        payment.id = PaymentId(payment.digest());
+        payment.placed()
     }
 
     /// Turns the digest into the ID.
@@ -97,7 +117,7 @@ impl Payment {
             let slot = self.input(0).coin.payment.slot();
             self.id.0[..2].copy_from_slice(&slot.to_be_bytes());
         }
-        self.id = self.id.with_expiry(Expiry(u32::from_be_bytes(field(&self.body, 16))));
+        self.id = self.id.with_expiry(Expiry(u32::from_be_bytes(field(&self.bytes, 16))));
         self
     }
 
@@ -110,37 +130,45 @@ impl Payment {
     }
 
     /// The canonical encoding.
-    pub fn body(&self) -> &Bytes {
-        &self.body
+    pub fn body(&self) -> &[u8] {
+        let (inputs, outputs) = (usize::from(self.input_count()), usize::from(self.output_count()));
+        &self.bytes
+            [..HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(self.bytes[3])]
+    }
+
+    /// The body and then the signatures that it came with, exactly as they were sent.
+    pub fn submission(&self) -> &Bytes {
+        &self.bytes
     }
 
     /// What the signers sign.
     pub fn digest(&self) -> [u8; 32] {
-        Sha256::digest(&self.body).into()
+        Sha256::digest(self.body()).into()
     }
 
     pub fn kind(&self) -> PaymentKind {
-        KINDS[usize::from(self.body[1])]
+        KINDS[usize::from(self.bytes[1])]
     }
 
     pub fn placement(&self) -> Placement {
-        [Placement::Scatter, Placement::Follow][usize::from(self.body[2])]
+        [Placement::Scatter, Placement::Follow][usize::from(self.bytes[2])]
     }
 
     pub fn nonce(&self) -> u64 {
-        u64::from_be_bytes(field(&self.body, 8))
+        u64::from_be_bytes(field(&self.bytes, 8))
     }
 
     pub fn reference(&self) -> &[u8] {
-        &self.body[self.body.len() - usize::from(self.body[3])..]
+        let body = self.body();
+        &body[body.len() - usize::from(body[3])..]
     }
 
     pub fn input_count(&self) -> u16 {
-        u16::from_be_bytes(field(&self.body, 4))
+        u16::from_be_bytes(field(&self.bytes, 4))
     }
 
     pub fn output_count(&self) -> u16 {
-        u16::from_be_bytes(field(&self.body, 6))
+        u16::from_be_bytes(field(&self.bytes, 6))
     }
 
     /// # Panics
@@ -191,12 +219,12 @@ impl Payment {
     }
 
     fn input_records(&self) -> &[[u8; INPUT_BYTES]] {
-        &self.body[HEADER_BYTES..].as_chunks().0[..usize::from(self.input_count())]
+        &self.bytes[HEADER_BYTES..].as_chunks().0[..usize::from(self.input_count())]
     }
 
     fn output_records(&self) -> &[[u8; OUTPUT_BYTES]] {
         let start = HEADER_BYTES + INPUT_BYTES * usize::from(self.input_count());
-        &self.body[start..].as_chunks().0[..usize::from(self.output_count())]
+        &self.bytes[start..].as_chunks().0[..usize::from(self.output_count())]
     }
 
     fn check_rules(&self) -> Result<(), InvalidPayment> {
@@ -233,11 +261,11 @@ impl Payment {
 
 impl BorshDeserialize for Payment {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (id, body) = <(PaymentId, Vec<u8>)>::deserialize_reader(reader)?;
-        if body_length(&body) != Ok(body.len()) {
+        let (id, bytes) = <(PaymentId, Vec<u8>)>::deserialize_reader(reader)?;
+        if !body_length(&bytes).is_ok_and(|body| (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES)) {
             return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "a misshapen payment"));
         }
-        Ok(Self { id, body: body.into() })
+        Ok(Self { id, bytes: bytes.into() })
     }
 }
 

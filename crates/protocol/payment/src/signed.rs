@@ -4,13 +4,11 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use thiserror::Error;
 
-use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES};
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
 use crate::{
     InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId, PaymentKind,
     PublicKey, SecretKey, Signature,
 };
-
-const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
 /// The size of the largest valid submission.
 pub const MAX_SIGNED_BYTES: usize = HEADER_BYTES
@@ -29,12 +27,17 @@ pub enum SignError {
 
 /// A payment that obeys the rules, pays no weak key, and has the right number of signatures, which may yet
 /// be forged.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Eq)]
 pub struct SignedPayment {
     payment: Payment,
     digest: [u8; 32],
     first_inputs_of_owners: SmallVec<[u16; 8]>,
-    bytes: Bytes,
+}
+
+impl PartialEq for SignedPayment {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
 }
 
 impl AsRef<Payment> for SignedPayment {
@@ -54,7 +57,7 @@ impl SignedPayment {
         if bytes.len() != payment.body().len() + expected * SIGNATURE_BYTES {
             return Err(InvalidPayment::SignatureCount { expected });
         }
-        Ok(Self { payment, digest, first_inputs_of_owners, bytes })
+        Ok(Self { payment, digest, first_inputs_of_owners })
     }
 
     pub fn id(&self) -> PaymentId {
@@ -71,11 +74,11 @@ impl SignedPayment {
 
     /// The submission: the payment's body, then its signatures.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        self.payment.submission()
     }
 
     pub fn signatures(&self) -> &[Signature] {
-        self.bytes[self.payment.body().len()..].as_chunks().0
+        self.bytes()[self.payment.body().len()..].as_chunks().0
     }
 
     pub(crate) fn digest(&self) -> &[u8; 32] {
@@ -111,6 +114,6 @@ impl Payment {
 
     /// Attaches signatures that were made elsewhere, in the order of [`Payment::signers`].
     pub fn with_signatures(&self, signatures: &[Signature]) -> Result<SignedPayment, InvalidPayment> {
-        SignedPayment::decode([&self.body()[..], signatures.as_flattened()].concat().into())
+        SignedPayment::decode([self.body(), signatures.as_flattened()].concat().into())
     }
 }

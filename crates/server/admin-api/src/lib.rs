@@ -31,6 +31,9 @@ pub struct NodeStats {
     pub oldest_claim_s: f64,
     /// The greatest age that such a claim has reached.
     pub longest_claim_s: f64,
+    /// Records in the spools of its replicas, which wait for the archive.
+    pub spool_records: u64,
+    pub spool_disk_bytes: u64,
     /// The oldest few claims that it is trying to resolve. They show which shard it is waiting for.
     pub old_claims: Vec<OldClaimReport>,
     /// Answers to submissions: `accepted`, or the code of a reason.

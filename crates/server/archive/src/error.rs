@@ -28,8 +28,10 @@ pub enum Error {
     /// Two histories have diverged. The caller must drop nothing, and raise an alarm.
     #[error("the archive's {name} disagrees with this node's records")]
     Mismatch { name: String },
-    #[error("this node does not see what {node} wrote to the archive, so they do not share it")]
+    #[error("this node does not share its archive with {node}: one does not see what the other wrote")]
     NotShared { node: String },
+    #[error("this node cannot tell whether it shares its archive until {nodes} have looked")]
+    Unconfirmed { nodes: String },
     #[error("this store cannot hold the archive: {0}")]
     Unsuitable(String),
     #[error("the archive refuses this: {0}")]
@@ -39,7 +41,14 @@ pub enum Error {
 impl Error {
     /// Whether the same call may succeed later with nobody's help.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unwritable { .. } | Self::Unreadable { .. } | Self::Slow { .. } | Self::Busy)
+        matches!(
+            self,
+            Self::Unwritable { .. }
+                | Self::Unreadable { .. }
+                | Self::Slow { .. }
+                | Self::Busy
+                | Self::Unconfirmed { .. }
+        )
     }
 
     pub(crate) fn damaged(name: &str, why: impl ToString) -> Self {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
-    path::Path, prefix::PrefixStore,
+    memory::InMemory, path::Path, prefix::PrefixStore,
 };
 
 use crate::{Error, Result, archive::compute};
@@ -17,12 +17,19 @@ pub struct Store {
     objects: Arc<dyn ObjectStore>,
     limit: Duration,
     directory: Option<PathBuf>,
+    discards_tables: bool,
 }
 
 impl Store {
     /// Any store that honours create-only puts, and whose listings show every finished put.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, limit: Duration::from_secs(30), directory: None }
+        Self { objects, limit: Duration::from_secs(30), directory: None, discards_tables: false }
+    }
+
+    /// For measurements only. It reports every Parquet file as stored and keeps none, so all payments are lost. The
+    /// few other objects stay in this process's memory.
+    pub fn discarding() -> Self {
+        Self { discards_tables: true, ..Self::new(Arc::new(InMemory::new())) }
     }
 
     /// A directory, which must exist. A file and its name are synced before a write returns.
@@ -60,6 +67,9 @@ impl Store {
 
     /// Returns false if the name is taken.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        if self.discards_tables && name.ends_with(".parquet") {
+            return Ok(true);
+        }
         self.put(name, bytes, PutMode::Create).await
     }
 

@@ -68,7 +68,8 @@ impl Archive {
         .await?;
         let name = names::segment(&from);
         if self.store.create(&name, file).await? {
-            return Ok(Appended::TrimTo(end));
+            // If the directory was unmounted just after the first check, the file lies in the empty mount point.
+            return self.check_present().await.map(|()| Appended::TrimTo(end));
         }
         let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
         match compute(move || stored.overlap(&from, &records)).await {
@@ -117,7 +118,7 @@ impl Archive {
         for span in spans {
             self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
         }
-        Ok(())
+        self.check_present().await
     }
 
     async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {

@@ -38,7 +38,7 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
         };
         Alarm { kind, node: Some(node.id), group: (groups.len() == 1).then(|| groups[0]), message }
     };
-    waits.into_iter().map(alarm).collect()
+    waits.into_iter().map(alarm).chain(node.archive.health.figures().alarms).collect()
 }
 
 /// Why a replica cannot serve, and which nodes it is waiting for.

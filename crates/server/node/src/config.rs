@@ -1,8 +1,10 @@
 //! A node's settings: reading `node.toml`, checking it, and deriving defaults.
 
+use std::collections::BTreeMap;
 use std::net::ToSocketAddrs;
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
@@ -12,7 +14,7 @@ use tollgate_payment::Backend;
 use tollgate_trace::Sampling;
 use toml::{Table, Value};
 
-use crate::{FOUNDING_DATA, process};
+use crate::{ArchiveLocation, FOUNDING_DATA, process};
 
 const API_PORT: u16 = 7400;
 const PEER_PORT: u16 = 8400;
@@ -68,6 +70,16 @@ pub struct NodeConfig {
     pub checkpoint_after: Option<ByteSize>,
     /// The size of one log file. Disk space is freed a whole file at a time.
     pub log_file_size: Option<ByteSize>,
+    /// `s3://BUCKET/PREFIX`, or a directory that every node shares.
+    pub archive: Option<String>,
+    /// For S3: `endpoint`, `region` and the like. Credentials come from the environment.
+    pub archive_options: BTreeMap<String, toml::Value>,
+    /// The seconds between a shard's uploads.
+    pub archive_interval_s: Option<f64>,
+    /// How much of each shard's spool may stay in memory.
+    pub spool_memory: Option<ByteSize>,
+    /// With less free disk than this, shards whose spools have outgrown their memory refuse payments.
+    pub disk_reserve: Option<ByteSize>,
     pub mesh: tollgate_mesh::MeshTuning,
     #[serde(skip)]
     pub(crate) founding_data: PathBuf,
@@ -117,6 +129,11 @@ impl Default for NodeConfig {
             checkpoint_rate: None,
             checkpoint_after: None,
             log_file_size: None,
+            archive: None,
+            archive_options: BTreeMap::new(),
+            archive_interval_s: None,
+            spool_memory: None,
+            disk_reserve: None,
             mesh: tollgate_mesh::MeshTuning::default(),
             founding_data: FOUNDING_DATA.into(),
         }
@@ -146,6 +163,9 @@ impl NodeConfig {
         let mut config = Self::from_table(table)?;
         let folder = path.and_then(Path::parent).unwrap_or(Path::new(""));
         config.data_dir = folder.join(&config.data_dir);
+        if let Some(ArchiveLocation::Directory(path)) = config.archive_location()? {
+            config.archive = Some(folder.join(path).display().to_string());
+        }
         config.founding_data = folder.join(FOUNDING_DATA);
         config.certificates = folder.join(&config.certificates);
         Ok(config)
@@ -156,12 +176,18 @@ impl NodeConfig {
         let config: Self = serde_path_to_error::deserialize(table)
             .map_err(|error| anyhow!("bad setting `{}`: {}", error.path(), error.inner().message()))?;
         ensure!(!config.zone.is_empty(), "bad setting `zone`: it is empty");
+        config.archive_location()?;
+        ensure!(
+            config.archive_interval_s.is_none_or(|seconds| (0.1..=3600.0).contains(&seconds)),
+            "bad setting `archive_interval_s`: it must be from 0.1 to 3600"
+        );
         let sizes = [
             ("memory_limit", config.memory_limit),
             ("snapshot_rate", config.snapshot_rate),
             ("checkpoint_rate", config.checkpoint_rate),
             ("checkpoint_after", config.checkpoint_after),
             ("log_file_size", config.log_file_size),
+            ("spool_memory", config.spool_memory),
         ];
         for (key, size) in sizes {
             ensure!(
@@ -183,6 +209,17 @@ impl NodeConfig {
             bail!("other nodes cannot connect to {}; set `host` or `peer_address`", config.peer_address());
         }
         Ok(config)
+    }
+
+    pub fn archive_location(&self) -> Result<Option<ArchiveLocation>> {
+        let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        let options = self.archive_options.iter().map(|(key, value)| (key.clone(), text(value))).collect();
+        self.archive.as_ref().map(|archive| ArchiveLocation::parse(archive, &options)).transpose()
+    }
+
+    pub(crate) fn archive_interval(&self) -> Duration {
+        let usual = tollgate_lane::LedgerTuning::default().upload.interval;
+        self.archive_interval_s.map_or(usual, Duration::from_secs_f64)
     }
 
     pub fn api_listen(&self) -> String {
@@ -275,6 +312,11 @@ impl NodeConfig {
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
         set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
         set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);
+        let tollgate_lane::LedgerTuning { spool, upload, .. } = &mut tuning.ledger;
+        set_bytes(&mut spool.memory_bytes, self.spool_memory);
+        // A spool is uploaded well before it would spill.
+        upload.due_at_bytes = upload.due_at_bytes.min(spool.page_bytes + spool.memory_bytes / 3);
+        upload.interval = self.archive_interval();
         tuning
     }
 

@@ -9,7 +9,7 @@ use tollgate_directory::{
 };
 use tollgate_pki::Identity;
 
-use crate::lanes::Lanes;
+use crate::{lanes::Lanes, node::PeerCall};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -28,7 +28,7 @@ pub async fn join(
         "the data directory is empty and there are no `seeds` to join through. \
          A new cluster is formed with `tollgate init`"
     );
-    let request = borsh::to_vec(&(profile, rand::random::<u64>()))?;
+    let request = borsh::to_vec(&PeerCall::Join(profile, rand::random()))?;
     let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(LONGEST_PAUSE);
     for pause in backoff.without_max_times().build() {
         for seed in seeds {
@@ -55,8 +55,7 @@ async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> R
 
 /// Handles a request to join, at the seed. `caller` is the name in the joining node's certificate, to which
 /// its new ID will be bound.
-pub async fn answer(lanes: &Lanes, caller: &str, request: &[u8]) -> Vec<u8> {
-    let Ok((profile, token)) = borsh::from_slice::<(NodeProfile, u64)>(request) else { return Vec::new() };
+pub async fn answer(lanes: &Lanes, caller: &str, profile: NodeProfile, token: u64) -> Vec<u8> {
     if profile.name != caller {
         tracing::warn!(
             caller,

@@ -17,6 +17,7 @@
 mod access;
 mod admission;
 mod alarms;
+mod archive;
 mod audit;
 mod backpressure;
 mod chart;
@@ -42,5 +43,6 @@ mod traces;
 mod upkeep;
 
 pub use access::{check_name, new_token};
+pub use archive::ArchiveLocation;
 pub use data_dir::{DataDir, FOUNDING_DATA};
 pub use life::run;

@@ -17,8 +17,9 @@ use tollgate_mesh::Mesh;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_topology::Incarnation;
 
+use crate::archive::{self, NodeArchive};
 use crate::config::NodeConfig;
-use crate::node::{Node, NodeStage};
+use crate::node::{Node, NodeStage, PeerHandler};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, traces, upkeep};
 
@@ -118,6 +119,8 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
     let (lanes, meters) = (Lanes::new(threads.lanes), Arc::new(Meters::default()));
     let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
     let mesh = tollgate_mesh::MeshConfig { ledger: ledger.id, node: id, address, tuning };
+    let archive = NodeArchive::new(&config, &genesis).await?;
+    let handler = PeerHandler { lanes: lanes.clone(), archive: archive.clone() };
     upkeep::trust(&identity, &view);
     let node = Arc::new(Node {
         id,
@@ -132,10 +135,11 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         spent: RwLock::default(),
         spans: Default::default(),
         backpressure: RwLock::default(),
-        mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(lanes.clone()))?,
+        mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(handler))?,
         identity,
         lanes,
         storage,
+        archive,
         meters,
         config,
     });
@@ -151,6 +155,7 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         let node = node.clone();
         process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
     }
+    archive::start(&node, genesis);
     tokio::spawn(torn_write::watch(node.clone()));
     Ok((node, api_listener))
 }

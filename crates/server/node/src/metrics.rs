@@ -8,6 +8,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, t
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::{collector::Collector, registry::Registry};
 use tollgate_admin_api::{NodeStats, OldClaimReport};
+use tollgate_directory::AlarmKind;
 use tollgate_lane::{Phase, ReplicaStats};
 use tollgate_topology::Timestamp;
 
@@ -58,6 +59,8 @@ impl Snapshot {
             claims: self.sum(|it| it.claims),
             oldest_claim_s: self.longest_s(|it| it.shard.oldest_claim),
             longest_claim_s: self.longest_s(|it| it.shard.longest_claim),
+            spool_records: self.sum(|it| it.shard.spool.records),
+            spool_disk_bytes: disk.spool_disk_bytes,
             old_claims: old_claims.collect(),
             verdicts: verdicts.collect(),
             shard_writes: self
@@ -70,10 +73,14 @@ impl Snapshot {
             bytes_sent: mesh.bytes_sent,
             messages_received: mesh.messages_received,
             bytes_received: mesh.bytes_received,
-            disk_bytes: disk.log_disk_bytes + disk.checkpoint_disk_bytes + disk.history_disk_bytes,
+            disk_bytes: disk.log_disk_bytes
+                + disk.checkpoint_disk_bytes
+                + disk.history_disk_bytes
+                + disk.spool_disk_bytes,
             disk_written_bytes: disk.log_written_bytes
                 + disk.log_rewritten_bytes
                 + disk.checkpoint_written_bytes
+                + disk.spool_written_bytes
                 + disk.history_written_bytes,
             log_disk_bytes: disk.log_disk_bytes,
         }
@@ -204,6 +211,46 @@ impl Snapshot {
         )
     }
 
+    fn encode_archive(&self, page: &mut Page) -> fmt::Result {
+        let archive = self.node.archive.health.figures();
+        page.gauge(
+            "spool_records",
+            "Records that wait for the archive",
+            self.sum(|it| it.shard.spool.records),
+        )?;
+        page.gauge("spool_bytes", "Size of the spools", self.sum(|it| it.shard.spool.size_bytes))?;
+        page.gauge(
+            "spool_memory_bytes",
+            "The part of it in memory",
+            self.sum(|it| it.shard.spool.memory_bytes),
+        )?;
+        let lag_s = self.longest_s(|it| it.shard.archive_lag);
+        page.seconds(
+            "archive_lag_seconds",
+            "A time for which some record has waited for the archive",
+            lag_s,
+        )?;
+        let attempts = [("succeeded", archive.uploads), ("failed", archive.failures)];
+        page.family("archive_uploads", "Attempts to write to the archive", "outcome", attempts.map(counted))?;
+        page.counter("archived_payments", "Payments that this node has archived", archive.archived_payments)?;
+        let kinds = [
+            ("mismatch", AlarmKind::ArchiveMismatch),
+            ("disk_nearly_full", AlarmKind::DiskNearlyFull),
+            ("unusable", AlarmKind::ArchiveUnusable),
+            ("behind", AlarmKind::ArchiveBehind),
+        ];
+        let is_raised =
+            |kind| ConstGauge::new(u64::from(archive.alarms.iter().any(|alarm| alarm.kind == kind)));
+        let alarms = kinds.map(|(label, kind)| (label, is_raised(kind)));
+        page.family("archive_alarm", "Whether the node raises this alarm", "kind", alarms)?;
+        page.gauge(
+            "disk_free_bytes",
+            "Free space on the disk of the data directory",
+            archive.disk_free_bytes,
+        )?;
+        page.gauge("disk_reserve_bytes", "Free space that spools may not take", archive.disk_reserve_bytes)
+    }
+
     fn encode_mesh(&self, page: &mut Page) -> fmt::Result {
         let mesh = &self.mesh;
         page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
@@ -232,6 +279,7 @@ impl Snapshot {
             (log, disk.log_disk_bytes),
             (checkpoints, disk.checkpoint_disk_bytes),
             (history, disk.history_disk_bytes),
+            ("spool", disk.spool_disk_bytes),
         ];
         page.family(
             "disk_bytes",
@@ -243,6 +291,7 @@ impl Snapshot {
             (log, disk.log_written_bytes + disk.log_rewritten_bytes),
             (checkpoints, disk.checkpoint_written_bytes),
             (history, disk.history_written_bytes),
+            ("spool", disk.spool_written_bytes),
         ];
         page.family("disk_written_bytes", "Bytes written to disk", "part", written.map(counted))?;
         page.counter("log_syncs", "Syncs of the log", disk.log_syncs)?;
@@ -260,6 +309,7 @@ impl Collector for Snapshot {
         self.encode_process(page)?;
         self.encode_requests(page)?;
         self.encode_replicas(page)?;
+        self.encode_archive(page)?;
         self.encode_mesh(page)?;
         self.encode_disk(page)
     }

@@ -2,12 +2,14 @@
 
 use std::{sync::Arc, time::Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tollgate_api::{Caller, Denied, Replier, Scope, Service};
-use tollgate_directory::View;
+use tollgate_archive::Probe;
+use tollgate_directory::{NodeProfile, View};
 use tollgate_lane::LaneStats;
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
 use tollgate_payment::{Ledger, Retry, RetryReason};
@@ -17,6 +19,7 @@ use tollgate_topology::{Incarnation, NodeId};
 
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
+use crate::archive::NodeArchive;
 use crate::traces::RecentSpans;
 use crate::{
     backpressure::Backpressure, config::NodeConfig, join, lanes::Lanes, meters::Meters, spent::SpentCoins,
@@ -40,6 +43,7 @@ pub struct Node {
     pub lanes: Lanes,
     pub mesh: Mesh,
     pub storage: Storage,
+    pub archive: Arc<NodeArchive>,
     pub meters: Arc<Meters>,
     pub spans: RecentSpans,
 }
@@ -105,12 +109,35 @@ impl Service for Node {
     }
 }
 
-impl Handler for Lanes {
+/// What one node may ask of another without a link.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum PeerCall {
+    /// The number is the same in every repetition of the request.
+    Join(NodeProfile, u64),
+    CheckProbe(Probe),
+}
+
+pub struct PeerHandler {
+    pub lanes: Lanes,
+    pub archive: Arc<NodeArchive>,
+}
+
+impl Handler for PeerHandler {
     fn deliver(&self, messages: std::vec::Drain<'_, MeshMessage>) {
-        self.post_from_peers(messages);
+        self.lanes.post_from_peers(messages);
     }
 
     fn answer(&self, caller: String, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
-        Box::pin(async move { join::answer(self, &caller, &request).await })
+        Box::pin(async move {
+            match borsh::from_slice(&request) {
+                Ok(PeerCall::Join(profile, token)) => {
+                    join::answer(&self.lanes, &caller, profile, token).await
+                }
+                Ok(PeerCall::CheckProbe(probe)) => {
+                    borsh::to_vec(&self.archive.sees(probe).await).expect("a vector takes any bytes")
+                }
+                Err(_) => Vec::new(),
+            }
+        })
     }
 }

@@ -10,9 +10,10 @@ use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::Timestamp;
 
-/// The names of tokio's threads: those of the mesh and the background tasks, and those of the public API.
+/// The names of tokio's threads: those of the mesh and the background tasks, of the public API, and of the archive.
 pub const NETWORK_THREAD: &str = "network";
 pub const API_THREAD: &str = "api";
+pub const ARCHIVE_THREAD: &str = "archive";
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
 /// supersede each other in turn.
@@ -61,7 +62,7 @@ pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
 pub fn die_with_any_task() {
     panic::set_hook(Box::new(|panic| {
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
-        if matches!(thread::current().name(), Some(NETWORK_THREAD | API_THREAD)) {
+        if matches!(thread::current().name(), Some(NETWORK_THREAD | API_THREAD | ARCHIVE_THREAD)) {
             die("a task has panicked");
         }
     }));

@@ -86,6 +86,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
                 membership: Membership::default(),
                 open_split: None,
                 horizon: Default::default(),
+                pages: 0..0,
             };
             disk.submit(DiskJob::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {

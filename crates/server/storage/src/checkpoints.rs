@@ -61,6 +61,10 @@ pub struct CheckpointWriter {
 }
 
 impl CheckpointWriter {
+    pub fn header(&self) -> &CheckpointHeader {
+        &self.summary.header
+    }
+
     pub fn append(&mut self, piece: &[u8]) -> Result<()> {
         self.summary.pieces.push(self.writer.append(piece)?);
         Ok(())
@@ -120,6 +124,10 @@ impl Checkpoints {
 
     pub fn needed_history_edition(&self) -> u64 {
         self.by_group.lock().values().map(|it| it.summary.history_edition).max().unwrap_or(0)
+    }
+
+    pub fn needed_pages(&self) -> Vec<(GroupId, Range<u64>)> {
+        self.by_group.lock().iter().map(|(group, it)| (*group, it.header().pages.clone())).collect()
     }
 
     pub fn begin(&self, group: GroupId, header: CheckpointHeader) -> Result<CheckpointWriter> {

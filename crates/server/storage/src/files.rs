@@ -1,8 +1,9 @@
-//! The thread that writes and reads checkpoints and history. It runs every disk job except log writes, one at
+//! The thread that writes and reads checkpoints, pages and history. It runs every disk job except log writes, one at
 //! a time and in order.
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use tollgate_multiraft::disk::{Cursor, DiskDone, DiskJob, ExpiredRows, Piece};
 use tollgate_payment::PaymentId;
@@ -12,7 +13,7 @@ use crate::{
     OnDone, SharedStorage,
     checkpoints::{CheckpointFile, CheckpointWriter},
     failure::Result,
-    history::{ANY_EXPIRY, Frozen, Row, lowest_id},
+    history::{ANY_EXPIRY, Frozen, Row},
 };
 
 const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
@@ -22,6 +23,7 @@ pub enum FileTask {
     Job(DiskJob, OnDone),
     /// Writes the oldest of a lane's frozen buffers to disk.
     Flush(Arc<Frozen>),
+    ReadPage(GroupId, u64, Box<dyn FnOnce(Option<Bytes>) + Send>),
 }
 
 pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
@@ -29,6 +31,7 @@ pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()
     for task in tasks {
         match task {
             FileTask::Job(job, on_done) => files.run(job, &*on_done)?,
+            FileTask::ReadPage(group, number, on_read) => on_read(files.shared.pages.read(group, number)?),
             FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.shared.history.add(rows))?,
         }
     }
@@ -42,7 +45,7 @@ struct Files {
 
 impl Files {
     fn run(&mut self, job: DiskJob, on_done: &dyn Fn(DiskDone)) -> Result<()> {
-        let checkpoints = &self.shared.checkpoints;
+        let SharedStorage { checkpoints, pages, .. } = &*self.shared;
         match job {
             DiskJob::Log { .. } => unreachable!("the log has a queue of its own"),
             DiskJob::BeginCheckpoint(group, header) => {
@@ -50,21 +53,30 @@ impl Files {
                 self.drafts.insert(group, checkpoints.begin(group, header)?);
             }
             DiskJob::WritePiece { group, piece, token } => {
-                if let Piece::State(bytes) = piece {
-                    self.drafts.get_mut(&group).expect("a checkpoint was begun").append(&bytes)?;
-                    self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
+                match piece {
+                    Piece::State(bytes) => {
+                        self.drafts.get_mut(&group).expect("a checkpoint was begun").append(&bytes)?;
+                        self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
+                    }
+                    Piece::Page(number, bytes) => self.write_page(group, number, &bytes)?,
+                    Piece::History(_) => {}
                 }
                 on_done(DiskDone::PieceWritten { group, token });
             }
+            DiskJob::WritePage { group, number, bytes } => self.write_page(group, number, &bytes)?,
             // The lane queued a flush of its history before this job, so those rows are already synced.
             DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
+                let first_page = draft.header().pages.start;
                 let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
                 on_done(DiskDone::CheckpointFinished { group, token });
                 drop(replaced);
+                pages.retain(group, |number| number >= first_page)?;
             }
             DiskJob::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
-            DiskJob::DeleteCheckpoint(group) => checkpoints.delete(group)?,
+            DiskJob::DeleteCheckpoint(group) => {
+                checkpoints.delete(group).and_then(|()| pages.delete(group))?
+            }
             DiskJob::ForgetHistory(range) => self.shared.history.forget(range, ANY_EXPIRY)?,
             DiskJob::ForgetExpired(range, horizon) => self.shared.history.forget(range, horizon.0.into())?,
             DiskJob::ReadExpired { group, range, expiries, max_rows } => {
@@ -79,11 +91,23 @@ impl Files {
                 let read = match (checkpoint, cursor) {
                     (Some(checkpoint), Cursor::State(number)) => read_state(group, &checkpoint, number)?,
                     (Some(checkpoint), Cursor::History(from)) => Some(self.read_history(&checkpoint, from)?),
-                    (None, _) => None,
+                    (Some(checkpoint), Cursor::Page(number))
+                        if checkpoint.header().pages.contains(&number) =>
+                    {
+                        let next = checkpoint.header().cursor_at_page(number + 1);
+                        Some((Piece::Page(number, pages.read_needed(group, number)?), Some(next)))
+                    }
+                    _ => None,
                 };
                 on_done(DiskDone::PieceRead { group, token, read });
             }
         }
+        Ok(())
+    }
+
+    fn write_page(&self, group: GroupId, number: u64, bytes: &[u8]) -> Result<()> {
+        self.shared.pages.write(group, number, bytes)?;
+        self.shared.stats.lock().spool_written_bytes += bytes.len() as u64;
         Ok(())
     }
 
@@ -107,7 +131,8 @@ fn read_state(
     let next = if number + 1 < checkpoint.piece_count() {
         Some(Cursor::State(number + 1))
     } else {
-        (group != GroupId::DIRECTORY).then(|| Cursor::History(lowest_id(checkpoint.header().range.first)))
+        let header = checkpoint.header();
+        (group != GroupId::DIRECTORY).then(|| header.cursor_at_page(header.pages.start))
     };
     Ok(Some((Piece::State(checkpoint.piece(number)?.into()), next)))
 }

@@ -8,6 +8,7 @@
 //! torn/          what was cut off the end of the log, until the node has caught up again
 //! checkpoints/   a file for each group
 //! checkpointed   the groups that have such a file
+//! spool/         for each shard, the payments that wait for the archive and do not fit in memory
 //! history/       the accepted payments of all shards, down to their horizons
 //! DAMAGED        there once damage has been found
 //! ```
@@ -27,6 +28,7 @@ mod files;
 mod history;
 mod lane;
 mod log;
+mod pages;
 mod reporter;
 mod sealed;
 pub mod small_file;
@@ -38,9 +40,11 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use tollgate_multiraft::disk::DiskDone;
+use tollgate_topology::GroupId;
 
 use crate::{
     checkpoints::Checkpoints,
@@ -48,6 +52,7 @@ use crate::{
     files::FileTask,
     history::HistoryStore,
     log::{LogJob, LogReader, LogWriter},
+    pages::Pages,
     reporter::{FailureReporter, Worker},
 };
 pub use crate::{
@@ -67,6 +72,7 @@ const SYNCED: &str = "synced";
 const TORN: &str = "torn";
 const CHECKPOINTS: &str = "checkpoints";
 const CHECKPOINTED: &str = "checkpointed";
+const SPOOL: &str = "spool";
 const HISTORY: &str = "history";
 
 type OnDone = Arc<dyn Fn(DiskDone) + Send + Sync>;
@@ -109,6 +115,7 @@ struct SharedStorage {
     reporter: Arc<FailureReporter>,
     log: LogReader,
     checkpoints: Checkpoints,
+    pages: Pages,
     history: HistoryStore,
     stats: Mutex<StorageStats>,
 }
@@ -166,12 +173,29 @@ impl Storage {
         }
     }
 
+    /// Reads a page of a shard's spool, after the jobs submitted so far. `on_read` gets `None` if the page has been
+    /// deleted, and must not block.
+    pub fn read_page(
+        &self,
+        group: GroupId,
+        number: u64,
+        on_read: impl FnOnce(Option<Bytes>) + Send + 'static,
+    ) {
+        let _ = self.0.tasks.send(FileTask::ReadPage(group, number, Box::new(on_read)));
+    }
+
+    /// The size of the checkpoints, without listing the rest.
+    pub fn checkpoint_disk_bytes(&self) -> u64 {
+        dir::size_bytes(&self.0.shared.dir.join(CHECKPOINTS))
+    }
+
     /// Lists the data directory to measure it, so do not call it on a lane's thread.
     pub fn stats(&self) -> StorageStats {
-        let SharedStorage { dir, history, .. } = &*self.0.shared;
+        let SharedStorage { dir, history, pages, .. } = &*self.0.shared;
         StorageStats {
             log_disk_bytes: dir::size_bytes(&dir.join(LOG)),
-            checkpoint_disk_bytes: dir::size_bytes(&dir.join(CHECKPOINTS)),
+            checkpoint_disk_bytes: self.checkpoint_disk_bytes(),
+            spool_disk_bytes: pages.size_bytes(),
             history_disk_bytes: dir::size_bytes(&dir.join(HISTORY)),
             history_memory_bytes: history.memory_bytes(),
             ..self.totals()
@@ -207,10 +231,11 @@ fn recover(
             return Err(Failure::corrupt("this file is missing")).at(&format);
         }
         small_file::save(&pending, FORMAT_VERSION, &[])?;
-        [LOG, CHECKPOINTS, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
+        [LOG, CHECKPOINTS, SPOOL, HISTORY].iter().try_for_each(|part| dir::create(&dir.join(part)))?;
     }
     let (log, log_writer) = LogReader::open(dir, options.log_file_bytes, is_new)?;
     let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
+    let pages = Pages::open(&dir.join(SPOOL), checkpoints.needed_pages())?;
     let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
     if is_new {
         std::fs::rename(&pending, &format).at(&format)?;
@@ -218,7 +243,7 @@ fn recover(
     }
     let (dir, reporter) = (dir.to_owned(), reporter.clone());
     Ok((
-        SharedStorage { dir, options, reporter, log, checkpoints, history, stats: Mutex::default() },
+        SharedStorage { dir, options, reporter, log, checkpoints, pages, history, stats: Mutex::default() },
         log_writer,
     ))
 }

@@ -10,6 +10,7 @@ pub struct StorageStats {
     /// `log_written_bytes`.
     pub log_rewritten_bytes: u64,
     pub checkpoint_written_bytes: u64,
+    pub spool_written_bytes: u64,
     /// Includes what merges have rewritten.
     pub history_written_bytes: u64,
     pub log_syncs: u64,
@@ -17,6 +18,7 @@ pub struct StorageStats {
     pub log_sync_time: Duration,
     pub log_disk_bytes: u64,
     pub checkpoint_disk_bytes: u64,
+    pub spool_disk_bytes: u64,
     pub history_disk_bytes: u64,
     /// The filters and indexes of the history on disk.
     pub history_memory_bytes: u64,

@@ -80,7 +80,7 @@ fn a_snapshot_carries_the_history_of_its_range_and_no_other() {
     let pieces = donor.snapshot(group, 5).unwrap();
     let sent = pieces[1..].iter().flat_map(|piece| match piece {
         Piece::History(rows) => rows,
-        Piece::State(_) => panic!("state after history"),
+        _ => panic!("state after history"),
     });
     assert!(sent.eq(&inside) && pieces.len() == 4);
 

@@ -73,8 +73,14 @@ impl World {
     }
 
     /// Like [`World::call`], but to a given lane.
-    pub fn call_lane(&mut self, server: usize, lane_key: u8, client_request: ClientRequest<Payment>) -> u64 {
-        if let ClientRequest::Submit(payment) = &client_request {
+    pub fn call_lane(
+        &mut self,
+        server: usize,
+        lane_key: u8,
+        mut client_request: ClientRequest<Payment>,
+    ) -> u64 {
+        if let ClientRequest::Submit(payment) = &mut client_request {
+            *payment = self.archive_checker.sign(payment, self.clients.last_tag);
             self.ledger_checker.note_submission(payment);
         }
         self.clients.last_tag += 1;

@@ -27,10 +27,18 @@ pub struct DiskImage {
     logs: BTreeMap<GroupId, SimLog>,
     checkpoints: BTreeMap<GroupId, SimCheckpoint>,
     history: BTreeMap<PaymentId, HistoryRecord>,
+    pages: BTreeMap<(GroupId, u64), Bytes>,
     has_torn_write: bool,
 }
 
 impl DiskImage {
+    /// What storage does when it is opened.
+    fn drop_unnamed_pages(&mut self) {
+        let is_named =
+            |group, number| self.checkpoints.get(&group).is_some_and(|it| it.header.pages.contains(&number));
+        self.pages.retain(|&(group, number), _| is_named(group, number));
+    }
+
     pub fn headers(&self) -> impl Iterator<Item = (GroupId, &CheckpointHeader)> {
         self.checkpoints.iter().map(|(group, checkpoint)| (*group, &checkpoint.header))
     }
@@ -103,8 +111,25 @@ impl Drive {
         self.image.history.keys().chain(self.unsynced_history.keys())
     }
 
+    /// Returns the groups of which this disk holds a page.
+    pub fn paged(&self) -> impl Iterator<Item = GroupId> {
+        self.image.pages.keys().map(|(group, _)| *group)
+    }
+
+    /// Reads a page as a job would that is queued behind all the others.
+    pub fn page(&self, group: GroupId, number: u64) -> Option<Bytes> {
+        let queued = self.queues.values().flatten().find_map(|job| match job {
+            DiskJob::WritePage { group: of, number: at, bytes } if (*of, *at) == (group, number) => {
+                Some(bytes)
+            }
+            _ => None,
+        });
+        queued.or(self.image.pages.get(&(group, number))).cloned()
+    }
+
     pub fn restore(&mut self, image: DiskImage) {
         *self = Self { image, ..Self::default() };
+        self.image.drop_unnamed_pages();
     }
 
     pub fn crash(&mut self, rng: &mut SimRng) {
@@ -118,6 +143,7 @@ impl Drive {
         let rows = std::mem::take(&mut self.unsynced_history);
         self.image.history.extend(rows.into_iter().filter(|_| rng.chance(share)));
         self.unfinished.clear();
+        self.image.drop_unnamed_pages();
     }
 
     /// Sets whether the next start finds an unreadable write at the end of the log.
@@ -168,11 +194,21 @@ impl Drive {
             DiskJob::FinishCheckpoint { group, token } => {
                 let (checkpoint, _) = self.unfinished.remove(&group).expect("the checkpoint was begun");
                 self.image.history.extend(std::mem::take(&mut self.unsynced_history));
+                let needed = &checkpoint.header.pages;
+                self.image.pages.retain(|&(of, number), _| of != group || number >= needed.start);
+                let is_whole = needed.clone().all(|number| self.image.pages.contains_key(&(group, number)));
+                assert!(is_whole, "{group}: a checkpoint names a page that is not on disk");
                 self.image.checkpoints.insert(group, checkpoint);
                 return Some(DiskDone::CheckpointFinished { group, token });
             }
             DiskJob::AbandonCheckpoint(group) => drop(self.unfinished.remove(&group)),
-            DiskJob::DeleteCheckpoint(group) => drop(self.image.checkpoints.remove(&group)),
+            DiskJob::DeleteCheckpoint(group) => {
+                self.image.checkpoints.remove(&group);
+                self.image.pages.retain(|(of, _), _| *of != group);
+            }
+            DiskJob::WritePage { group, number, bytes } => {
+                drop(self.image.pages.insert((group, number), bytes))
+            }
             DiskJob::ForgetHistory(range) => {
                 self.image.history.retain(|id, _| !range.contains(id));
                 self.unsynced_history.retain(|id, _| !range.contains(id));
@@ -243,6 +279,7 @@ impl Drive {
         let (checkpoint, last_row) = self.unfinished.get_mut(&group).expect("the checkpoint was begun");
         match piece {
             Piece::State(bytes) => checkpoint.pieces.push(bytes),
+            Piece::Page(number, bytes) => drop(self.image.pages.insert((group, number), bytes)),
             Piece::History(rows) => {
                 for (id, record) in rows {
                     assert!(last_row.replace(id) < Some(id), "{group}: rows of history are out of order");
@@ -257,14 +294,16 @@ impl Drive {
             self.image.checkpoints.get(&group).filter(|saved| saved.header.position.index == index)?;
         Some(match cursor {
             Cursor::State(number) => {
-                let mut first_row = PaymentId([0; 32]);
-                first_row.0[..4].copy_from_slice(&header.range.first.to_be_bytes());
                 let next = if number + 1 < pieces.len() as u64 {
                     Some(Cursor::State(number + 1))
                 } else {
-                    (group != GroupId::DIRECTORY).then_some(Cursor::History(first_row))
+                    (group != GroupId::DIRECTORY).then_some(header.cursor_at_page(header.pages.start))
                 };
                 (Piece::State(pieces[number as usize].clone()), next)
+            }
+            Cursor::Page(number) => {
+                let page = self.image.pages[&(group, number)].clone();
+                (Piece::Page(number, page), Some(header.cursor_at_page(number + 1)))
             }
             Cursor::History(first) => {
                 let tables = [&self.image.history, &self.unsynced_history].into_iter();
@@ -362,6 +401,8 @@ fn name(job: &DiskJob) -> &'static str {
         DiskJob::BeginCheckpoint(..) => "begin a checkpoint",
         DiskJob::WritePiece { piece: Piece::State(_), .. } => "write state",
         DiskJob::WritePiece { piece: Piece::History(_), .. } => "write history",
+        DiskJob::WritePiece { piece: Piece::Page(..), .. } => "write a snapshot's page",
+        DiskJob::WritePage { .. } => "write a page",
         DiskJob::FinishCheckpoint { .. } => "finish a checkpoint",
         DiskJob::AbandonCheckpoint(_) => "abandon a checkpoint",
         DiskJob::DeleteCheckpoint(_) => "delete a checkpoint",

@@ -48,6 +48,10 @@ pub enum Fault {
     StalledDisk,
     /// The node is near its memory limit.
     FullMemory,
+    /// Uploads fail, although some are stored.
+    ArchiveOutage,
+    /// The same, while the node is nearly out of disk.
+    FullDisk,
     ClockLeap,
     ClockPace,
     /// The wall clocks of one node, several or all jump by up to a year, and are later corrected.
@@ -76,6 +80,8 @@ impl Fault {
         Self::SilencedGroup,
         Self::StalledDisk,
         Self::FullMemory,
+        Self::ArchiveOutage,
+        Self::FullDisk,
         Self::ClockLeap,
         Self::ClockPace,
         Self::WallClockJump,
@@ -95,6 +101,7 @@ pub enum FaultStep {
     Cut(Cut, Duration),
     Resume(usize),
     FreeMemory(usize),
+    FreeDisk(usize),
     CorrectClock(usize),
     Heal(Cut),
 }
@@ -202,6 +209,12 @@ impl World {
                     SimInput::Memory(MemoryUsage { used_bytes: 1 << 30, limit_bytes: 1 << 30 })
                 });
                 self.later(outage, FaultStep::FreeMemory(victim));
+            }
+            Fault::ArchiveOutage => self.archive.down_until = self.archive.down_until.max(time + 2 * outage),
+            Fault::FullDisk => {
+                self.archive.down_until = self.archive.down_until.max(time + outage);
+                self.feed_all(victim, || SimInput::DiskFull(true));
+                self.later(outage, FaultStep::FreeDisk(victim));
             }
             Fault::ClockLeap => {
                 process.clock.leap(self.rng.millis(100.0..=100_000.0));
@@ -312,6 +325,7 @@ impl World {
                 self.feed_all(server, || SimInput::Memory(MemoryUsage::default()))
             }
             FaultStep::CorrectClock(server) => self.servers[server].clock_error.jump_s = 0,
+            FaultStep::FreeDisk(server) => self.feed_all(server, || SimInput::DiskFull(false)),
             FaultStep::Heal(healed) => _ = self.cuts.extract_if(.., |cut| *cut == healed).next(),
         }
     }

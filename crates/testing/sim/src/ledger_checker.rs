@@ -134,6 +134,10 @@ impl LedgerChecker {
         }
     }
 
+    pub fn serial(&self, id: PaymentId) -> Option<u64> {
+        self.accepted.get(&id).map(|(_, record)| record.serial)
+    }
+
     pub fn was_accepted(&self, id: PaymentId, by: AcceptedCount) -> bool {
         self.accepted.get(&id).is_some_and(|(moment, _)| *moment <= by)
     }

@@ -9,13 +9,15 @@
 //!
 //! - `mix` draws the parameters of a run, and `script` runs its two phases;
 //! - `attacks` are scripted scenarios, for bugs that random faults are unlikely to find;
-//! - `server`, `network`, `disk` and `clock` simulate the machines;
+//! - `server`, `network`, `disk` and `clock` simulate the machines, and `archive` the object store;
 //! - `workload` and `clients` send requests, `faults` injects faults, and `operator` reshapes the cluster;
-//! - `ledger_checker` checks every response, `raft_checker` every replica, `claims` how long claims last, and
-//!   `starvation` how long rivals can keep a coin from its owner.
+//! - `ledger_checker` checks every response, `raft_checker` every replica, `archive_checker` every upload, `claims` how
+//!   long claims last, and `starvation` how long rivals can keep a coin from its owner.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
+mod archive;
+mod archive_checker;
 mod attacks;
 mod claims;
 mod clients;

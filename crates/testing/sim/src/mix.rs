@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tollgate_directory::Settings;
 use tollgate_lane::{LaneTuning, LedgerTuning, ReplicaTuning};
+use tollgate_ledger::{SpoolLimits, UploadTuning};
 
 use crate::{
     faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng, workload::MAX_LIFETIME,
@@ -26,6 +27,8 @@ pub struct Mix {
     pub poll_lag: Duration,
     pub log_delay: Duration,
     pub bulk_delay: Duration,
+    /// The longest that an upload takes to reach the archive, and its outcome to come back.
+    pub archive_delay: Duration,
     /// How wrong a wall clock may be, either way.
     pub skew: Duration,
     /// How long the faults go on.
@@ -67,6 +70,7 @@ impl Mix {
             poll_lag: rng.millis(0.02..=2.0),
             log_delay: rng.millis(0.1..=30.0),
             bulk_delay: rng.millis(0.1..=30.0),
+            archive_delay: rng.millis(1.0..=3_000.0),
             skew: rng.pick(&[0, 1, 3600]) * Duration::from_secs(1),
             storm: rng.millis(8_000.0..=24_000.0),
             episode_gap: rng.millis(40.0..=200.0),
@@ -104,6 +108,16 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
         max_queued_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),
         max_parked_bytes: rng.pick(&[4_000, 1 << 20, 1 << 20]),
         remembered_spenders: rng.pick(&[1, 64]),
+        spool: SpoolLimits {
+            page_bytes: rng.pick(&[1, 1_500, 6_000]),
+            memory_bytes: rng.pick(&[0, 4_000, 1 << 20]),
+        },
+        upload: UploadTuning {
+            interval: rng.millis(300.0..=5_000.0),
+            due_at_bytes: rng.pick(&[2_000, 1 << 20]),
+            max_bytes: rng.pick(&[1_000, 8_000, 1 << 20]),
+            retry_after: rng.millis(100.0..=1_000.0),
+        },
         ..shipped
     };
     LaneTuning { replica, ledger, ..LaneTuning::default() }

@@ -54,7 +54,9 @@ impl World {
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.contest_coins();
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.wait_for(REPAIRS_END_WITHIN, Self::every_spool_drained)?;
         self.audit();
+        self.audit_archive();
         Some(())
     }
 

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeProfile, Origin, View};
-use tollgate_lane::{Lane, LaneConfig, LaneMessage, LaneOutput};
+use tollgate_lane::{Lane, LaneConfig, LaneMessage, LaneOutput, UploadOutcome};
 use tollgate_ledger::{Op, Write};
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment};
@@ -71,6 +71,8 @@ pub enum SimInput {
     Vouch(Duration),
     VouchForGroup(GroupId, Duration),
     Memory(MemoryUsage),
+    DiskFull(bool),
+    Uploaded(GroupId, UploadOutcome),
     HandOver,
     /// No input: this only causes a poll, so that the lane notices the time.
     Wake,
@@ -191,6 +193,8 @@ impl World {
             SimInput::Vouch(duration) => lane.vouch(now, duration),
             SimInput::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
             SimInput::Memory(memory) => lane.set_memory(memory),
+            SimInput::DiskFull(is_disk_full) => lane.set_disk_full(is_disk_full),
+            SimInput::Uploaded(group, outcome) => lane.finish_upload(now, group, outcome),
             SimInput::HandOver => lane.hand_over(),
             SimInput::Wake => {}
         }
@@ -201,7 +205,7 @@ impl World {
         self.watch_disk(server);
     }
 
-    fn process_at(servers: &mut [Server], place: LaneAddress) -> Option<&mut Process> {
+    pub fn process_at(servers: &mut [Server], place: LaneAddress) -> Option<&mut Process> {
         servers[place.server].process.as_mut().filter(|process| process.incarnation == place.incarnation)
     }
 
@@ -247,6 +251,7 @@ impl World {
             self.steps.push("answer a client");
             self.answered(tag, answer);
         }
+        output.uploads.into_iter().for_each(|(group, upload)| self.begin_upload(place, group, upload));
         output.outcomes.into_iter().for_each(|(tag, outcome)| self.commanded(tag, outcome));
         self.dismiss_torn_write(place.server);
         if !is_twins_turn {

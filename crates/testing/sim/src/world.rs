@@ -8,9 +8,12 @@ use std::{
 };
 
 use tollgate_directory::{Genesis, TagKey};
+use tollgate_lane::UploadOutcome;
 use tollgate_payment::{ClientRequest, Ledger, LedgerId, Payment, PublicKey};
 use tollgate_topology::{GroupId, NodeId};
 
+use crate::archive::{SimArchive, SimUpload};
+use crate::archive_checker::ArchiveChecker;
 use crate::clients::Clients;
 use crate::disk::DiskQueue;
 use crate::event_queue::{EventQueue, Time};
@@ -34,6 +37,8 @@ pub enum Event {
     Poll(LaneAddress),
     WorkDisk(LaneAddress, DiskQueue),
     Ask(ClientRequest<Payment>),
+    Upload(Box<SimUpload>),
+    Uploaded(LaneAddress, GroupId, UploadOutcome),
     FaultStep(FaultStep),
     Episode,
     Fault,
@@ -55,6 +60,8 @@ pub struct World {
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
     pub raft_checker: RaftChecker,
+    pub archive: SimArchive,
+    pub archive_checker: ArchiveChecker,
     pub time_checker: TimeChecker,
     /// True time that passed while every server was off, and that the event queue skipped.
     pub time_switched_off: Duration,
@@ -99,6 +106,8 @@ impl World {
         Self {
             servers: founders.collect(),
             workload: SimWorkload::new(rng.fork()),
+            archive: SimArchive::default(),
+            archive_checker: ArchiveChecker::new(&genesis),
             rng,
             mix,
             event_queue: EventQueue::new(),
@@ -162,6 +171,10 @@ impl World {
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
             Event::Ask(client_request) => self.ask(client_request),
+            Event::Upload(upload) => self.receive_upload(*upload),
+            Event::Uploaded(place, group, outcome) => {
+                self.at(place, |world| world.finish_upload(place, group, outcome))
+            }
             Event::FaultStep(fault_step) => self.follow_up(fault_step),
             Event::Episode | Event::Fault | Event::Change if !self.is_in_storm => {}
             Event::Episode => {

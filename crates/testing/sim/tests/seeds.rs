@@ -5,6 +5,8 @@ use tollgate_sim::{Attack, run, run_all, run_attack};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
+    "archive: a cut held payments",
+    "archive: uploads overlapped",
     "attempt: aborted",
     "attempt: an input had left home",
     "attempt: expired at an input's shard",
@@ -59,6 +61,10 @@ const MUST_BE_REACHED: &[&str] = &[
     "split: initialized a replica that had a leader",
     "split: parked requests followed their range",
     "split: the new shard must rejoin",
+    "spool: a page checkpointed",
+    "spool: a page spilled",
+    "spool: a payment refused for lack of disk",
+    "spool: another leader had stored more",
     "starts: a generation raised",
     "starts: an envelope of a lower start refused",
     "time: an expiry was too far ahead",
@@ -67,6 +73,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "validator: a late grant released",
     "validator: clock moved past a floor",
     "validator: read a claimed coin",
+    "write a snapshot's page",
 ];
 
 #[test]

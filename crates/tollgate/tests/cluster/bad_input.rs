@@ -24,7 +24,7 @@ fn with_byte(mut bytes: Vec<u8>, at: usize, byte: u8) -> Vec<u8> {
 fn signed_by(draft: Draft, ledger: &Ledger, keys: &[&SecretKey]) -> Vec<u8> {
     let payment = draft.expiring(*EXPIRY).seal().unwrap();
     let signatures: Vec<_> = keys.iter().map(|key| key.sign(&ledger.id, &payment.digest())).collect();
-    [&payment.body()[..], signatures.as_flattened()].concat()
+    [payment.body(), signatures.as_flattened()].concat()
 }
 
 #[tokio::test]

@@ -39,7 +39,11 @@ impl LocalCluster {
         let cluster = Self::describe(dir, SavedCluster { nodes: spec.nodes + spec.validators, spec })?;
         let plan = cluster.dir.join("cluster.toml");
         fs::write(&plan, cluster.plan()?)?;
-        run(cluster.command().arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir))?;
+        let mut init = cluster.command();
+        init.arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir);
+        init.args(cluster.spec.archive.iter().flat_map(|archive| ["--archive", archive]));
+        init.args(cluster.spec.discards_payments.then_some("--discard-all-payment-records"));
+        run(init.envs(cluster.spec.env.iter().filter(|(name, _)| name.starts_with("AWS_")).cloned()))?;
         cluster.save()?;
         Ok(cluster)
     }
@@ -146,6 +150,11 @@ impl LocalCluster {
     /// The cluster's secrets: its certificate authority, the issuer's key and the first tokens.
     pub fn admin_dir(&self) -> PathBuf {
         self.dir.join("admin")
+    }
+
+    /// The archive, unless the [`Spec`] names another or discards the payments.
+    pub fn archive_dir(&self) -> PathBuf {
+        self.dir.join("archive")
     }
 
     /// The certificate that clients of a secure cluster trust.

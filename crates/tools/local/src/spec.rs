@@ -24,6 +24,10 @@ pub struct Spec {
     pub addresses: Addresses,
     /// Keys of `node.toml` and their values, for every node.
     pub settings: Vec<(String, String)>,
+    /// The archive's URL or directory, if not a folder beside the nodes'.
+    pub archive: Option<String>,
+    /// For measurements only: the cluster encodes its payments for the archive, and then throws them away.
+    pub discards_payments: bool,
     /// Environment variables, for every node.
     pub env: Vec<(String, String)>,
     /// The `tollgate` binary.
@@ -45,6 +49,8 @@ impl Spec {
             proxied: false,
             addresses: Addresses::private(),
             settings: Vec::new(),
+            archive: None,
+            discards_payments: false,
             env: Vec::new(),
             binary: this_program(),
         }

@@ -28,11 +28,13 @@ pub(crate) struct Capacity {
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.
     queued_outputs: u64,
+    /// The spool is spilling, and some replica has no disk left for it. Then no payment at all is admitted.
+    pub is_disk_full: bool,
 }
 
 impl Capacity {
     pub fn new(ceiling: Ceiling) -> Self {
-        Self { ceiling, queued_outputs: 0 }
+        Self { ceiling, queued_outputs: 0, is_disk_full: false }
     }
 
     pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {

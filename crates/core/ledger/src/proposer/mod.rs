@@ -34,7 +34,8 @@ pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::state::WriteTags;
 use crate::{
-    Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, Ticket, Waiting, Write, entry,
+    Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, SpoolLimits, SpoolStats, Ticket,
+    UploadTuning, Waiting, Write, entry,
 };
 
 /// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
@@ -66,6 +67,8 @@ pub struct LedgerTuning {
     pub remembered_spenders: usize,
     /// The payments that are traced.
     pub sampling: Sampling,
+    pub spool: SpoolLimits,
+    pub upload: UploadTuning,
 }
 
 impl Default for LedgerTuning {
@@ -83,6 +86,8 @@ impl Default for LedgerTuning {
             max_waiting_reads: 32_768,
             remembered_spenders: 4096,
             sampling: Sampling::default(),
+            spool: SpoolLimits::default(),
+            upload: UploadTuning::default(),
         }
     }
 }
@@ -107,6 +112,9 @@ pub struct ShardStats {
     pub oldest_claim: Duration,
     /// The greatest that `oldest_claim` has been.
     pub longest_claim: Duration,
+    pub spool: SpoolStats,
+    /// Some record has waited in the spool for at least this long.
+    pub archive_lag: Duration,
 }
 
 /// Replies that are ready, for each requester in the order in which they came about.
@@ -338,6 +346,11 @@ impl Proposer {
             return Some(RetryReason::ExpiryTooFar);
         }
         let share = match write {
+            // Whatever ends a claim goes on, so no coin stays held for lack of disk.
+            Write::Claim { .. } | Write::Commit { .. } if self.capacity.is_disk_full => {
+                reached("spool: a payment refused for lack of disk");
+                return Some(RetryReason::LedgerFull);
+            }
             Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
                 return Some(RetryReason::LedgerFull);
             }

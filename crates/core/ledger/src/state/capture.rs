@@ -6,7 +6,7 @@ use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 
 use super::{ShardState, Totals};
-use crate::Ticket;
+use crate::{Ticket, spool::SpoolPiece};
 
 /// Claims or abort records in one piece.
 const ROWS_PER_PIECE: usize = 4096;
@@ -17,6 +17,7 @@ enum StateChunk {
     Claims(Vec<(CoinId, Tag, Amount, PaymentId, Ticket)>),
     Aborts(Vec<(PaymentId, Ticket)>),
     Coins(CoinChunk),
+    Spool(SpoolPiece),
 }
 
 impl StateChunk {
@@ -42,6 +43,7 @@ impl<H: History> ShardState<H> {
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
         self.captured =
             claims.chain(aborts).chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
+        self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
     }
 
@@ -60,6 +62,7 @@ impl<H: History> ShardState<H> {
             StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, holder, ticket)| {
                 self.claim(coin, tag, amount, holder, ticket)
             }),
+            StateChunk::Spool(piece) => self.spool.restore(piece),
             StateChunk::Aborts(rows) => self.aborts.extend(rows),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }

@@ -7,6 +7,7 @@
 //! 3. A coin leaves only when its spender is accepted, and never comes back.
 //! 4. A payment is accepted once, with all its outputs; a dead ticket stays dead.
 //! 5. Once the ledger time is past a payment's expiry, the payment is neither accepted nor granted a claim here.
+//! 6. A payment enters the spool when it is accepted, and at no other time.
 
 mod audit;
 mod capture;
@@ -20,6 +21,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use tollgate_archive_rules::Split;
 use tollgate_coins::{CoinTable, Tag, TagKey};
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentId, PaymentKind, RejectReason};
@@ -30,7 +32,7 @@ pub use self::audit::ShardAudit;
 pub(crate) use self::tags::WriteTags;
 use self::time::ShardTime;
 pub(crate) use self::time::is_past_expiry;
-use crate::{Obstacle, Read, ShardReply, Ticket, Write};
+use crate::{Obstacle, Read, ShardReply, Spool, SpoolSlice, SpoolStart, Ticket, Write};
 
 #[derive(Clone)]
 pub struct ShardState<H> {
@@ -45,6 +47,7 @@ pub struct ShardState<H> {
     aborts: BTreeSet<(PaymentId, Ticket)>,
     totals: Totals,
     history: H,
+    pub(crate) spool: Spool,
     /// The parts of the capture under way that come before the coins, last first.
     captured: Vec<Vec<u8>>,
 }
@@ -74,11 +77,32 @@ struct Totals {
 impl<H: History> ShardState<H> {
     pub fn new(range: IdRange, tag_key: TagKey, history: H) -> Self {
         let (coins, claims, claimed_tags, aborts, totals) = Default::default();
-        Self { range, tag_key, coins, claims, claimed_tags, aborts, totals, history, captured: Vec::new() }
+        Self {
+            range,
+            tag_key,
+            coins,
+            claims,
+            claimed_tags,
+            aborts,
+            totals,
+            history,
+            spool: Spool::new(range, 0),
+            captured: Vec::new(),
+        }
     }
 
     pub fn range(&self) -> IdRange {
         self.range
+    }
+
+    pub fn spool(&self) -> &Spool {
+        &self.spool
+    }
+
+    /// The spool's records from `from` on: at least one if there is any, and then about `max_bytes` of them. `None` if
+    /// `from` has been trimmed, or is in the stream of the shard that this one was split from.
+    pub fn read_spool(&self, from: SpoolStart, max_bytes: u64) -> Option<SpoolSlice> {
+        self.spool.read(from, max_bytes, self.watermark().0)
     }
 
     /// Applies one write of the log. A Settle or a Release has no reply worth sending.
@@ -93,6 +117,9 @@ impl<H: History> ShardState<H> {
                 (write, reply, planted(Bug::Recreate))
             {
                 self.create_outputs(payment, tags);
+            }
+            if let (Write::Commit { payment, .. }, true) = (write, planted(Bug::SpoolRefused)) {
+                self.spool.push_payment(payment, self.watermark().0 + 1);
             }
             return reply;
         }
@@ -120,6 +147,7 @@ impl<H: History> ShardState<H> {
             }
             Write::Release { coin, ticket } => self.release(coin, ticket),
             Write::AdvanceTime(time) => self.totals.time.advance(time),
+            Write::TrimSpool(cursor) => self.spool.trim(cursor),
             Write::RaiseFloor(floor) => {
                 reached("ledger: floor raised");
                 self.aborts.retain(|(_, ticket)| *ticket > floor);
@@ -162,9 +190,11 @@ impl<H: History> ShardState<H> {
             }
             Write::Abort { payment, .. } if self.record(payment).is_some() => Err(ShardReply::Accepted),
             Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
-            Write::Settle { .. } | Write::Release { .. } | Write::RaiseFloor(_) | Write::AdvanceTime(_) => {
-                Ok(())
-            }
+            Write::Settle { .. }
+            | Write::Release { .. }
+            | Write::RaiseFloor(_)
+            | Write::AdvanceTime(_)
+            | Write::TrimSpool(_) => Ok(()),
         }
     }
 
@@ -352,6 +382,12 @@ impl<H: History> ShardState<H> {
         let timestamp = totals.time.stamp(after);
         assert!(timestamp > after, "a payment must be later than its parents");
         totals.accepted += 1;
+        self.spool.push_payment(payment, timestamp.0);
+        assert_eq!(
+            self.spool.end().serial,
+            totals.accepted,
+            "the spool takes every accepted payment, and no other"
+        );
         totals.accepted_digest = totals.accepted_digest.wrapping_add(audit::digest(&payment.id().0));
         self.history
             .insert(payment.id(), HistoryRecord { serial: totals.accepted, outputs: payment.output_count() });
@@ -364,10 +400,14 @@ impl<H: History> ShardState<H> {
         }
     }
 
-    /// Gives up everything from prefix `at` on. History needs no dividing: the node keeps it by ID.
+    /// Gives up everything from prefix `at` on. History needs no dividing: the node keeps it by ID. The
+    /// spool stays whole with this shard, and records the split; the new shard begins a stream of its own.
     pub fn split(&mut self, at: u32) -> Self {
         let (lower, upper) = self.range.split(at).expect("the replica checked the split");
         self.range = lower;
+        if !planted(Bug::SilentSplit) {
+            self.spool.push_split(Split { at, watermark: self.watermark().0 });
+        }
         Self {
             range: upper,
             tag_key: self.tag_key,
@@ -380,6 +420,7 @@ impl<H: History> ShardState<H> {
             aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
             totals: Totals { minted: 0, redeemed: 0, time: self.totals.time.inherited(), ..self.totals },
             history: self.history.clone(),
+            spool: Spool::new(upper, self.totals.accepted),
             captured: Vec::new(),
         }
     }

@@ -189,7 +189,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 }
 
-impl<M> FoundingGroup<M> {
+impl<M: StateMachine> FoundingGroup<M> {
     fn into_new_group(self, node: NodeId) -> NewGroup<M> {
         let Route { group, range, membership, leader, .. } = self.route;
         let state = AppliedState::new(self.machine, range, membership, FOUNDED_AT);

@@ -72,7 +72,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
                 None if entry.data.is_empty() => {}
-                None => state.machine.apply(io.now, &entry.data, is_ours),
+                None => {
+                    state.machine.apply(io.now, &entry.data, is_ours);
+                    state.write_pages(self.group, &io.disk);
+                }
             }
             self.raft.advance_apply_to(entry.index);
         }

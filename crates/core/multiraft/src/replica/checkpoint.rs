@@ -58,7 +58,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return 1.0;
         }
         let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
-        state.log_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
+        // Obsolete pages count too, or a shard that refuses payments for lack of disk would never free them.
+        let freed_bytes = state.log_bytes.max(state.machine.obsolete_page_bytes());
+        freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
     }
 
     pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
@@ -66,6 +68,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let header = state.header();
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
+        state.write_pages(self.group, &io.disk);
         // A random head start keeps replicas that grow alike from all writing at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
         let stage = CaptureStage::Resting(io.now);

@@ -29,7 +29,7 @@ use self::lifecycle::{CheckpointJob, Lifecycle};
 pub(crate) use self::saved::{SavedGroup, SavedReplica, Tombstone};
 pub(crate) use self::split::NewGroup;
 use self::{checkpoint::Capture, rejoin::Recovery, snapshot::Fetch};
-use crate::disk::{CheckpointHeader, Disk, LogWrite, OpenSplit, Position};
+use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, OpenSplit, Position};
 use crate::io::{HostContext, decode, encode};
 use crate::log::RaftLog;
 use crate::message::{Envelope, Payload, RaftMessage};
@@ -93,7 +93,7 @@ pub(crate) struct AppliedState<M> {
     log_bytes: u64,
 }
 
-impl<M> AppliedState<M> {
+impl<M: StateMachine> AppliedState<M> {
     pub fn new(machine: M, range: IdRange, membership: Membership, applied: Position) -> Self {
         Self {
             machine,
@@ -113,10 +113,7 @@ impl<M> AppliedState<M> {
         Self { open_split: header.open_split, restart_horizon: header.horizon, ..state }
     }
 
-    fn header(&self) -> CheckpointHeader
-    where
-        M: StateMachine,
-    {
+    fn header(&self) -> CheckpointHeader {
         let Self { applied: position, range, open_split, .. } = *self;
         CheckpointHeader {
             position,
@@ -124,6 +121,13 @@ impl<M> AppliedState<M> {
             membership: self.membership.clone(),
             horizon: self.machine.horizon(),
             open_split,
+            pages: self.machine.pages(),
+        }
+    }
+
+    fn write_pages(&mut self, group: GroupId, disk: &impl Disk) {
+        while let Some((number, bytes)) = self.machine.take_page() {
+            disk.submit(DiskJob::WritePage { group, number, bytes });
         }
     }
 }

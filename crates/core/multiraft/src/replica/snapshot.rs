@@ -140,6 +140,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 fetch.machine.restore_piece(state);
                 state.len()
             }
+            Piece::Page(_, page) => page.len(),
             Piece::History(rows) => size_of_val(&rows[..]),
         };
         let due = (fetch.last_piece + pace(bytes, io.tuning.snapshot_bytes_per_s)).max(io.now);

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use tollgate_api::Tag;
-use tollgate_directory::{CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
-use tollgate_lane::{Inspection, LaneMessage, LaneStats};
+use tollgate_directory::{Alarm, CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
+use tollgate_lane::{Inspection, LaneMessage, LaneStats, UploadOutcome};
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::{GroupId, NodeId};
@@ -48,6 +48,9 @@ enum LaneInput {
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
     Traffic(Box<Traffic>),
+    Uploaded(GroupId, UploadOutcome),
+    DiskFull(bool),
+    Alarms(Vec<Alarm>),
     Vouch(Duration),
     VouchForGroup(GroupId, Duration),
     HandOver,
@@ -127,6 +130,18 @@ impl Lanes {
 
     pub fn set_traffic(&self, traffic: Traffic) {
         self.tell_all(|| LaneInput::Traffic(Box::new(traffic)));
+    }
+
+    pub fn finish_upload(&self, group: GroupId, outcome: UploadOutcome) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::Uploaded(group, outcome)]);
+    }
+
+    pub fn set_disk_full(&self, is_disk_full: bool) {
+        self.tell_all(|| LaneInput::DiskFull(is_disk_full));
+    }
+
+    pub fn set_alarms(&self, alarms: Vec<Alarm>) {
+        self.tell_all(|| LaneInput::Alarms(alarms.clone()));
     }
 
     pub fn vouch(&self, duration: Duration) {

@@ -14,10 +14,10 @@ use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
 use super::{CheckedBatch, CheckedRequest, LaneInput, open_requests::OpenRequests};
-use crate::{node::Node, pace::BatchPacer, process};
+use crate::{archive, node::Node, pace::BatchPacer, process};
 
 struct LaneThread<'a> {
-    node: &'a Node,
+    node: &'a Arc<Node>,
     lane: Lane<LaneDisk>,
     output: LaneOutput,
     open_requests: OpenRequests,
@@ -27,7 +27,7 @@ struct LaneThread<'a> {
 }
 
 /// Loads the lane's replicas, and then runs the lane until the process ends.
-pub fn serve(node: &Node, index: usize, genesis: &Genesis) {
+pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
     let lane = load(node, index, genesis).unwrap_or_else(|corrupt| {
         let _ = tollgate_storage::mark_damaged(&node.config.data_dir, &corrupt.0);
         process::die_of(corrupt.into())
@@ -95,6 +95,9 @@ impl LaneThread<'_> {
             LaneInput::Stats(reply) => _ = reply.send(self.lane.stats()),
             LaneInput::Memory(memory) => self.lane.set_memory(memory),
             LaneInput::Traffic(traffic) => self.lane.set_traffic(*traffic),
+            LaneInput::Uploaded(group, outcome) => self.lane.finish_upload(now, group, outcome),
+            LaneInput::DiskFull(is_disk_full) => self.lane.set_disk_full(is_disk_full),
+            LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
             LaneInput::Vouch(duration) => self.lane.vouch(now, duration),
             LaneInput::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
             LaneInput::HandOver => self.lane.hand_over(),
@@ -133,6 +136,10 @@ impl LaneThread<'_> {
         for shard in self.output.backpressure.drain(..) {
             self.node.backpressure.write().hear(self.node.started + now, shard);
         }
+        self.output
+            .uploads
+            .drain(..)
+            .for_each(|(group, upload)| archive::start_upload(self.node, group, upload));
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
         if std::mem::take(&mut self.output.view_changed) {
@@ -141,7 +148,7 @@ impl LaneThread<'_> {
     }
 
     fn send_messages(&mut self) {
-        let Node { id, lanes, mesh, .. } = self.node;
+        let Node { id, lanes, mesh, .. } = &**self.node;
         let mut batch = mesh.batch();
         for (to, message) in self.output.messages.drain(..) {
             if to == *id {

@@ -177,6 +177,7 @@ pub fn header(index: u64, range: IdRange) -> CheckpointHeader {
         membership: Membership::default(),
         open_split: None,
         horizon: Expiry::ZERO,
+        pages: 0..0,
     }
 }
 

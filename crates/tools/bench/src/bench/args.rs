@@ -110,6 +110,9 @@ pub(super) struct LocalArgs {
     /// Use TLS and credentials on the public API too
     #[arg(long)]
     pub secure: bool,
+    /// Encode every payment for the archive and then throw it away, for a run whose archive the disk cannot hold
+    #[arg(long)]
+    pub discard_archive: bool,
     /// Keep the cluster's folder, which is under TMPDIR, with its logs
     #[arg(long)]
     pub keep: bool,

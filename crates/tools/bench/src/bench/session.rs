@@ -262,7 +262,13 @@ async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalClus
         .chain(&local.set)
         .map(setting)
         .collect::<Result<_>>()?;
-    let spec = Spec { shards: local.shards, secure: local.secure, settings, ..Spec::new(local.nodes) };
+    let spec = Spec {
+        shards: local.shards,
+        secure: local.secure,
+        settings,
+        discards_payments: local.discard_archive,
+        ..Spec::new(local.nodes)
+    };
     let replicas = spec.replicas;
     let mut cluster = LocalCluster::temporary(spec)?;
     if local.keep {

@@ -1,0 +1,282 @@
+//! A shard's spool: the accepted payments and splits that are not yet known to be in the archive.
+//!
+//! Apply appends to it, the leader [uploads](Uploader) from its front, and a log entry then trims it. It is part of
+//! the replicated state. Its records lie in pages, which stay in memory until a checkpoint needs them or there are too
+//! many. A page is written to disk at most once, so an outage of the archive costs neither memory nor rewriting.
+//!
+//! Invariants:
+//! 1. The pages are consecutive, and hold every record from the last trim on.
+//! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica.
+//! 3. The spool is trimmed only to the end of a segment that the archive holds.
+
+mod page;
+mod slice;
+mod uploader;
+
+use std::{collections::VecDeque, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_archive_rules::{Split, StreamCursor};
+use tollgate_payment::{LedgerId, Payment};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::IdRange;
+
+pub use self::page::SpoolPlace;
+use self::page::{OpenPage, PageSummary};
+use self::slice::SlicePage;
+pub use self::slice::{SpoolSlice, SpoolStart};
+pub(crate) use self::uploader::Uploader;
+pub use self::uploader::{Upload, UploadOutcome, UploadTuning};
+
+/// Summaries of pages in one piece of a checkpoint.
+const SUMMARIES_PER_PIECE: usize = 8192;
+
+#[derive(Debug, Clone, Copy)]
+pub struct SpoolLimits {
+    /// A page ends with the record that brings it to this size. All replicas must use the same, so it is no setting.
+    pub page_bytes: u64,
+    /// Beyond this much of full pages in memory, the oldest go to disk.
+    pub memory_bytes: u64,
+}
+
+impl Default for SpoolLimits {
+    fn default() -> Self {
+        Self { page_bytes: 512 << 10, memory_bytes: 24 << 20 }
+    }
+}
+
+/// The cursor of a spool's first record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SpoolFront {
+    /// Nothing has been trimmed. The stream began with this range, after this serial.
+    Origin {
+        range: IdRange,
+        serial: u64,
+    },
+    Trimmed(StreamCursor),
+}
+
+impl SpoolFront {
+    pub fn cursor(self, ledger: LedgerId, epoch: u32) -> StreamCursor {
+        match self {
+            Self::Origin { range, serial } => StreamCursor::origin(ledger, epoch, range, serial),
+            Self::Trimmed(cursor) => cursor,
+        }
+    }
+
+    pub fn place(self) -> SpoolPlace {
+        match self {
+            Self::Origin { serial, .. } => SpoolPlace { position: 0, serial },
+            Self::Trimmed(StreamCursor { position, serial, .. }) => SpoolPlace { position, serial },
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SpoolStats {
+    pub records: u64,
+    pub size_bytes: u64,
+    pub memory_bytes: u64,
+    pub is_spilling: bool,
+}
+
+#[derive(Clone)]
+pub struct Spool {
+    limits: SpoolLimits,
+    front: SpoolFront,
+    /// The full pages, of which the first has the number `first_page`, and their size.
+    pages: VecDeque<PageSummary>,
+    first_page: u64,
+    full_bytes: u64,
+    open: OpenPage,
+
+    // The rest differs between replicas.
+    /// The contents of the last few full pages, and their size. The others are on disk.
+    unwritten: VecDeque<Bytes>,
+    unwritten_bytes: u64,
+    /// A checkpoint needs the pages below this number.
+    captured_pages: u64,
+    /// The size of the pages on disk that have been trimmed since the last checkpoint began.
+    obsolete_bytes: u64,
+}
+
+/// A part of a spool in a checkpoint. The head comes first.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum SpoolPiece {
+    Head { front: SpoolFront, first_page: u64, open: OpenPage },
+    Pages(Vec<PageSummary>),
+}
+
+impl Spool {
+    /// The empty spool of a stream whose first payment will follow `serial`.
+    pub(crate) fn new(range: IdRange, serial: u64) -> Self {
+        let front = SpoolFront::Origin { range, serial };
+        Self {
+            limits: SpoolLimits::default(),
+            front,
+            pages: VecDeque::new(),
+            first_page: 0,
+            full_bytes: 0,
+            open: OpenPage::empty_at(front.place()),
+            unwritten: VecDeque::new(),
+            unwritten_bytes: 0,
+            captured_pages: 0,
+            obsolete_bytes: 0,
+        }
+    }
+
+    pub(crate) fn set_limits(&mut self, limits: SpoolLimits) {
+        self.limits = limits;
+    }
+
+    pub fn front(&self) -> SpoolFront {
+        self.front
+    }
+
+    pub fn end(&self) -> SpoolPlace {
+        self.open.summary.end
+    }
+
+    pub fn stats(&self) -> SpoolStats {
+        SpoolStats {
+            records: self.end().position - self.front.place().position,
+            size_bytes: self.full_bytes + self.open.summary.size_bytes,
+            memory_bytes: self.unwritten_bytes + self.open.summary.size_bytes,
+            is_spilling: self.is_spilling(),
+        }
+    }
+
+    /// Whether it has outgrown its memory, so that every further payment takes up disk.
+    pub fn is_spilling(&self) -> bool {
+        self.full_bytes > self.limits.memory_bytes
+    }
+
+    /// The records from `from` on: at least one if there is any, and then about `max_bytes` of them. `None` if `from`
+    /// has been trimmed, or belongs to the shard that this one was split from. `watermark` is the shard's.
+    pub(crate) fn read(&self, from: SpoolStart, max_bytes: u64, watermark: u64) -> Option<SpoolSlice> {
+        if from.is_before(self.front.place()) {
+            return None;
+        }
+        let first = self.pages.partition_point(|page| !from.is_before(page.end));
+        let (mut pages, mut size_bytes) = (Vec::new(), 0);
+        for (index, page) in (first..).zip(self.pages.range(first..)) {
+            if size_bytes >= max_bytes.max(1) {
+                let rest = self.pages.range(index..).chain([&self.open.summary]);
+                let rest = rest.filter(|_| !planted(Bug::WatermarkAhead));
+                let watermark = rest.map(|page| page.watermark_before).fold(watermark, u64::min);
+                return Some(SpoolSlice { from, pages, end: page.start, watermark });
+            }
+            let bytes = index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone());
+            pages.push(SlicePage { number: self.first_page + index as u64, start: page.start, bytes });
+            size_bytes += page.size_bytes;
+        }
+        let (page, end) = self.copy_open_page(from, max_bytes.saturating_sub(size_bytes));
+        pages.push(page);
+        let rest = if end == self.end() { u64::MAX } else { self.open.summary.watermark_before };
+        Some(SpoolSlice { from, pages, end, watermark: watermark.min(rest) })
+    }
+
+    /// Copies only the records that are wanted, so that a look-up of one payment is cheap.
+    fn copy_open_page(&self, from: SpoolStart, max_bytes: u64) -> (SlicePage, SpoolPlace) {
+        let (mut rest, mut end) = (&self.open.bytes[..], self.open.summary.start);
+        let (mut wanted, mut start) = (rest, end);
+        while ((wanted.len() - rest.len()) as u64) < max_bytes.max(1)
+            && page::next_record(&mut rest, &mut end).is_some()
+        {
+            if !from.is_before(end) {
+                (wanted, start) = (rest, end);
+            }
+        }
+        let bytes = Bytes::copy_from_slice(&wanted[..wanted.len() - rest.len()]);
+        (SlicePage { number: self.pages().end, start, bytes: Some(bytes) }, end)
+    }
+
+    pub(crate) fn push_payment(&mut self, payment: &Payment, timestamp: u64) {
+        self.open.push_payment(payment.id(), timestamp, payment.submission());
+        if self.open.summary.size_bytes >= self.limits.page_bytes {
+            // Copying gives the page its exact size, and lets the next one reuse the buffer.
+            self.unwritten.push_back(Bytes::copy_from_slice(&self.open.bytes));
+            self.unwritten_bytes += self.open.summary.size_bytes;
+            self.add_page(self.open.summary);
+            self.open.bytes.clear();
+            self.open.summary = PageSummary::empty_at(self.end());
+        }
+    }
+
+    pub(crate) fn push_split(&mut self, split: Split) {
+        self.open.push_split(split);
+    }
+
+    fn add_page(&mut self, page: PageSummary) {
+        assert!(self.pages.back().is_none_or(|last| last.end == page.start), "pages are consecutive");
+        self.full_bytes += page.size_bytes;
+        self.pages.push_back(page);
+    }
+
+    /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored.
+    pub(crate) fn trim(&mut self, to: StreamCursor) {
+        if to.position <= self.front.place().position {
+            return reached("spool: an old trim ignored");
+        }
+        assert!(to.position <= self.end().position, "a trim lies beyond the end of the spool");
+        self.front = SpoolFront::Trimmed(to);
+        while let Some(&page) = self.pages.front().filter(|page| page.end.position <= to.position) {
+            if self.written_pages() > 0 {
+                self.obsolete_bytes += page.size_bytes;
+            } else {
+                self.unwritten.pop_front();
+                self.unwritten_bytes -= page.size_bytes;
+            }
+            self.pages.pop_front();
+            (self.first_page, self.full_bytes) = (self.first_page + 1, self.full_bytes - page.size_bytes);
+        }
+        if to.position == self.end().position {
+            self.open = OpenPage::empty_at(self.end());
+        }
+    }
+
+    /// The numbers of the full pages.
+    pub(crate) fn pages(&self) -> Range<u64> {
+        self.first_page..self.first_page + self.pages.len() as u64
+    }
+
+    fn written_pages(&self) -> usize {
+        self.pages.len() - self.unwritten.len()
+    }
+
+    /// Gives up the oldest page in memory, if it has to go to disk.
+    pub(crate) fn take_page(&mut self) -> Option<(u64, Bytes)> {
+        let number = self.first_page + self.written_pages() as u64;
+        let is_over_limit = self.unwritten_bytes > self.limits.memory_bytes;
+        let bytes = self.unwritten.pop_front_if(|_| is_over_limit || number < self.captured_pages)?;
+        reached(if is_over_limit { "spool: a page spilled" } else { "spool: a page checkpointed" });
+        self.unwritten_bytes -= bytes.len() as u64;
+        Some((number, bytes))
+    }
+
+    pub(crate) fn obsolete_bytes(&self) -> u64 {
+        self.obsolete_bytes
+    }
+
+    /// The pieces of a checkpoint, in order. They name the full pages, which [`Self::take_page`] then gives up.
+    pub(crate) fn capture(&mut self) -> Vec<SpoolPiece> {
+        (self.captured_pages, self.obsolete_bytes) = (self.pages().end, 0);
+        let head =
+            SpoolPiece::Head { front: self.front, first_page: self.first_page, open: self.open.clone() };
+        let summaries = self.pages.make_contiguous().chunks(SUMMARIES_PER_PIECE);
+        [head].into_iter().chain(summaries.map(|pages| SpoolPiece::Pages(pages.to_vec()))).collect()
+    }
+
+    pub(crate) fn restore(&mut self, piece: SpoolPiece) {
+        match piece {
+            SpoolPiece::Head { front, first_page, open } => {
+                (self.front, self.first_page, self.open) = (front, first_page, open);
+                if planted(Bug::UnsavedSpool) {
+                    self.open = OpenPage::empty_at(self.end());
+                }
+            }
+            SpoolPiece::Pages(pages) => pages.into_iter().for_each(|page| self.add_page(page)),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A page of a spool: consecutive records, encoded one after another.
+//!
+//! A record is the length of its submission, a time and 32 bytes of ID, and then the submission. A split has no
+//! submission, its watermark for a time, and its prefix at the start of the ID. Serials are counted, not stored.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_archive_rules::{Accepted, Record, Split};
+use tollgate_payment::PaymentId;
+
+const RECORD_HEADER_BYTES: usize = 4 + 8 + 32;
+
+/// A place between two records of a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpoolPlace {
+    /// How many records come before.
+    pub position: u64,
+    /// The serial of the last payment before.
+    pub serial: u64,
+}
+
+/// What a spool remembers of a page, wherever its contents are.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PageSummary {
+    pub start: SpoolPlace,
+    pub end: SpoolPlace,
+    pub size_bytes: u64,
+    /// The highest watermark that can hold at `start`, as far as this page's records go.
+    pub watermark_before: u64,
+}
+
+impl PageSummary {
+    pub fn empty_at(start: SpoolPlace) -> Self {
+        Self { start, end: start, size_bytes: 0, watermark_before: u64::MAX }
+    }
+}
+
+/// The last page of a spool, which still grows.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OpenPage {
+    pub summary: PageSummary,
+    pub bytes: Vec<u8>,
+}
+
+impl OpenPage {
+    pub fn empty_at(start: SpoolPlace) -> Self {
+        Self { summary: PageSummary::empty_at(start), bytes: Vec::new() }
+    }
+
+    pub fn push_payment(&mut self, id: PaymentId, timestamp: u64, submission: &[u8]) {
+        assert!(!submission.is_empty(), "only a split has no submission");
+        self.push(id, timestamp, submission, timestamp.saturating_sub(1));
+        self.summary.end.serial += 1;
+    }
+
+    pub fn push_split(&mut self, Split { at, watermark }: Split) {
+        let mut id = PaymentId([0; 32]);
+        id.0[..4].copy_from_slice(&at.to_be_bytes());
+        self.push(id, watermark, &[], watermark);
+    }
+
+    fn push(&mut self, id: PaymentId, time: u64, submission: &[u8], watermark_before: u64) {
+        self.bytes.extend_from_slice(&(submission.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(&time.to_le_bytes());
+        self.bytes.extend_from_slice(&id.0);
+        self.bytes.extend_from_slice(submission);
+        self.summary.end.position += 1;
+        self.summary.size_bytes = self.bytes.len() as u64;
+        self.summary.watermark_before = self.summary.watermark_before.min(watermark_before);
+    }
+}
+
+/// Moves `bytes` and `place` past one record, and returns its time, its ID and its submission.
+pub(crate) fn next_record<'a>(
+    bytes: &mut &'a [u8],
+    place: &mut SpoolPlace,
+) -> Option<(u64, PaymentId, &'a [u8])> {
+    let (header, rest) = bytes.split_first_chunk::<RECORD_HEADER_BYTES>()?;
+    let (length, time, id): (u32, u64, PaymentId) = borsh::from_slice(header).expect("it has their size");
+    let submission;
+    (submission, *bytes) = rest.split_at(length as usize);
+    place.position += 1;
+    place.serial += u64::from(length > 0);
+    Some((time, id, submission))
+}
+
+/// The records of a page that begins at `place`, each with the place after it. They share the page's memory.
+pub(crate) fn records(page: &Bytes, mut place: SpoolPlace) -> impl Iterator<Item = (Record, SpoolPlace)> {
+    let mut rest = &page[..];
+    std::iter::from_fn(move || {
+        let record = match next_record(&mut rest, &mut place)? {
+            (watermark, id, []) => Record::Split(Split { at: id.prefix(), watermark }),
+            (timestamp, id, submission) => {
+                let signed = page.slice_ref(submission);
+                Record::Payment(Accepted { id, serial: place.serial, timestamp, signed })
+            }
+        };
+        Some((record, place))
+    })
+}

@@ -1,0 +1,66 @@
+//! Reading a spool. The lane only picks the pages; fetching and decoding them is left to another thread.
+
+use bytes::Bytes;
+use tollgate_archive_rules::Record;
+
+use super::page::{self, SpoolPlace};
+
+/// Where to start reading a spool.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SpoolStart {
+    Position(u64),
+    /// At the payment with this serial.
+    Serial(u64),
+}
+
+impl SpoolStart {
+    /// Whether the first record that is wanted lies before `place`.
+    pub(super) fn is_before(self, place: SpoolPlace) -> bool {
+        match self {
+            Self::Position(position) => position < place.position,
+            Self::Serial(serial) => serial <= place.serial,
+        }
+    }
+}
+
+/// Consecutive records of a spool, still encoded. It may be sent to another thread.
+#[derive(Debug, Clone)]
+pub struct SpoolSlice {
+    pub(super) from: SpoolStart,
+    pub(super) pages: Vec<SlicePage>,
+    /// The place after the last record.
+    pub end: SpoolPlace,
+    /// The watermark at `end`.
+    pub watermark: u64,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct SlicePage {
+    pub number: u64,
+    pub start: SpoolPlace,
+    /// `None` while it is only on disk.
+    pub bytes: Option<Bytes>,
+}
+
+impl SpoolSlice {
+    /// The pages that the caller must read from the shard's disk, each with the place to put it. A page that is no
+    /// longer there has been archived, or the replica has left the node.
+    pub fn pages_on_disk(&mut self) -> impl Iterator<Item = (u64, &mut Option<Bytes>)> {
+        self.pages.iter_mut().filter(|page| page.bytes.is_none()).map(|page| (page.number, &mut page.bytes))
+    }
+
+    /// `None` if one of the [`Self::pages_on_disk`] has not been put in.
+    pub fn records(&self) -> Option<Vec<Record>> {
+        let mut records = Vec::new();
+        for (number, page) in self.pages.iter().enumerate() {
+            let mut place = page.start;
+            for (record, after) in page::records(page.bytes.as_ref()?, page.start) {
+                records.extend(self.from.is_before(after).then_some(record));
+                place = after;
+            }
+            let end = self.pages.get(number + 1).map_or(self.end, |next| next.start);
+            assert_eq!(place, end, "page {} is not the one that the spool wrote", page.number);
+        }
+        Some(records)
+    }
+}

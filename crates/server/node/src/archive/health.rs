@@ -1,0 +1,150 @@
+//! Watching the archive and the disk that the spools spill to, and raising alarms about them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tollgate_archive::Error;
+use tollgate_directory::{Alarm, AlarmKind};
+use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_topology::GroupId;
+
+use crate::node::Node;
+
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// An error that may pass by itself raises an alarm once it has lasted this long. Others do so at once.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A record is late once it has waited this much longer than the interval between uploads.
+const LATE_AFTER: Duration = Duration::from_secs(20);
+/// The default reserve: this much, and room for the logs and the next checkpoints, which grow with the present ones.
+const LEAST_RESERVE_BYTES: u64 = 1 << 30;
+const RESERVE_PER_CHECKPOINT_BYTE: u64 = 3;
+
+#[derive(Default)]
+pub struct ArchiveHealth(Mutex<HealthRecord>);
+
+#[derive(Default)]
+struct HealthRecord {
+    /// What keeps each shard that this node leads from uploading, or under `None` the node from connecting.
+    troubles: BTreeMap<Option<GroupId>, Trouble>,
+    figures: ArchiveFigures,
+}
+
+struct Trouble {
+    since: Instant,
+    is_transient: bool,
+    is_mismatch: bool,
+    message: String,
+}
+
+#[derive(Clone, Default)]
+pub struct ArchiveFigures {
+    pub uploads: u64,
+    pub failures: u64,
+    pub archived_payments: u64,
+    pub disk_free_bytes: u64,
+    pub disk_reserve_bytes: u64,
+    pub alarms: Vec<Alarm>,
+}
+
+impl ArchiveHealth {
+    pub fn figures(&self) -> ArchiveFigures {
+        self.0.lock().figures.clone()
+    }
+
+    pub(super) fn note_connected(&self) {
+        self.0.lock().troubles.remove(&None);
+    }
+
+    pub(super) fn note_success(&self, group: GroupId, payments: u64) {
+        let HealthRecord { troubles, figures } = &mut *self.0.lock();
+        troubles.remove(&Some(group));
+        figures.uploads += 1;
+        figures.archived_payments += payments;
+    }
+
+    pub(super) fn note_failure(&self, group: Option<GroupId>, error: &Error) {
+        let HealthRecord { troubles, figures } = &mut *self.0.lock();
+        figures.failures += 1;
+        // An outage that follows a mismatch does not resolve it.
+        if troubles.get(&group).is_some_and(|earlier| earlier.is_mismatch) {
+            return;
+        }
+        let since = troubles.get(&group).map_or_else(Instant::now, |earlier| earlier.since);
+        let (is_transient, is_mismatch) = (error.is_transient(), matches!(error, Error::Mismatch { .. }));
+        troubles.insert(group, Trouble { since, is_transient, is_mismatch, message: error.to_string() });
+    }
+}
+
+pub(super) async fn watch(node: Arc<Node>) {
+    loop {
+        let replicas = node.lanes.stats().await.replicas;
+        let (free_bytes, reserve_bytes) = measure_disk(&node);
+        node.lanes.set_disk_full(free_bytes < reserve_bytes);
+        let alarms = alarms(&node, &replicas, free_bytes, reserve_bytes);
+        let earlier = {
+            let figures = &mut node.archive.health.0.lock().figures;
+            (figures.disk_free_bytes, figures.disk_reserve_bytes) = (free_bytes, reserve_bytes);
+            std::mem::replace(&mut figures.alarms, alarms.clone())
+        };
+        let not_in = |others: &[Alarm], alarm: &Alarm| others.iter().all(|other| other.kind != alarm.kind);
+        alarms.iter().filter(|it| not_in(&earlier, it)).for_each(|it| tracing::error!("{}", it.message));
+        earlier
+            .iter()
+            .filter(|it| not_in(&alarms, it))
+            .for_each(|it| tracing::info!(kind = ?it.kind, "an alarm is over"));
+        if alarms != earlier {
+            node.lanes.set_alarms(alarms);
+        }
+        sleep(WATCH_EVERY).await;
+    }
+}
+
+/// The free bytes on the data directory's disk, and how many of them spools must leave alone.
+fn measure_disk(node: &Node) -> (u64, u64) {
+    let free_bytes =
+        rustix::fs::statvfs(&node.config.data_dir).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
+    let usual = || LEAST_RESERVE_BYTES + RESERVE_PER_CHECKPOINT_BYTE * node.storage.checkpoint_disk_bytes();
+    (free_bytes, node.config.disk_reserve.map_or_else(usual, |reserve| reserve.as_u64()))
+}
+
+/// At most one of each kind, however many shards it concerns.
+fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes: u64) -> Vec<Alarm> {
+    let (me, mut alarms) = (node.identity.certificate().name, Vec::new());
+    let mut raise = |kind, group, message| alarms.push(Alarm { kind, node: Some(node.id), group, message });
+    let led = || replicas.iter().filter(|replica| replica.status.phase == Phase::Leading);
+
+    let troubles = &mut node.archive.health.0.lock().troubles;
+    troubles.retain(|group, _| group.is_none_or(|group| led().any(|replica| replica.status.group == group)));
+    if let Some((group, Trouble { message, .. })) = troubles.iter().find(|(_, trouble)| trouble.is_mismatch) {
+        let message =
+            format!("{me} has stopped archiving a shard: {message}. Delete nothing, and see the runbook");
+        raise(AlarmKind::ArchiveMismatch, *group, message);
+    }
+    let is_lasting = |it: &&Trouble| !it.is_mismatch && (!it.is_transient || it.since.elapsed() >= PATIENCE);
+    if let Some(Trouble { message, .. }) = troubles.values().find(is_lasting) {
+        let message = format!("{me} cannot use the archive: {message}. Payments go on, and wait on its disk");
+        raise(AlarmKind::ArchiveUnusable, None, message);
+    }
+
+    let latest = led().max_by_key(|replica| replica.shard.archive_lag);
+    if let Some(late) = latest.filter(|it| it.shard.archive_lag > node.config.archive_interval() + LATE_AFTER)
+    {
+        let (group, seconds) = (late.status.group, late.shard.archive_lag.as_secs());
+        let message =
+            format!("payments of shard {group} have waited at {me} for the archive for {seconds} s or more");
+        raise(AlarmKind::ArchiveBehind, Some(group), message);
+    }
+    if free_bytes < reserve_bytes && replicas.iter().any(|replica| replica.shard.spool.is_spilling) {
+        let (free, reserve) = (ByteSize(free_bytes), ByteSize(reserve_bytes));
+        let message = format!(
+            "{me} has {free} of disk left, under its reserve of {reserve}, so shards that wait for the archive \
+             refuse payments. Restore the archive, or enlarge the disk"
+        );
+        raise(AlarmKind::DiskNearlyFull, None, message);
+    }
+    alarms
+}

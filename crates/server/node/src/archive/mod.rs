@@ -1,0 +1,151 @@
+//! The node's connection to the archive.
+//!
+//! Lanes only hand out [uploads](upload), which run on a runtime of their own, so that neither a slow archive nor
+//! the work of encoding delays a payment. A node starts and serves whether or not the archive answers. It writes
+//! nothing until it has opened the archive and [other nodes see the same one](sharing).
+
+mod health;
+mod location;
+mod sharing;
+mod upload;
+
+use std::future::Future;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tollgate_archive::{Archive, ArchiveLimits, Error, Store};
+use tollgate_directory::Genesis;
+
+pub use self::health::ArchiveHealth;
+pub use self::location::ArchiveLocation;
+pub use self::upload::start_upload;
+use crate::{config::NodeConfig, node::Node, process};
+
+/// Each upload holds its records and their encoding, a few tens of megabytes at most.
+const UPLOADS_AT_ONCE: usize = 4;
+const CONNECT_EVERY: Duration = Duration::from_millis(250);
+const RECONNECT_AT_MOST_EVERY: Duration = Duration::from_secs(5);
+/// A first start waits this long to learn that the archive is wrong, and then goes on as through any outage.
+const FIRST_LOOK: Duration = Duration::from_secs(5);
+
+pub struct NodeArchive {
+    /// `None` if the cluster discards its payments.
+    location: Option<ArchiveLocation>,
+    runtime: Handle,
+    opened: OnceLock<Arc<Archive>>,
+    /// Set once other nodes have seen what this one wrote.
+    shared: OnceLock<Arc<Archive>>,
+    uploads: Semaphore,
+    pub health: ArchiveHealth,
+}
+
+impl NodeArchive {
+    /// Refuses an archive that is plainly wrong, unless this node has used it before: then it is an outage, and the
+    /// node must still come back.
+    pub async fn new(config: &NodeConfig, genesis: &Genesis) -> Result<Arc<Self>> {
+        let location = match genesis.discards_payments {
+            true => None,
+            false => Some(config.archive_location()?.context("the setting `archive` is missing")?),
+        };
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name(process::ARCHIVE_THREAD)
+            .enable_all()
+            .build()?;
+        let archive = Arc::new(Self {
+            location,
+            runtime: runtime.handle().clone(),
+            opened: OnceLock::new(),
+            shared: OnceLock::new(),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            health: ArchiveHealth::default(),
+        });
+        // It serves until the process ends.
+        std::mem::forget(runtime);
+
+        let Some(location) = &archive.location else {
+            tracing::warn!("this cluster is for measurements only: it keeps no record of its payments");
+            return Ok(archive);
+        };
+        if !sharing::is_known(&config.data_dir, location) {
+            let (looker, genesis) = (archive.clone(), genesis.clone());
+            let look = archive.spawn(async move { looker.open(&genesis).await.map(drop) });
+            if let Ok(Ok(Err(error))) = timeout(FIRST_LOOK, look).await
+                && !error.is_transient()
+            {
+                bail!(
+                    "cannot use the archive at {location}: {error}. Every node needs the one archive that \
+                     `tollgate init` created, so a directory must be shared between all machines"
+                );
+            }
+        }
+        Ok(archive)
+    }
+
+    /// `None` until the archive has answered once, and is known to be the one that other nodes use.
+    pub fn get(&self) -> Option<&Arc<Archive>> {
+        self.shared.get()
+    }
+
+    /// Runs a task on the archive's runtime, where every call to the archive belongs.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<T> {
+        self.runtime.spawn(task)
+    }
+
+    async fn open(&self, genesis: &Genesis) -> Result<Arc<Archive>, Error> {
+        if let Some(archive) = self.opened.get() {
+            return Ok(archive.clone());
+        }
+        let store = match self.location.clone() {
+            Some(location) => spawn_blocking(move || location.store()).await.expect("it does not panic")?,
+            None => {
+                let store = Store::discarding();
+                location::found(&store, genesis).await.map(|()| store)?
+            }
+        };
+        let archive =
+            Archive::open(store, genesis.ledger.id, genesis.epoch, ArchiveLimits::default()).await?;
+        Ok(self.opened.get_or_init(|| Arc::new(archive)).clone())
+    }
+}
+
+/// Starts the tasks that connect to the archive and watch over it.
+pub fn start(node: &Arc<Node>, genesis: Arc<Genesis>) {
+    node.archive.spawn(connect(node.clone(), genesis));
+    node.archive.spawn(health::watch(node.clone()));
+}
+
+async fn connect(node: Arc<Node>, genesis: Arc<Genesis>) {
+    let (NodeArchive { location, shared, health, .. }, data_dir): (_, &Path) =
+        (&*node.archive, &node.config.data_dir);
+    let attempt = async || {
+        let archive = node.archive.open(&genesis).await?;
+        if let Some(location) = location.as_ref().filter(|location| !sharing::is_known(data_dir, location)) {
+            sharing::check(&node, &archive).await?;
+            sharing::remember(data_dir, location);
+        }
+        Ok(archive)
+    };
+    let mut pause = CONNECT_EVERY;
+    loop {
+        match attempt().await {
+            Ok(archive) => {
+                health.note_connected();
+                shared.get_or_init(|| archive);
+                return;
+            }
+            Err(error) => health.note_failure(None, &error),
+        }
+        sleep(pause).await;
+        pause = (pause * 3 / 2).min(RECONNECT_AT_MOST_EVERY);
+    }
+}

@@ -1,0 +1,108 @@
+//! The pages of the shards' spools: a folder for each group, with a sealed file for each page.
+//!
+//! A page is written once, and then shared by every checkpoint that names it. Only the files thread uses this module
+//! once the node runs.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use tollgate_topology::GroupId;
+
+use crate::{
+    FORMAT_VERSION, dir,
+    failure::{At, Failure, Result},
+    sealed::{SealedFile, Writer},
+};
+
+pub struct Pages {
+    dir: PathBuf,
+}
+
+/// The group and number of a page, and where its one frame lies.
+type PageLabel = (GroupId, u64, Range<u64>);
+
+impl Pages {
+    /// Checks that the pages which checkpoints name are there, and deletes the others: replaying the log brings them
+    /// back.
+    pub fn open(dir: &Path, needed: Vec<(GroupId, Range<u64>)>) -> Result<Self> {
+        let pages = Self { dir: dir.to_owned() };
+        for folder in dir::list(dir)? {
+            if !needed.iter().any(|(group, _)| pages.folder(*group) == folder) {
+                fs::remove_dir_all(&folder).at(&folder)?;
+            }
+        }
+        for (group, numbers) in needed {
+            if pages.retain(group, |number| numbers.contains(&number))? != numbers.end - numbers.start {
+                return Err(Failure::corrupt("a page of this spool is missing")).at(&pages.folder(group));
+            }
+        }
+        Ok(pages)
+    }
+
+    pub fn write(&self, group: GroupId, number: u64, bytes: &[u8]) -> Result<()> {
+        dir::create(&self.folder(group))?;
+        let mut writer = Writer::create(&self.path(group, number), FORMAT_VERSION)?;
+        let label: PageLabel = (group, number, writer.append(bytes)?);
+        writer.seal(&label).map(drop)
+    }
+
+    /// `None` if it has been deleted.
+    pub fn read(&self, group: GroupId, number: u64) -> Result<Option<Bytes>> {
+        let path = self.path(group, number);
+        if !path.try_exists().at(&path)? {
+            return Ok(None);
+        }
+        let (file, label) = SealedFile::open::<PageLabel>(&path, FORMAT_VERSION)?;
+        if (label.0, label.1) != (group, number) {
+            return Err(file.damage(&format!("it is page {} of group {}", label.1, label.0)));
+        }
+        Ok(Some(file.read(label.2)?.into()))
+    }
+
+    /// Like [`Self::read`], for a page that the group's checkpoint names.
+    pub fn read_needed(&self, group: GroupId, number: u64) -> Result<Bytes> {
+        let page = self.read(group, number)?;
+        page.ok_or_else(|| Failure::corrupt("this page is missing")).at(&self.path(group, number))
+    }
+
+    /// Deletes the group's other pages, and returns how many are left. A crash may bring some back until the next start.
+    pub fn retain(&self, group: GroupId, keep: impl Fn(u64) -> bool) -> Result<u64> {
+        let (folder, mut kept) = (self.folder(group), 0);
+        if !folder.try_exists().at(&folder)? {
+            return Ok(0);
+        }
+        for path in dir::list(&folder)? {
+            match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+                Some(number) if keep(number) => kept += 1,
+                _ => fs::remove_file(&path).at(&path)?,
+            }
+        }
+        Ok(kept)
+    }
+
+    pub fn delete(&self, group: GroupId) -> Result<()> {
+        let folder = self.folder(group);
+        match fs::remove_dir_all(&folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            deleted => deleted.at(&folder),
+        }
+    }
+
+    /// Lists every page, so it is slow during a long outage of the archive.
+    pub fn size_bytes(&self) -> u64 {
+        dir::list(&self.dir).unwrap_or_default().iter().map(|folder| dir::size_bytes(folder)).sum()
+    }
+
+    fn folder(&self, group: GroupId) -> PathBuf {
+        self.dir.join(format!("{group}-{}", group.lane_key()))
+    }
+
+    fn path(&self, group: GroupId, number: u64) -> PathBuf {
+        self.folder(group).join(number.to_string())
+    }
+}
