@@ -12,8 +12,8 @@ use crate::mix::Mix;
 pub fn slow_down_checkpoints(mix: &mut Mix) {
     mix.bulk_delay = Duration::from_millis(1);
     let tuning = &mut mix.tuning.replica;
-    (tuning.min_checkpoint_log_bytes, tuning.log_to_state_ratio) = (1_000, 0.5);
-    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s, tuning.snapshot_bytes_per_s) = (500, 4_000, 1 << 20);
+    (tuning.min_checkpoint_log_bytes, tuning.log_to_state_ratio) = (1_000, 1.5);
+    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s, tuning.snapshot_bytes_per_s) = (168, 1_300, 1 << 20);
 }
 
 /// The follower is needed for a majority while it writes a checkpoint that nobody waits for, and so writes slowly.
@@ -45,14 +45,14 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
 pub fn lengthen_pauses(mix: &mut Mix) {
     slow_down_checkpoints(mix);
     let tuning = &mut mix.tuning.replica;
-    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s) = (1 << 20, 64_000);
+    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s) = (1 << 20, 20_800);
 }
 
 /// The learner needs a checkpoint that names it, so the one in progress must be finished at full speed.
 pub fn awaited_checkpoint(script: &mut AttackScript) {
     let ([leader, _, leaving], [learner, ..]) = (script.members(), script.outsiders::<3>());
     script.silence_directory();
-    // About 40 kB by the next checkpoint: 10 s at the slowest rate, and well under one at the fastest.
+    // About 13 kB by the next checkpoint: 10 s at the slowest rate, and well under one at the fastest.
     (0..30).for_each(|_| _ = script.pay(leader));
     finish_checkpoints(script, leader);
     // A checkpoint is slowest when the log grows slowly.
