@@ -259,6 +259,13 @@ impl Payment {
     }
 }
 
+impl PaymentId {
+    /// The ID of the payment in a submission, if it obeys the rules. Its signatures are not looked at.
+    pub fn of_submission(bytes: &Bytes) -> Option<Self> {
+        Payment::read(bytes).ok().map(|(payment, _)| payment.id)
+    }
+}
+
 impl BorshDeserialize for Payment {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (id, bytes) = <(PaymentId, Vec<u8>)>::deserialize_reader(reader)?;

@@ -129,6 +129,14 @@ impl Tollgate for Grpc {
         Ok(Response::new(self.service.ledger().into()))
     }
 
+    async fn get_leaders(&self, _: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {
+        let range = |(first_prefix, url): (_, Option<_>)| v1::RangeLeader {
+            first_prefix,
+            url: url.unwrap_or_default(),
+        };
+        Ok(Response::new(v1::Leaders { ranges: self.service.leaders().into_iter().map(range).collect() }))
+    }
+
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {
         let client_request = ClientRequest::Submit(request.get_ref().payment.clone());
         match self.service.ask_one(caller(&request), client_request).await {

@@ -16,6 +16,11 @@ use crate::{Caller, Denied};
 pub trait Service: Send + Sync + 'static {
     fn ledger(&self) -> Ledger;
 
+    /// Each range's first prefix, ascending, and the URL of its leader, if that is known and takes requests.
+    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+        Vec::new()
+    }
+
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 

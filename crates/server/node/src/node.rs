@@ -88,6 +88,19 @@ impl Service for Node {
         self.ledger
     }
 
+    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+        let view = self.view.borrow().clone();
+        let url = |leader| {
+            let profile = &view.node(leader)?.profile;
+            profile.role.validates().then(|| profile.api_address.clone())
+        };
+        view.shards
+            .routes()
+            .iter()
+            .map(|route| (route.range.first, route.serving_node().and_then(url)))
+            .collect()
+    }
+
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
         match self.config.secure {
             true => self.keyring.read().authenticate(bearer_token),

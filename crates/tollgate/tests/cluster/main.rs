@@ -11,6 +11,7 @@ mod guide;
 mod node_life;
 mod payments;
 mod races;
+mod routing;
 mod setting_up;
 mod support;
 mod traces;

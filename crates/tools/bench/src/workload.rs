@@ -7,7 +7,10 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::{MAX_INPUTS, MAX_OUTPUTS, Placement};
 
+use crate::Part;
+
 const RETAIL: &str = include_str!("../../../../workloads/retail.toml");
+const GATEWAYS: &str = include_str!("../../../../workloads/gateways.toml");
 const PAIRS: &str = include_str!("../../../../workloads/pairs.toml");
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -26,6 +29,36 @@ pub struct Workload {
     pub owners: u32,
     #[serde(default)]
     pub extra: Extra,
+    /// Without it, payments are due at even intervals.
+    pub arrivals: Option<Arrivals>,
+    /// Without it, the load comes from one client for each endpoint, and all send equally much.
+    pub gateways: Option<Gateways>,
+}
+
+/// Poisson arrivals with bursts. `workloads/gateways.toml` explains the keys.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Arrivals {
+    pub period_ms: u32,
+    pub burst_ms: u32,
+    pub factor: f64,
+}
+
+/// Many clients of unequal weight. `workloads/gateways.toml` explains the keys.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Gateways {
+    pub count: u32,
+    pub spread: f64,
+}
+
+impl Gateways {
+    /// The weights of the gateways that belong to `part`. It has at least one.
+    pub(crate) fn weights(self, part: Part) -> Vec<f64> {
+        let weight =
+            |n| self.spread.powf(part.nth(n) as f64 / f64::from(self.count.max(2) - 1)).min(self.spread);
+        (0..part.among(self.count.into()).max(1)).map(weight).collect()
+    }
 }
 
 /// What is sent besides the payments, for each payment.
@@ -75,13 +108,14 @@ impl Workload {
     pub fn find(name: &str) -> Result<Self> {
         match name {
             "retail" => Ok(Self::retail()),
+            "gateways" => Self::parse(GATEWAYS),
             "pairs" => Ok(Self::pairs()),
             _ => {
                 let in_folder = Path::new("workloads").join(format!("{name}.toml"));
                 let text = fs::read_to_string(name)
                     .or_else(|error| fs::read_to_string(in_folder).map_err(|_| error))
                     .with_context(|| {
-                        format!("workload {name} is not `retail`, `pairs` or a readable file")
+                        format!("workload {name} is not `retail`, `gateways`, `pairs` or a readable file")
                     })?;
                 Self::parse(&text).with_context(|| format!("workload {name} is not valid"))
             }
@@ -98,6 +132,17 @@ impl Workload {
         self.inputs.check("inputs", MAX_INPUTS)?;
         self.outputs.check("outputs", MAX_OUTPUTS)?;
         ensure!(self.owners >= 2, "`owners` is at least 2");
+        if let Some(Arrivals { period_ms, burst_ms, factor }) = self.arrivals {
+            ensure!(burst_ms < period_ms, "`burst_ms` is less than `period_ms`");
+            ensure!((1.0..=1000.0).contains(&factor), "`factor` is from 1 to 1000, not {factor}");
+        }
+        if let Some(Gateways { count, spread }) = self.gateways {
+            ensure!(
+                (1..=100_000).contains(&count),
+                "the `count` of gateways is from 1 to 100000, not {count}"
+            );
+            ensure!((1.0..=1e9).contains(&spread), "`spread` is from 1 to 1e9, not {spread}");
+        }
         let extra = &self.extra;
         for (key, value, most) in [
             ("two_owners", self.two_owners, 1.0),
@@ -156,6 +201,14 @@ impl Count {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gateways_sends_the_payments_of_retail() {
+        let gateways = Workload::find("gateways").unwrap();
+        let weights = gateways.gateways.unwrap().weights(Part::WHOLE);
+        assert_eq!((weights.len(), weights[0], weights[499]), (500, 1.0, 100.0));
+        assert_eq!(Workload { arrivals: None, gateways: None, ..gateways }, Workload::retail());
+    }
 
     #[test]
     fn a_mistake_in_a_workload_is_named() {

@@ -1,7 +1,7 @@
 //! Getting a final answer to each of very many questions, whatever the endpoints do.
 //!
-//! Questions go out in batches, each batch to the next endpoint in turn, so the number of packets does not
-//! grow with the cluster. A `retry` is obeyed. The open questions of an endpoint that breaks or falls
+//! Questions go out in batches: each to the next endpoint in turn, or as the SDK would route them for some
+//! [`Senders`]. A `retry` is obeyed. The open questions of an endpoint that breaks or falls
 //! silent go to the others. The owner calls [`BulkClient::collect`] and [`BulkClient::dispatch`] from one thread.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,11 +13,10 @@ use slab::Slab;
 use tollgate_client::Endpoint;
 use tollgate_payment::{ClientRequest, ClientResponse, RetryReason};
 
-use crate::link::BulkLink;
+use crate::{Senders, link::BulkLink};
 
 const MOST_QUESTIONS_PER_BATCH: usize = 256;
 const FULL_BATCH_BYTES: usize = 256 << 10;
-const SHUN_FOR: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
 /// Sees every [`Exchange`] as it ends, a batch at a time. It is called from several threads, and its time counts
@@ -53,13 +52,11 @@ pub struct BulkReply<P> {
 }
 
 pub struct BulkClient<P> {
-    links: Vec<BulkLink>,
+    endpoints: Vec<Endpoint>,
+    /// By the numbers that [`Senders`] gives them. Each is opened when it is first needed.
+    links: Vec<Option<BulkLink>>,
     last_link: usize,
-    /// If set, each batch goes to the endpoint with the lowest delay and the fewest open requests, instead of
-    /// round-robin.
-    pub prefers_idle: bool,
-    /// Until when each link is avoided. An endpoint that refuses everything has no open requests, but is not idle.
-    shunned_until: Vec<Instant>,
+    senders: Option<Senders>,
     /// The open calls. A call's key is its tag on the wire.
     calls: Slab<BulkCall<P>>,
     due: VecDeque<usize>,
@@ -80,21 +77,39 @@ struct BulkCall<P> {
     question: ClientRequest<Bytes>,
     /// The link that owes an answer, and since when.
     out: Option<(usize, Instant)>,
+    /// Which of the [`Senders`] asks it, once that is chosen.
+    sender: Option<usize>,
 }
 
 impl<P: Purpose> BulkClient<P> {
     /// Opens a stream to each endpoint. Those that are down are tried again all along.
     pub async fn connect(endpoints: &[Endpoint], observer: Option<Observer>) -> Self {
-        let links: Vec<_> = endpoints.iter().map(BulkLink::open).collect();
+        Self::connect_as(None, endpoints, observer).await
+    }
+
+    /// With `senders`, it opens the streams that they start with, and routes as they do.
+    pub async fn connect_as(
+        senders: Option<Senders>,
+        endpoints: &[Endpoint],
+        observer: Option<Observer>,
+    ) -> Self {
+        let (count, first_links) = match &senders {
+            Some(senders) => (senders.link_count(), Vec::from_iter(senders.first_links())),
+            None => (endpoints.len(), Vec::from_iter(0..endpoints.len())),
+        };
+        let mut links = Vec::from_iter((0..count).map(|_| None));
+        for link in first_links {
+            links[link] = Some(BulkLink::open(&endpoints[link % endpoints.len()]));
+        }
         let started = Instant::now();
-        while !links.iter().all(BulkLink::is_up) && started.elapsed() < CONNECT_WITHIN {
+        while !links.iter().flatten().all(BulkLink::is_up) && started.elapsed() < CONNECT_WITHIN {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         Self {
-            last_link: rand::random_range(0..links.len()),
-            prefers_idle: false,
-            shunned_until: vec![started; links.len()],
+            last_link: rand::random_range(0..endpoints.len()),
+            endpoints: endpoints.to_vec(),
             links,
+            senders,
             calls: Slab::new(),
             due: VecDeque::new(),
             due_apart: Vec::new(),
@@ -113,20 +128,16 @@ impl<P: Purpose> BulkClient<P> {
     }
 
     pub fn ask(&mut self, purpose: P, question: ClientRequest<Bytes>) {
-        self.due.push_back(self.calls.insert(BulkCall { purpose, question, out: None }));
+        self.due.push_back(self.calls.insert(BulkCall::new(purpose, question)));
     }
 
-    /// Like [`BulkClient::ask`], in a batch of its own kind and so at another endpoint.
+    /// Like [`BulkClient::ask`], in a batch of its own kind and so normally at another endpoint.
     pub fn ask_apart(&mut self, purpose: P, question: ClientRequest<Bytes>) {
-        self.due_apart.push(self.calls.insert(BulkCall { purpose, question, out: None }));
+        self.due_apart.push(self.calls.insert(BulkCall::new(purpose, question)));
     }
 
     pub fn ask_at(&mut self, time: Instant, purpose: P, question: ClientRequest<Bytes>) {
-        self.deferred.entry(time).or_default().push(self.calls.insert(BulkCall {
-            purpose,
-            question,
-            out: None,
-        }));
+        self.deferred.entry(time).or_default().push(self.calls.insert(BulkCall::new(purpose, question)));
     }
 
     /// Sends all that is due, if any endpoint is up.
@@ -144,14 +155,14 @@ impl<P: Purpose> BulkClient<P> {
     pub fn collect(&mut self) -> Vec<BulkReply<P>> {
         let mut replies = Vec::new();
         for link in 0..self.links.len() {
-            while let Some((at, answers)) = self.links[link].receive() {
+            while let Some((at, answers)) = self.links[link].as_mut().and_then(BulkLink::receive) {
                 self.observe(link, at, answers.iter().map(|&(tag, answer)| (tag as usize, Some(answer))));
                 replies
                     .extend(answers.into_iter().filter_map(|(tag, answer)| self.take(link, tag, answer, at)));
             }
-            if self.links[link].has_failed() {
+            if self.links[link].as_ref().is_some_and(BulkLink::has_failed) {
                 self.failovers += u64::from(self.recall(link));
-                self.links[link].reopen();
+                self.links[link].iter_mut().for_each(BulkLink::reopen);
             }
         }
         replies
@@ -165,36 +176,41 @@ impl<P: Purpose> BulkClient<P> {
     }
 
     fn send_due(&mut self, now: Instant) {
-        while !self.due.is_empty()
-            && let Some(link) = self.next_link(now)
-        {
-            let (mut batch, mut bytes) =
-                (Vec::with_capacity(self.due.len().min(MOST_QUESTIONS_PER_BATCH)), 0);
-            while batch.len() < MOST_QUESTIONS_PER_BATCH
+        let mut batches: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+        while !self.due.is_empty() && self.begin_batch() {
+            let (mut questions, mut bytes) = (0, 0);
+            while questions < MOST_QUESTIONS_PER_BATCH
                 && bytes < FULL_BATCH_BYTES
                 && let Some(key) = self.due.pop_front()
             {
                 let call = &mut self.calls[key];
+                questions += 1;
                 if let ClientRequest::Submit(payment) = &call.question {
                     bytes += payment.len();
                 }
+                let link = self.senders.as_ref().map_or(self.last_link, |senders| {
+                    senders.route(now, *call.sender.get_or_insert_with(|| senders.choose()), &call.question)
+                });
                 call.out = Some((link, now));
-                batch.push((key as u64, call.question.clone()));
+                batches.entry(link).or_default().push((key as u64, call.question.clone()));
             }
-            self.links[link].send(batch);
+            while let Some((link, batch)) = batches.pop_first() {
+                let endpoint = &self.endpoints[link % self.endpoints.len()];
+                self.links[link].get_or_insert_with(|| BulkLink::open(endpoint)).send(batch);
+            }
         }
     }
 
-    fn next_link(&mut self, now: Instant) -> Option<usize> {
-        let in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
-        // The link that was used last is still tried last, since a request that is sent apart must reach another
-        // endpoint.
-        let backlog = |&link: &usize| {
-            self.prefers_idle
-                .then(|| (self.shunned_until[link] > now, link == self.last_link, self.links[link].burden()))
-        };
-        self.last_link = in_turn.filter(|&link| self.links[link].is_up()).min_by_key(backlog)?;
-        Some(self.last_link)
+    /// Moves on to the next sender, or else to the next endpoint that is up. Returns false if there is none.
+    fn begin_batch(&mut self) -> bool {
+        if let Some(senders) = &mut self.senders {
+            senders.begin_batch();
+            return true;
+        }
+        let mut in_turn = (1..=self.links.len()).map(|step| (self.last_link + step) % self.links.len());
+        let next = in_turn.find(|&link| self.links[link].as_ref().is_some_and(BulkLink::is_up));
+        self.last_link = next.unwrap_or(self.last_link);
+        next.is_some()
     }
 
     fn take(&mut self, link: usize, tag: u64, answer: ClientResponse, at: Instant) -> Option<BulkReply<P>> {
@@ -203,29 +219,30 @@ impl<P: Purpose> BulkClient<P> {
             self.strays += 1;
             return None;
         };
-        let asked = call.out.take().map_or(at, |(_, asked)| asked);
+        call.out = None;
         if let Some(retry) = answer.retry() {
-            if matches!(retry.reason, RetryReason::NotValidating | RetryReason::ShuttingDown) {
-                self.shunned_until[link] = at + SHUN_FOR;
+            if retry.reason.may_be_local() {
+                call.blame(&mut self.senders, at, link);
             }
             *self.retries.entry(retry.reason).or_default() += 1;
             self.payments_put_off += u64::from(matches!(answer, ClientResponse::Submit(_)));
             self.deferred.entry(at + retry.after()).or_default().push(key);
             return None;
         }
-        self.links[link].note_delay(at.saturating_duration_since(asked));
         let BulkCall { purpose, question, .. } = self.calls.remove(key);
         Some(BulkReply { purpose, question, answer, at })
     }
 
     /// Makes the questions that are out on `link` due again. Returns whether there were any.
     fn recall(&mut self, link: usize) -> bool {
-        if !self.links[link].owes_answers() {
+        if !self.links[link].as_ref().is_some_and(BulkLink::owes_answers) {
             return false;
         }
-        self.observe(link, Instant::now(), self.calls.iter().map(|(key, _)| (key, None)));
+        let now = Instant::now();
+        self.observe(link, now, self.calls.iter().map(|(key, _)| (key, None)));
         for (key, call) in self.calls.iter_mut().filter(|(_, call)| call.is_out_on(link)) {
             call.out = None;
+            call.blame(&mut self.senders, now, link);
             self.due.push_front(key);
         }
         true
@@ -240,8 +257,9 @@ impl<P: Purpose> BulkClient<P> {
     ) {
         let Some(observer) = &self.observer else { return };
         let exchange = |(key, answer)| {
-            let BulkCall { purpose, question, out } = self.calls.get(key)?;
-            let (endpoint, asked) = out.filter(|&(out_on, _)| out_on == link)?;
+            let BulkCall { purpose, question, out, .. } = self.calls.get(key)?;
+            let (_, asked) = out.filter(|&(out_on, _)| out_on == link)?;
+            let endpoint = link % self.endpoints.len();
             Some(Exchange { endpoint, question, forged: purpose.is_forgery(), asked, ended, answer })
         };
         observer(&Vec::from_iter(ends.filter_map(exchange)));
@@ -249,6 +267,16 @@ impl<P: Purpose> BulkClient<P> {
 }
 
 impl<P> BulkCall<P> {
+    fn new(purpose: P, question: ClientRequest<Bytes>) -> Self {
+        Self { purpose, question, out: None, sender: None }
+    }
+
+    fn blame(&self, senders: &mut Option<Senders>, now: Instant, link: usize) {
+        if let (Some(senders), Some(sender)) = (senders, self.sender) {
+            senders.blame(now, sender, link);
+        }
+    }
+
     fn is_out_on(&self, link: usize) -> bool {
         self.out.is_some_and(|(out_on, _)| out_on == link)
     }

@@ -9,8 +9,10 @@ mod link;
 mod minting;
 mod once;
 mod progress;
+mod senders;
 
 pub use bulk_client::{BulkClient, BulkReply, Exchange, Observer, Purpose};
 pub use minting::{Minter, mint_all};
 pub use once::{Ladder, MintService};
 pub use progress::bar;
+pub use senders::Senders;

@@ -17,9 +17,6 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
 const OPEN_WITHIN: Duration = Duration::from_secs(3);
-/// An endpoint's delay is smoothed over about this many answers. None counts for more than the longest.
-const ANSWERS_SMOOTHED: f64 = 1024.0;
-const LONGEST_DELAY: Duration = Duration::from_millis(150);
 
 type RequestBatch = Vec<(Tag, ClientRequest<Bytes>)>;
 type ResponseBatch = (Instant, Vec<(Tag, ClientResponse)>);
@@ -28,7 +25,6 @@ pub(crate) struct BulkLink {
     endpoint: Endpoint,
     runtime: Handle,
     patience: Duration,
-    delay_ms: f64,
     session: BulkConnection,
 }
 
@@ -47,23 +43,12 @@ impl BulkLink {
     pub fn open(endpoint: &Endpoint) -> Self {
         let runtime = Handle::current();
         let session = BulkConnection::open(&runtime, endpoint.clone(), Duration::ZERO);
-        Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, delay_ms: 1.0, session }
+        Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, session }
     }
 
     /// Only an endpoint that has agreed to the stream is up, so a paused one stays down.
     pub fn is_up(&self) -> bool {
         self.session.is_up.load(Relaxed)
-    }
-
-    /// The cost of sending the next batch here; lower is better. It weighs delay as well as open requests. By open
-    /// requests alone, an endpoint with 1.5 times the delay would still get two thirds of a share; this gives it a
-    /// fifth.
-    pub fn burden(&self) -> u64 {
-        (self.session.owed as f64 * self.delay_ms.powi(3)) as u64
-    }
-
-    pub fn note_delay(&mut self, delay: Duration) {
-        self.delay_ms += (delay.min(LONGEST_DELAY).as_secs_f64() * 1e3 - self.delay_ms) / ANSWERS_SMOOTHED;
     }
 
     pub fn owes_answers(&self) -> bool {

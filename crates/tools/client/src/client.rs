@@ -3,13 +3,12 @@
 //! Every question is safe to repeat, since the same bytes are the same payment. So whatever goes wrong,
 //! the client asks again, at the next endpoint if this one is to blame, until the deadline.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
-use rand::seq::SliceRandom;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, DEFAULT_LIFETIME, Expiry, Input, Ledger, MAX_SIGNED_BYTES,
@@ -18,6 +17,7 @@ use tollgate_payment::{
 
 use crate::clock::Clock;
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
+use crate::{Leaders, Router, Routing};
 
 /// The pauses between the tries of one call.
 pub(crate) fn pauses() -> ExponentialBackoff {
@@ -70,8 +70,7 @@ pub struct Client {
 #[derive(Debug)]
 struct ClientState {
     links: Vec<EndpointLink>,
-    /// Counts failovers, and so picks the link in use.
-    turn: AtomicUsize,
+    router: Mutex<Router>,
     ledger: OnceLock<Ledger>,
     clock: Clock,
 }
@@ -89,9 +88,16 @@ impl Client {
     /// Uses one endpoint until it fails, and then another. It draws their order at random, so that many clients
     /// with one list spread over all its nodes. Call it inside a Tokio runtime.
     pub fn new(endpoints: impl IntoIterator<Item = Endpoint>) -> Result<Self, ConfigError> {
-        let mut endpoints = Vec::from_iter(endpoints);
-        endpoints.shuffle(&mut rand::rng());
-        Self::in_order(endpoints, Timeouts::default())
+        Self::routed(endpoints, Routing::default())
+    }
+
+    /// Like [`Client::new`], with a choice of routing.
+    pub fn routed(
+        endpoints: impl IntoIterator<Item = Endpoint>,
+        routing: Routing,
+    ) -> Result<Self, ConfigError> {
+        let endpoints = Vec::from_iter(endpoints);
+        Self::start(Router::random_order(endpoints.len()), endpoints, routing, Timeouts::default())
     }
 
     /// For a client that prefers some endpoints, such as those of its own zone.
@@ -100,20 +106,26 @@ impl Client {
         timeouts: Timeouts,
     ) -> Result<Self, ConfigError> {
         let endpoints = Vec::from_iter(endpoints);
+        Self::start((0..endpoints.len()).collect(), endpoints, Routing::Sticky, timeouts)
+    }
+
+    fn start(
+        order: Vec<usize>,
+        endpoints: Vec<Endpoint>,
+        routing: Routing,
+        timeouts: Timeouts,
+    ) -> Result<Self, ConfigError> {
+        if endpoints.is_empty() {
+            return Err(ConfigError::NoEndpoints);
+        }
         let has_others = endpoints.len() > 1;
+        let leaders = (has_others && routing == Routing::Home).then(|| Leaders::follow(&endpoints));
+        let router = Mutex::new(Router::new(order, leaders));
         let links: Vec<_> = endpoints
             .into_iter()
             .map(|endpoint| EndpointLink::spawn(endpoint, timeouts.patience, has_others))
             .collect();
-        if links.is_empty() {
-            return Err(ConfigError::NoEndpoints);
-        }
-        let shared = ClientState {
-            links,
-            turn: AtomicUsize::new(0),
-            ledger: OnceLock::new(),
-            clock: Clock::default(),
-        };
+        let shared = ClientState { links, router, ledger: OnceLock::new(), clock: Clock::default() };
         Ok(Self { shared: Arc::new(shared), timeouts, lifetime: DEFAULT_LIFETIME })
     }
 
@@ -133,8 +145,9 @@ impl Client {
             if let Some(now) = self.shared.clock.now(SystemTime::now()) {
                 return Ok(now.checked_add(self.lifetime).map_or(Expiry::MAX, Expiry::at));
             }
-            let fetch = |turn| async move { Ok(Connection::open(self.endpoint(turn)).await?.time().await?) };
-            self.shared.clock.heard_node(self.persist(fetch, Error::Unavailable).await?);
+            let fetch =
+                |position| async move { Ok(Connection::open(self.endpoint(position)).await?.time().await?) };
+            self.shared.clock.heard_node(self.persist(None, fetch, Error::Unavailable).await?);
         }
     }
 
@@ -143,8 +156,9 @@ impl Client {
         if let Some(ledger) = self.shared.ledger.get() {
             return Ok(*ledger);
         }
-        let fetch = |turn| async move { Ok(Connection::open(self.endpoint(turn)).await?.ledger().await?) };
-        let ledger = self.persist(fetch, Error::Unavailable).await?;
+        let fetch =
+            |position| async move { Ok(Connection::open(self.endpoint(position)).await?.ledger().await?) };
+        let ledger = self.persist(None, fetch, Error::Unavailable).await?;
         Ok(*self.shared.ledger.get_or_init(|| ledger))
     }
 
@@ -163,26 +177,28 @@ impl Client {
         if payment.len() > MAX_SIGNED_BYTES {
             return Err(Error::Rejected(Rejection { reason: RejectReason::Malformed, input: None }));
         }
-        let submit = |turn| {
-            self.ask(turn, ClientRequest::Submit(payment.clone()), |answer| match answer {
+        let request = ClientRequest::Submit(payment);
+        let submit = |position| {
+            self.ask(position, request.clone(), |answer| match answer {
                 ClientResponse::Submit(Verdict::Accepted) => Some(Ok(())),
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
                 _ => None,
             })
         };
-        self.persist(submit, Error::InDoubt).await?
+        self.persist(Some(&request), submit, Error::InDoubt).await?
     }
 
     pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
-        let look_up = |turn| {
-            self.ask(turn, ClientRequest::Status(payment), |answer| match answer {
+        let request = ClientRequest::Status(payment);
+        let look_up = |position| {
+            self.ask(position, request.clone(), |answer| match answer {
                 ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
                 ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
                 ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
                 _ => None,
             })
         };
-        self.persist(look_up, Error::Unavailable).await
+        self.persist(Some(&request), look_up, Error::Unavailable).await
     }
 
     /// `false` means not so far. [`Client::status`] also tells whether the payment may still be accepted.
@@ -192,31 +208,32 @@ impl Client {
 
     /// Whether this coin, with this owner and amount, is unspent.
     pub async fn coin(&self, coin: Input) -> Result<CoinState, Error> {
-        let look_up = |turn| {
-            self.ask(turn, ClientRequest::Coin(coin), |answer| match answer {
+        let request = ClientRequest::Coin(coin);
+        let look_up = |position| {
+            self.ask(position, request.clone(), |answer| match answer {
                 ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
                 ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
                 ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
                 _ => None,
             })
         };
-        self.persist(look_up, Error::Unavailable).await
+        self.persist(Some(&request), look_up, Error::Unavailable).await
     }
 
     /// One question to the endpoint in use, with no retry and no failover.
     pub async fn ask_once(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
-        let answer = timeout(self.timeouts.patience, self.link(self.turn()).ask(question)).await;
+        let answer = timeout(self.timeouts.patience, self.link(self.in_use()).ask(question)).await;
         answer.unwrap_or_else(|_| Err(ConnectionError::silent()))
     }
 
     /// One try. `read` picks out the answers that end the call.
     async fn ask<T>(
         &self,
-        turn: usize,
+        position: usize,
         question: ClientRequest<Bytes>,
         read: fn(ClientResponse) -> Option<T>,
     ) -> Result<T, TryError> {
-        let answer = self.link(turn).ask(question).await?;
+        let answer = self.link(position).ask(question).await?;
         match answer.retry() {
             Some(retry) => Err(TryError::Retry(retry)),
             None => read(answer)
@@ -228,24 +245,28 @@ impl Client {
     /// reason that a node gave.
     async fn persist<T, F: Future<Output = Result<T, TryError>>>(
         &self,
+        request: Option<&ClientRequest<Bytes>>,
         attempt: impl Fn(usize) -> F,
         give_up: fn(String) -> Error,
     ) -> Result<T, Error> {
-        let mut last = (self.turn(), ConnectionError::silent().into());
+        let mut last = (self.in_use(), ConnectionError::silent().into());
         let mut last_retry = None;
         let tries = async {
             for backoff in pauses() {
-                let turn = self.turn();
-                let setback = match timeout(self.timeouts.patience, attempt(turn)).await {
+                let position = request.map_or_else(
+                    || self.in_use(),
+                    |request| self.shared.router.lock().route(Instant::now(), request),
+                );
+                let setback = match timeout(self.timeouts.patience, attempt(position)).await {
                     Ok(Ok(done)) => return Ok(done),
                     Ok(Err(setback)) => setback,
                     Err(_) => ConnectionError::silent().into(),
                 };
-                let pause = self.recover(turn, &setback, backoff)?;
+                let pause = self.recover(position, &setback, backoff)?;
                 if let TryError::Retry(retry) = setback {
                     last_retry = Some(retry.reason);
                 }
-                last = (turn, setback);
+                last = (position, setback);
                 sleep(pause).await;
             }
             unreachable!("the deadline comes first")
@@ -260,10 +281,10 @@ impl Client {
         })
     }
 
-    /// Moves on from the endpoint of `turn` if another may do better, and says how long to wait.
+    /// Moves on from the endpoint at `position` if another may do better, and says how long to wait.
     pub(crate) fn recover(
         &self,
-        turn: usize,
+        position: usize,
         setback: &TryError,
         backoff: Duration,
     ) -> Result<Duration, Error> {
@@ -274,8 +295,7 @@ impl Client {
             TryError::Retry(retry) => (retry.after(), retry.reason.may_be_local()),
         };
         if move_on {
-            // Of all the calls that failed in this turn, only the first moves on.
-            let _ = self.shared.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+            self.shared.router.lock().blame(Instant::now(), position);
         }
         Ok(asked_for.max(backoff).mul_f64(rand::random_range(1.0..1.5)))
     }
@@ -284,15 +304,15 @@ impl Client {
         self.shared.clock.heard_expired(expiry);
     }
 
-    pub(crate) fn turn(&self) -> usize {
-        self.shared.turn.load(Relaxed)
+    pub(crate) fn in_use(&self) -> usize {
+        self.shared.router.lock().in_use()
     }
 
-    pub(crate) fn endpoint(&self, turn: usize) -> &Endpoint {
-        &self.link(turn).endpoint
+    pub(crate) fn endpoint(&self, position: usize) -> &Endpoint {
+        &self.link(position).endpoint
     }
 
-    fn link(&self, turn: usize) -> &EndpointLink {
-        &self.shared.links[turn % self.shared.links.len()]
+    fn link(&self, position: usize) -> &EndpointLink {
+        &self.shared.links[position]
     }
 }

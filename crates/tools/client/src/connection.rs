@@ -58,6 +58,10 @@ impl Connection {
         Ok(self.grpc.clone().get_ledger(self.request(v1::Empty {})).await?.into_inner())
     }
 
+    pub(crate) async fn leaders(&self) -> Result<Vec<v1::RangeLeader>, ConnectionError> {
+        Ok(self.grpc.clone().get_leaders(self.request(v1::Empty {})).await?.into_inner().ranges)
+    }
+
     /// Opens a stream. Keep reading its answers, or the node stops taking its questions.
     pub async fn stream(&self) -> Result<(RequestSender, ResponseReceiver), ConnectionError> {
         let (sender, mut receiver) = mpsc::channel(QUEUED_BATCHES);

@@ -10,7 +10,9 @@ mod clock;
 mod connection;
 mod endpoint;
 mod error;
+mod leaders;
 mod link;
+mod router;
 mod sweep;
 pub mod wallet;
 
@@ -18,5 +20,7 @@ pub use client::{Client, CoinState, PaymentState, Timeouts};
 pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};
+pub use leaders::Leaders;
+pub use router::{Router, Routing};
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;

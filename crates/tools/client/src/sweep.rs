@@ -177,24 +177,27 @@ struct Chain<'a, L, A> {
 impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> {
     async fn run(mut self) -> Result<Swept, SweepError> {
         loop {
-            let turn = self.client.turn();
-            let Err(setback) = self.run_stream(turn).await else {
+            let position = self.client.in_use();
+            let Err(setback) = self.run_stream(position).await else {
                 return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
             };
             let stopped = |error| SweepError::Stopped(self.swept, error);
             let backoff = self.pauses.next().expect("the pauses never end");
-            let pause = self.client.recover(turn, &setback, backoff).map_err(stopped)?;
+            let pause = self.client.recover(position, &setback, backoff).map_err(stopped)?;
             if self.progress_at.elapsed() >= self.client.timeouts.deadline {
-                return Err(stopped(Error::InDoubt(format!("{}: {setback}", self.client.endpoint(turn)))));
+                return Err(stopped(Error::InDoubt(format!(
+                    "{}: {setback}",
+                    self.client.endpoint(position)
+                ))));
             }
             sleep(pause).await;
         }
     }
 
     /// Drives the chain over one stream, until it ends or that stream is no more use.
-    async fn run_stream(&mut self, turn: usize) -> Result<(), TryError> {
+    async fn run_stream(&mut self, position: usize) -> Result<(), TryError> {
         let patience = self.client.timeouts.patience;
-        let (_, questions, mut answers) = open_stream(self.client.endpoint(turn), patience).await?;
+        let (_, questions, mut answers) = open_stream(self.client.endpoint(position), patience).await?;
         (self.unsent, self.quickest) = ((self.swept.links..self.end()).collect(), Duration::MAX);
         let opened_at = Instant::now();
         let mut last_retry = None;

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use clap::value_parser;
-use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::IssuerArgs;
+use tollgate_client::{ConnectArgs, Routing};
 use tollgate_payment::DEFAULT_LIFETIME;
 use tollgate_trace::Sampling;
 
@@ -42,7 +42,7 @@ pub(super) enum BenchCommand {
 
 #[derive(clap::Args)]
 pub(super) struct BenchOptions {
-    /// `retail`, `pairs`, or a TOML file like those in workloads/
+    /// `retail`, `gateways`, `pairs`, or a TOML file like those in workloads/
     #[arg(long, default_value = "retail")]
     pub workload: String,
     /// How many coins to start with
@@ -69,6 +69,9 @@ pub(super) struct BenchOptions {
     /// Threads that send [default: as the rate needs and the machine allows]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// How the clients choose among the endpoints
+    #[arg(long, value_enum, default_value_t)]
+    pub routing: Routing,
     /// Trace one payment in this many, or none if it is 0. A running cluster must trace at least as many
     #[arg(long, default_value_t = Sampling::USUAL_ONE_IN, value_name = "N")]
     pub trace_one_in: u32,

@@ -182,7 +182,7 @@ impl<'a> BenchSession<'a> {
             warm_up_s: warm_up,
             lifetime: Duration::from_secs(self.options.expire_after),
             sampling: Sampling::one_in(self.options.trace_one_in),
-            prefers_idle: true,
+            routing: Some(self.options.routing),
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
             ..Plan::new(rate, seconds)
         };

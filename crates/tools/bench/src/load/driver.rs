@@ -130,13 +130,13 @@ impl Driver {
         {
             return Ok(0);
         }
+        let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
         while self.sent < first + turns {
             let planned = self.schedule.time_of(self.sent);
             let turn = self.script.next_turn(expiry, self.traffic.expired())?;
             self.traffic.play(turn, planned);
             self.sent += 1;
         }
-        let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
         if let Some(second) = self.second_at(now) {
             second.send_lag_ms = second.send_lag_ms.max(lag_ms);
         }
@@ -182,7 +182,7 @@ impl Driver {
         Some(&mut self.window[second])
     }
 
-    fn finish(self) -> (Purses, Tally) {
+    fn finish(mut self) -> (Purses, Tally) {
         let (mut purses, mix) = self.script.finish();
         if self.traffic.undecided() > 0 || self.traffic.violations() > 0 || !self.traffic.expired().is_empty()
         {
@@ -192,9 +192,10 @@ impl Driver {
         tally.mix += mix;
         tally.accepted = self.accepted + self.latest.accepted;
         tally.seconds.resize_with(self.board.seconds.load(Relaxed) as usize, Second::default);
-        let turns_before = |second| self.schedule.turns_before(self.schedule.start_of(second));
+        let mut turns_before = |second| self.schedule.turns_before(self.schedule.start_of(second));
         for (second, number) in tally.seconds.iter_mut().zip(0..) {
-            second.planned = turns_before(number + 1) - turns_before(number);
+            let earlier = turns_before(number);
+            second.planned = turns_before(number + 1) - earlier;
         }
         (purses, tally)
     }

@@ -7,6 +7,7 @@
 //! `signer` signs them, its `driver` keeps to the `schedule`, and `traffic` checks the answers.
 
 mod driver;
+mod poisson;
 mod purses;
 mod schedule;
 mod script;
@@ -22,11 +23,12 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::task::JoinHandle;
-use tollgate_client::Endpoint;
+use tollgate_client::{Endpoint, Leaders, Routing};
 use tollgate_payment::{DEFAULT_LIFETIME, Expiry, LedgerId};
 use tollgate_trace::Sampling;
 
 use self::driver::{Driver, SharedProgress};
+use self::poisson::Poisson;
 use self::purses::Purses;
 use self::schedule::Schedule;
 use self::script::{OutOfCoins, PaymentGenerator};
@@ -34,7 +36,7 @@ pub use self::tally::{Latencies, NEVER_MS, SampledPayment, Second, SentMix, Tall
 use self::traffic::LoadTracker;
 pub use self::traffic::is_premature;
 use crate::{Observer, Part, Stock, Workload};
-use tollgate_bulk::BulkClient;
+use tollgate_bulk::{BulkClient, Senders};
 
 /// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
 const MOST_EARNED_COINS: u64 = 20_000_000;
@@ -68,8 +70,9 @@ pub struct Plan {
     /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
     /// up as unanswered.
     pub retries_take_turns: bool,
-    /// Like a load balancer, send to the quickest endpoint with the fewest open requests. Otherwise, to each in turn.
-    pub prefers_idle: bool,
+    /// Routes as clients of the SDK would. With `None`, each batch goes to the next endpoint that is up, so that a
+    /// node gets load again as soon as it is back. Fault tests want that.
+    pub routing: Option<Routing>,
     pub observer: Option<Observer>,
     /// The payments whose latencies are kept one by one, to be explained by the nodes' traces.
     pub sampling: Sampling,
@@ -105,7 +108,7 @@ impl Plan {
             lifetime: DEFAULT_LIFETIME,
             trusts_clocks: true,
             retries_take_turns: false,
-            prefers_idle: false,
+            routing: None,
             observer: None,
             sampling: Sampling::default(),
         }
@@ -153,9 +156,17 @@ impl Load {
     /// Connects to every endpoint, and sets the load going.
     pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<RunningLoad> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
-        let mut bulk_clients =
-            join_all(self.purses.iter().map(|_| BulkClient::connect(endpoints, plan.observer.clone()))).await;
-        bulk_clients.iter_mut().for_each(|bulk_client| bulk_client.prefers_idle = plan.prefers_idle);
+        let leaders = (plan.routing == Some(Routing::Home)).then(|| Leaders::follow(endpoints));
+        let connect = |purses: &Purses| {
+            let senders = plan.routing.map(|_| match self.workload.gateways {
+                Some(gateways) => {
+                    Senders::weighted(endpoints.len(), &gateways.weights(purses.part()), leaders.clone())
+                }
+                None => Senders::equal(endpoints.len(), leaders.clone()),
+            });
+            BulkClient::connect_as(senders, endpoints, plan.observer.clone())
+        };
+        let bulk_clients = join_all(self.purses.iter().map(connect)).await;
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
@@ -178,7 +189,10 @@ impl Load {
             let turns_per_s = rate as f64 / threads as f64;
             let script =
                 PaymentGenerator::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
-            let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s };
+            let poisson =
+                self.workload.arrivals.map(|it| Poisson::new(it, turns_per_s, !seed, self.stock.seed()));
+            let poisson = poisson.map(|poisson| [poisson.clone(), poisson]);
+            let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s, poisson };
             let traffic =
                 LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client, plan.trusts_clocks);
             let driver = Driver::new(script, traffic, schedule, board.clone(), plan.sampling);

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-#[derive(Clone, Copy)]
+use super::poisson::Poisson;
+
 pub(super) struct Schedule {
     /// Of the whole run.
     pub rate: u64,
@@ -10,18 +11,26 @@ pub(super) struct Schedule {
     pub threads: u64,
     pub start: Instant,
     pub warm_up_s: u64,
+    /// If turns come at random: one walk through them for those that are sent, and one for those that are due.
+    pub poisson: Option<[Poisson; 2]>,
 }
 
 const NANOS_PER_S: u128 = 1_000_000_000;
 
 impl Schedule {
-    pub fn time_of(&self, turn: u64) -> Instant {
+    pub fn time_of(&mut self, turn: u64) -> Instant {
+        if let Some([sent, _]) = &mut self.poisson {
+            return self.start + sent.time_of(turn);
+        }
         let nanos = u128::from(turn * self.threads + self.thread) * NANOS_PER_S / u128::from(self.rate);
         self.start + Duration::from_nanos(nanos as u64)
     }
 
     /// How many turns are planned for before `time`.
-    pub fn turns_before(&self, time: Instant) -> u64 {
+    pub fn turns_before(&mut self, time: Instant) -> u64 {
+        if let Some([_, due]) = &mut self.poisson {
+            return due.turns_before(time - self.start);
+        }
         let of_all = ((time - self.start).as_nanos() * u128::from(self.rate)).div_ceil(NANOS_PER_S) as u64;
         of_all.saturating_sub(self.thread).div_ceil(self.threads)
     }
@@ -46,10 +55,11 @@ mod tests {
         let (start, rate, threads) = (Instant::now(), 1003, 4);
         let mut planned = 0;
         for thread in 0..threads {
-            let schedule = Schedule { rate, thread, threads, start, warm_up_s: 2 };
+            let mut schedule = Schedule { rate, thread, threads, start, warm_up_s: 2, poisson: None };
             let [first, end] = [5, 6].map(|second| schedule.turns_before(schedule.start_of(second)));
-            let seconds =
-                [first - 1, first, end - 1, end].map(|turn| schedule.second_of(schedule.time_of(turn)));
+            let seconds = [first - 1, first, end - 1, end]
+                .map(|turn| schedule.time_of(turn))
+                .map(|time| schedule.second_of(time));
             assert_eq!(seconds, [4, 5, 5, 6].map(Some));
             planned += end - first;
         }
