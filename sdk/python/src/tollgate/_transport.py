@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import httpx
 import tenacity
 
+from ._router import Router
 from .errors import Denied, Expired, InDoubt, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
@@ -23,6 +24,7 @@ Send = Callable[[str, Json | None], Json]
 
 _FIRST_PAUSE_S = 0.005
 _LONGEST_PAUSE_S = 0.5
+_LEADERS_WITHIN_S = 1.0
 # A node that is cut off from the others says that there is no majority.
 _CODES_THAT_BLAME_THE_ENDPOINT = {"shutting_down", "not_validating", "no_majority"}
 
@@ -63,6 +65,7 @@ class Transport:
         ca: str | None,
         deadline_s: float,
         patience_s: float,
+        to_home: bool,
     ) -> None:
         self._endpoints = [endpoint.strip().rstrip("/") for endpoint in endpoints]
         if not endpoints or not all(url.startswith(("http://", "https://")) for url in self._endpoints):
@@ -70,7 +73,7 @@ class Transport:
                 f"expected endpoints like http://host:port or https://host:port, not {endpoints}"
             )
         self._deadline_s, self._patience_s = deadline_s, patience_s
-        self._turn = 0
+        self._router = Router(self._endpoints, self._fetch_leaders if to_home else None)
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._http = httpx.Client(
             headers=headers, verify=ssl.create_default_context(cafile=ca), trust_env=False
@@ -79,8 +82,13 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
-        """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
+    def persist(
+        self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable], about: str | None = None
+    ) -> T:
+        """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`.
+
+        `about` is the ID of the payment whose home the request needs, if there is just one.
+        """
         deadline = time.monotonic() + self._deadline_s
         backoff = tenacity.wait_exponential(multiplier=_FIRST_PAUSE_S, max=_LONGEST_PAUSE_S)
         answered: TryError | None = None
@@ -88,15 +96,13 @@ class Transport:
 
         def try_once() -> T:
             nonlocal answered, endpoint, asked_pause_s
-            turn = self._turn
-            endpoint = self._endpoints[turn % len(self._endpoints)]
+            endpoint = self._router.route(about)
             timeout_s = min(self._patience_s, max(deadline - time.monotonic(), _FIRST_PAUSE_S))
             try:
                 return attempt(self._sender(endpoint, timeout_s))
             except TryError as failed_try:
-                # Of all the threads that failed in this turn, only the first moves on.
-                if failed_try.move_on and self._turn == turn:
-                    self._turn = turn + 1
+                if failed_try.move_on:
+                    self._router.blame(endpoint)
                 answered = failed_try if failed_try.code else answered
                 asked_pause_s = failed_try.pause_s
                 raise
@@ -115,6 +121,9 @@ class Transport:
             if answered and answered is not failed_try:
                 why += f"; before that: {answered.why}"
             raise give_up(why, answered.code if answered else None) from None
+
+    def _fetch_leaders(self, endpoint: str) -> Json:
+        return self._sender(endpoint, min(_LEADERS_WITHIN_S, self._deadline_s))("/v1/leaders", None)
 
     def _sender(self, endpoint: str, timeout_s: float) -> Send:
         def send(path: str, body: Json | None) -> Json:

@@ -62,6 +62,7 @@ class Client:
     waits at most `patience_s` for one answer from one endpoint.
 
     The endpoints are tried in a random order, so that many clients spread over them, unless `in_order`.
+    With `to_home`, a call about one payment or coin goes to the endpoint that leads its shard, if there is one.
     """
 
     def __init__(
@@ -73,6 +74,7 @@ class Client:
         deadline_s: float = 30,
         patience_s: float = 4,
         in_order: bool = False,
+        to_home: bool = False,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("TOLLGATE_ENDPOINTS", LOCAL_ENDPOINT)
@@ -84,7 +86,7 @@ class Client:
             path = os.environ.get("TOLLGATE_TOKEN_FILE")
             token = Path(path).read_text() if path else os.environ.get("TOLLGATE_TOKEN", "")
         ca = os.fspath(ca) if ca else os.environ.get("TOLLGATE_CA")
-        self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s)
+        self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s, to_home)
         self._clock = Clock(self._node_time)
 
     def __enter__(self) -> Self:
@@ -121,7 +123,7 @@ class Client:
                 raise unexpected(reply)
 
         try:
-            self._transport.persist(attempt, InDoubt)
+            self._transport.persist(attempt, InDoubt, payment.id)
         except Expired:
             self._clock.heard_expired(payment.payment.expiry)
             raise
@@ -142,7 +144,7 @@ class Client:
                     return Status(status)
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/payments/{payment_id}", read)
+        return self._look_up(f"/v1/payments/{payment_id}", read, payment_id)
 
     def is_accepted(self, payment_id: str) -> bool:
         """False means not so far. `status` also tells whether the payment may still be accepted."""
@@ -161,7 +163,9 @@ class Client:
                     return Absent(status)
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/coins/{wanted}?owner={coin.owner}&amount={coin.amount:d}", read)
+        return self._look_up(
+            f"/v1/coins/{wanted}?owner={coin.owner}&amount={coin.amount:d}", read, wanted.payment
+        )
 
     def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey, expiry: int) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.
@@ -250,8 +254,8 @@ class Client:
 
         return self._look_up("/v1/ledger", read)
 
-    def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
-        return self._transport.persist(lambda send: read(send(path, None)), Unavailable)
+    def _look_up(self, path: str, read: Callable[[Json], T], about: str | None = None) -> T:
+        return self._transport.persist(lambda send: read(send(path, None)), Unavailable, about)
 
 
 def _submission(payment: SignedPayment) -> Json:
