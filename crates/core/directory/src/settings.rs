@@ -33,8 +33,7 @@ impl Default for Settings {
             grace_s: 60,
             moves_per_node: 2,
             replicas_per_node: None,
-            // No limit until the tools give their payments an expiry.
-            max_lifetime_s: u32::MAX,
+            max_lifetime_s: 3600,
         }
     }
 }

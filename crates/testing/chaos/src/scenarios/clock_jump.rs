@@ -1,0 +1,143 @@
+//! Wall clocks jump: first one leader's, and then every node's.
+//!
+//! One wrong clock must change nothing but an alarm. When all are a year ahead, ledger time may gain no more than its
+//! speed limit allows, so the load's payments, which live for five minutes, still succeed.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tollgate_admin::{AlarmKind, ClusterStatus};
+use tollgate_payment::{ClientRequest, Draft, Expiry, SignedPayment};
+use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
+
+use super::Scenario;
+use crate::faults::clock::ShiftedClocks;
+use crate::harness::Harness;
+use crate::operator::numbers;
+use crate::record::RecordedReply;
+use crate::recording_client::submit;
+
+pub const SCENARIO: Scenario = Scenario::new(
+    "clock-jump",
+    "Make one node's wall clock jump by a year, and then every node's",
+    |harness| Box::pin(play(harness)),
+);
+
+const YEAR_S: i64 = 365 * 24 * 3600;
+/// A node whose clock is a day behind takes the other nodes' certificates for not yet valid.
+const BACK_S: i64 = -12 * 3600;
+/// Longer than an idle shard takes to log the time.
+const ONE_WRONG_FOR_S: f64 = 6.0;
+/// Long enough for ledger time to pass `SHORT_LIFETIME`, and far too short for it to pass the load's.
+const ALL_WRONG_FOR_S: f64 = 8.0;
+const SHORT_LIFETIME: Duration = Duration::from_secs(30);
+/// The directory compares times from reports that took a while to arrive.
+const MEASURING_ERROR_S: i64 = 3;
+
+async fn play(harness: &mut Harness) -> Result<()> {
+    let clocks = ShiftedClocks::build(harness.cluster.dir())?;
+    for node in harness.running() {
+        harness.cluster.node_mut(node).env.extend(clocks.environment(node)?);
+        harness.kill(&[node]);
+        harness.recover().await?;
+    }
+    loop {
+        for offset_s in [YEAR_S, BACK_S] {
+            jump_one(harness, &clocks, offset_s).await?;
+        }
+        if !harness.goes_on() {
+            break;
+        }
+    }
+    // This comes once and last, since ledger time then stays ahead for over a minute.
+    jump_all(harness, &clocks).await?;
+    let tally = harness.stop_load().await?;
+    harness.demand_no_failed_payments(&tally);
+    Ok(())
+}
+
+async fn jump_one(harness: &mut Harness, clocks: &ShiftedClocks, offset_s: i64) -> Result<()> {
+    let status = harness.operator.status().await?;
+    let leaders = Vec::from_iter(status.shards.iter().filter_map(|shard| shard.leader));
+    let leader = harness.any_of(&leaders);
+    let nodes = numbers(&status, [leader]);
+    shift(harness, clocks, &nodes, offset_s)?;
+    harness.wait(ONE_WRONG_FOR_S).await;
+    let blames_it = |status: &ClusterStatus| {
+        status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ClockWrong && alarm.node == Some(leader))
+    };
+    let status = wait_for_status(harness, "no alarm names the wrong clock", blames_it).await?;
+    ensure!(lead_s(&status) <= MEASURING_ERROR_S, "one clock moved ledger time by {} s", lead_s(&status));
+    ensure!(!has_alarm(&status, AlarmKind::LedgerTimeWrong), "one clock stopped ledger time");
+
+    shift(harness, clocks, &nodes, 0)?;
+    wait_for_status(harness, "the alarm has not ended", |it| !has_alarm(it, AlarmKind::ClockWrong))
+        .await
+        .map(drop)
+}
+
+async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
+    let [accepted, unsent] = [(); 2].map(|()| short_lived_mint(harness));
+    let reply = harness.recording_client.insist(submit(&accepted)).await;
+    ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
+
+    harness.recording_client.distrust_clocks();
+    let (nodes, began) = (harness.running(), harness.now());
+    shift(harness, clocks, &nodes, YEAR_S)?;
+    harness.wait(ALL_WRONG_FOR_S).await;
+    wait_for_status(harness, "no alarm tells of the jump", |it| has_alarm(it, AlarmKind::LedgerTimeWrong))
+        .await?;
+    shift(harness, clocks, &nodes, 0)?;
+    let allowed_s =
+        harness.seconds_since(began) * f64::from(LEDGER_TIME_SPEED) + LONGEST_TIME_STEP.as_secs_f64();
+
+    let is_ahead = |status: &ClusterStatus| !has_alarm(status, AlarmKind::ClockWrong) && lead_s(status) > 0;
+    let lead_s = lead_s(&wait_for_status(harness, "ledger time is not ahead", is_ahead).await?) as f64;
+    harness.report.figure("ledger_time_ahead_s", lead_s);
+    ensure!(lead_s <= allowed_s, "ledger time gained {lead_s} s, and may gain {allowed_s:.0} s");
+
+    // By true time neither has expired yet. The answers must hold all the same, now that the clocks are back.
+    for (payment, expected) in [(accepted, RecordedReply::Accepted), (unsent, RecordedReply::Expired)] {
+        for request in [ClientRequest::Status(payment.id()), submit(&payment)] {
+            let reply = harness.recording_client.insist(request).await;
+            ensure!(reply == expected, "{} was answered {reply:?}, and not {expected:?}", payment.id());
+        }
+    }
+    Ok(())
+}
+
+fn shift(harness: &mut Harness, clocks: &ShiftedClocks, nodes: &[usize], offset_s: i64) -> Result<()> {
+    nodes.iter().try_for_each(|&node| clocks.set_offset(node, offset_s))?;
+    match offset_s {
+        0 => harness.note(format_args!("correct the clock of {}", harness.names(nodes))),
+        _ => harness.fault(format_args!("shift the clock of {} by {offset_s} s", harness.names(nodes))),
+    }
+    Ok(())
+}
+
+async fn wait_for_status(
+    harness: &mut Harness,
+    otherwise: &str,
+    is_met: impl Fn(&ClusterStatus) -> bool,
+) -> Result<ClusterStatus> {
+    let unmet = async |harness: &Harness| match harness.operator.status().await {
+        Ok(status) => (!is_met(&status)).then(|| otherwise.to_owned()),
+        Err(error) => Some(format!("{error:#}")),
+    };
+    harness.wait_until(unmet).await?;
+    harness.operator.status().await
+}
+
+fn short_lived_mint(harness: &Harness) -> SignedPayment {
+    let draft = Draft::mint(rand::random(), vec![harness.recording_client.output(1)]);
+    harness.recording_client.sign(&draft.expiring(Expiry::after(SHORT_LIFETIME)))
+}
+
+fn has_alarm(status: &ClusterStatus, kind: AlarmKind) -> bool {
+    status.alarms.iter().any(|alarm| alarm.kind == kind)
+}
+
+/// How far the foremost shard's ledger time is ahead of the median clock.
+fn lead_s(status: &ClusterStatus) -> i64 {
+    status.shards.iter().map(|shard| shard.time_offset_s).max().unwrap_or(0)
+}
