@@ -99,6 +99,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory."
 
+      - alert: TollgateClockWrong
+        expr: abs(tollgate_clock_seconds - timestamp(tollgate_clock_seconds)) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong by {{ $value | humanizeDuration }}."
+
+      - alert: TollgateLedgerTimeWrong
+        expr: abs(max by (shard) (tollgate_ledger_time_seconds - timestamp(tollgate_ledger_time_seconds))) > 60
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger time of shard {{ $labels.shard }} is off by {{ $value | humanizeDuration }}."
+
       - alert: TollgateCertificateExpiring
         expr: tollgate_certificate_expiry_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -65,6 +65,11 @@ impl TimeChecker {
         let Route { group: id, range, membership, .. } = route;
         let shard = self.shards.entry(range.first).or_default();
         if applied <= shard.applied {
+            let agrees = (ledger_time, watermark) == (shard.ledger_time, shard.watermark);
+            assert!(
+                agrees || applied < shard.applied,
+                "replicas of {id} disagree on the time at index {applied}"
+            );
             return;
         }
         let split_off = (range.last < shard.last_prefix).then(|| ShardRecord { applied: 0, ..shard.clone() });
