@@ -28,6 +28,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
+- [ledger-time.md](ledger-time.md): a time that wrong clocks cannot hurry, who may say `expired`, and timestamps without a global order.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [twins.md](twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
