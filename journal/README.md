@@ -37,6 +37,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [leadership-transfers.md](leadership-transfers.md): why a transfer could leave a healthy shard without a leader for a second.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.
+- [expiry-in-clients.md](expiry-in-clients.md): never paying or minting twice once a payment has an expiry: imports, sweeps and wrong clocks.
 - [being-paid.md](being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.
 
 ## Testing

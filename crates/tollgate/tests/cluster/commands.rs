@@ -41,7 +41,13 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
         assert_eq!(json_of(tollgate(&cluster, "import good.csv --json"))["total"], "1501");
         fs::read_to_string(path("good.coins.csv")).unwrap()
     };
-    let ids = import();
+    let ids = std::thread::scope(|scope| {
+        let rival = scope.spawn(import);
+        let ids = import();
+        assert_eq!(rival.join().unwrap(), ids);
+        ids
+    });
+    fs::remove_file(path("good.coins.csv")).unwrap();
     assert_eq!(import(), ids);
 
     let audit = cluster.audit().await;

@@ -8,6 +8,7 @@ mod damaged_log;
 #[cfg(target_os = "linux")]
 mod failed_sync;
 mod guide;
+mod late_clients;
 mod node_life;
 mod payments;
 mod races;

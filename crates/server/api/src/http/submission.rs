@@ -40,6 +40,7 @@ pub struct Fields {
     nonce: Decimal,
     /// The last second in which the payment may be accepted, in Unix time.
     #[schema(value_type = u64, maximum = 4_294_967_295u64, example = 1_893_456_000)]
+    #[serde(deserialize_with = "whole_seconds")]
     expiry: Expiry,
     #[serde(default)]
     inputs: Vec<InputFields>,
@@ -122,6 +123,13 @@ fn from_name<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(deserializer
     T::deserialize(serde::de::IntoDeserializer::into_deserializer(String::deserialize(deserializer)?))
 }
 
+/// Also takes `300.0`, which JSON Schema counts as an integer.
+fn whole_seconds<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Expiry, D::Error> {
+    let seconds = f64::deserialize(deserializer)?;
+    let expiry = (f64::from(seconds as u32) == seconds).then_some(Expiry(seconds as u32));
+    expiry.ok_or_else(|| serde::de::Error::custom("an expiry is a whole number of Unix seconds, below 2^32"))
+}
+
 /// Written by hand, since the derived schema would allow other properties beside `encoded` or `fields`.
 impl utoipa::PartialSchema for Submission {
     fn schema() -> RefOr<Schema> {
@@ -188,6 +196,7 @@ mod tests {
             ("/fields/inputs/0/coin", json!("22"), "bad_request", "fields.inputs[0].coin"),
             ("/fields/signatures/0", json!("33"), "bad_request", "fields.signatures[0]"),
             ("/fields/expiry", json!(1u64 << 32), "bad_request", "fields.expiry"),
+            ("/fields/expiry", json!(1.5), "bad_request", "fields.expiry"),
             ("/fields/kind", json!("gift"), "bad_request", "fields.kind"),
         ] {
             let mut json = transfer();
