@@ -18,6 +18,9 @@ the same for all payments of a second. The packed form chose its cache line by t
 No test failed for the first two: they would only have become slower. The benchmark's invented IDs had random expiries, four in ten of them in the past,
 which would have sent those queries to the archive. In the packed form an expiry is its distance from the previous one, which is nearly always one byte.
 
+To test [the protocol](../docs/protocol.md), we wrote a client of 55 lines of JavaScript from it and the vectors, and ran it against a cluster. The author had
+seen the code, so this shows that the document is right and complete enough to follow, and not that a stranger would find it clear.
+
 ## Import
 
 Two mints that differ only in expiry are both accepted, and the ledger cannot be asked whether a set was ever minted, only about one ID.
@@ -59,6 +62,9 @@ One wrong clock of the two then costs at most one expired payment. If both are f
 An expired payment's outputs were already in the generator's purses, and each payment that took one would have expired in turn. So the generator skips them,
 gives up the descendants that were waiting, and spends the inputs again, which also checks that they were released. An expired payment counts as infinitely slow.
 Since a cluster that answered `expired` to everything would break no other rule, both checkers also refuse an `expired` that comes more than two seconds early.
+
+`no-majority` with `--expire-after 2` first failed its own demand that the other shards keep serving. It signed its probes five seconds before sending them, so they
+had rightly expired. It now signs them just before.
 
 The starting coins' IDs no longer follow from the seed alone, so processes that share them pass `--import-expiry`. The import's ladder would have cost every
 process a query for each mint.

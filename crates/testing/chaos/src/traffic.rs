@@ -35,7 +35,8 @@ pub struct LoadArgs {
     /// Coins to mint for the load
     #[arg(long, default_value_t = 1_000_000)]
     pub coins: u64,
-    /// How long after it is signed a payment expires [default: 300, unless the scenario has its own]
+    /// How long after it is signed a payment expires [default: 300, unless the scenario has its own]. It also
+    /// applies to the payments that a scenario holds back on purpose, so a short one can fail that scenario
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     pub expire_after: Option<u64>,
 }

@@ -38,14 +38,14 @@ async fn take_a_majority(harness: &mut Harness) -> Result<()> {
     let hit = status.shards.iter().filter(|shard| victims.iter().all(|node| shard.voters.contains(node)));
     let dead: Vec<IdRange> = hit.map(|shard| shard.range).collect();
     let is_spared = |coin: &Input| !dead.iter().any(|range| range.contains(&coin.coin.payment));
-    let spared = recording_client.mint(400, 1).await?.into_iter().filter(is_spared);
-    let payments: Vec<SignedPayment> = spared.map(|coin| recording_client.take([coin])).collect();
-    ensure!(!payments.is_empty(), "every shard would lose its majority");
+    let spared = Vec::from_iter(recording_client.mint(400, 1).await?.into_iter().filter(is_spared));
+    ensure!(!spared.is_empty(), "every shard would lose its majority");
 
     let victims = numbers(&status, victims);
     harness.kill(&victims);
     let killed = harness.now();
     harness.wait(TEST_OTHERS_AFTER_S).await;
+    let payments: Vec<SignedPayment> = spared.into_iter().map(|coin| recording_client.take([coin])).collect();
     let began = harness.now();
     let replies = at_once(&payments, |payment| recording_client.insist(submit(payment))).await;
     harness.report.worst("other_shards_answer_s", harness.seconds_since(began));
