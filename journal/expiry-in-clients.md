@@ -20,6 +20,8 @@ which would have sent those queries to the archive. In the packed form an expiry
 
 To test [the protocol](../docs/protocol.md), we wrote a client of 55 lines of JavaScript from it and the vectors, and ran it against a cluster. The author had
 seen the code, so this shows that the document is right and complete enough to follow, and not that a stranger would find it clear.
+It found one thing that we had overlooked: an expired payment whose input has since been spent may be rejected with `spent_or_missing`. The document now says so,
+and the load no longer takes that for a wrong answer.
 
 ## Import
 

@@ -248,7 +248,8 @@ impl LoadTracker {
             (RequestRole::Resubmission(id), _, ClientResponse::Submit(verdict)) => match verdict {
                 Verdict::Accepted => self.agrees(id, true),
                 Verdict::EXPIRED => self.agrees(id, false),
-                _ => false,
+                // The inputs of an expired payment are spent again, and a node may name either fault.
+                _ => is_rejection(reply.answer, RejectReason::SpentOrMissing) && self.expired.contains(&id),
             },
             (role, &ClientRequest::Status(id), ClientResponse::Status(status)) => match (role, status) {
                 (RequestRole::StatusAfterAck, status) => status == PaymentStatus::Accepted,
