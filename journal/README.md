@@ -68,7 +68,8 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 
 ## Memory, disk and network
 
-- [coin-memory.md](coin-memory.md): the bytes and cache misses of a coin.
+- [coin-tags.md](coin-tags.md): a coin in 24 bytes, against whole coins in memory or on disk.
+- [coin-memory.md](coin-memory.md): the bytes and cache misses of a whole coin, before that.
 - [log-entries.md](log-entries.md): packing the log, against compressing it.
 - [disk-io.md](disk-io.md): keeping the log's syncs quick beside large files.
 - [history-store.md](history-store.md): why sorted runs of our own replaced a library.

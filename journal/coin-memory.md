@@ -1,7 +1,7 @@
 # Coins in memory: bytes and cache misses
 
 - **Decision:** Each slot keeps its coins in pages of 17, with one flat index.
-- **Status:** In use. A crowded slot is now [divided into parts](bounded-turns.md#a-crowded-slot-879b0ea).
+- **Status:** Replaced by [coins of 24 bytes](coin-tags.md) in 2eac7ab.
 - **Key figure:** Memory for a coin fell from 185 to 130 bytes under load.
 - **What lost:** One growing slab for each slot, and one pool for the whole shard (not built).
 
