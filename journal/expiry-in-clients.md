@@ -70,3 +70,8 @@ had rightly expired. It now signs them just before.
 
 The starting coins' IDs no longer follow from the seed alone, so processes that share them pass `--import-expiry`. The import's ladder would have cost every
 process a query for each mint.
+
+## What is left
+
+The ladder relies on final answers staying final. A ledger that is restored to a moment in the middle of an import could keep some mints of a rung and lose their
+pilot, since timestamps order only parents and children. Repeating the import there would mint those rows twice. A restore should therefore not cut through an import.
