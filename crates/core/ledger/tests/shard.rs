@@ -4,6 +4,8 @@
 mod contest;
 #[path = "shard/full.rs"]
 mod full;
+#[path = "shard/spool.rs"]
+mod spool;
 mod support;
 #[path = "shard/time.rs"]
 mod time;

@@ -59,6 +59,10 @@ pub enum RecordEntry {
     End,
     /// This payment states a wrong amount for this input, on purpose.
     Misstated(ShortId, ShortCoinId),
+    /// The archive holds this payment, with valid signatures.
+    Archived(ShortId),
+    /// The whole archive has been read, after the closing questions and with every spool empty.
+    ArchiveRead,
 }
 
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.

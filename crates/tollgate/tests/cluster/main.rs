@@ -1,6 +1,7 @@
 //! Tests against real clusters: a process for each node, with real sockets and disks.
 
 mod access;
+mod archive;
 mod bad_input;
 mod commands;
 mod crashes;
@@ -11,6 +12,8 @@ mod guide;
 mod late_clients;
 mod node_life;
 mod payments;
+#[path = "../../../server/archive/tests/archive/programs.rs"]
+mod programs;
 mod races;
 mod routing;
 mod setting_up;

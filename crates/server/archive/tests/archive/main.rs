@@ -3,5 +3,6 @@
 mod duckdb;
 mod faults;
 mod ids;
+mod programs;
 mod streams;
 mod support;

@@ -1,18 +1,13 @@
-//! The stores under test, the outside programs that the tests install, and made-up records.
+//! The stores under test, and made-up records.
 
-use std::{
-    env, fs,
-    path::{Path, PathBuf},
-    process::{Child, Command},
-    sync::LazyLock,
-    thread,
-    time::Duration,
-};
+use std::path::PathBuf;
 
 use tempfile::TempDir;
 use tollgate_archive::*;
 use tollgate_payment::{LedgerId, PaymentId};
 use tollgate_topology::IdRange;
+
+pub use crate::programs::*;
 
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
 pub const PERIOD: u32 = 600;
@@ -38,41 +33,6 @@ macro_rules! on_both_stores {
 }
 pub(crate) use on_both_stores;
 
-/// The program that `variable` names, or else the one that `install` puts under `target/`.
-pub fn tool(variable: &str, program: &str, install: impl FnOnce(&Path)) -> PathBuf {
-    env::var_os(variable).map(PathBuf::from).unwrap_or_else(|| {
-        let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join(variable.to_lowercase());
-        if !root.join("installed").exists() {
-            install(&root);
-            fs::write(root.join("installed"), "").unwrap();
-        }
-        root.join(program)
-    })
-}
-
-pub fn run(command: &mut Command) -> String {
-    let output = command.output().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
-    assert!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
-    tool("TOLLGATE_S3S_FS", "bin/s3s-fs", |root| {
-        run(Command::new(env!("CARGO"))
-            .args(["install", "s3s-fs@0.14.1", "--features", "binary", "--root"])
-            .arg(root));
-    })
-});
-
-pub struct Server(pub Child);
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 /// A new archive with one shard. Both kinds of store keep objects as files under `root`, so a test can
 /// damage them.
 pub struct Site {
@@ -90,32 +50,8 @@ impl Site {
     }
 
     pub async fn s3() -> Self {
-        let (program, folder) = (&*S3_SERVER, TempDir::new().unwrap());
-        fs::create_dir(folder.path().join("bucket")).unwrap();
-        // The server chooses its port. One that we reserved could linger in another test's child process.
-        let log = folder.path().join("log");
-        let mut command = Command::new(program);
-        command.args([
-            "--host",
-            "127.0.0.1",
-            "--port",
-            "0",
-            "--access-key",
-            "test",
-            "--secret-key",
-            "secret",
-        ]);
-        command.arg(folder.path()).env("RUST_LOG", "s3s_fs=info").stdout(fs::File::create(&log).unwrap());
-        let mut server = Server(command.spawn().unwrap());
-        let endpoint = loop {
-            let text = fs::read_to_string(&log).unwrap();
-            if let Some((url, _)) = text.split_once("running at ").and_then(|(_, rest)| rest.split_once('\n'))
-            {
-                break url.to_owned();
-            }
-            assert_eq!(server.0.try_wait().unwrap(), None, "the S3 server has stopped");
-            thread::sleep(Duration::from_millis(20));
-        };
+        let folder = TempDir::new().unwrap();
+        let (server, endpoint) = start_s3(folder.path());
         let options = [
             ("endpoint", &*endpoint),
             ("allow_http", "true"),

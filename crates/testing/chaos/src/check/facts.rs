@@ -75,6 +75,7 @@ impl Facts {
             RecordEntry::End => part.ended = true,
             RecordEntry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
             RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
+            RecordEntry::Archived(_) | RecordEntry::ArchiveRead => {}
         }
     }
 
@@ -122,6 +123,12 @@ impl Facts {
     /// Whether any answer in any record said that the payment was accepted.
     pub fn is_accepted(&self, payment: &ShortId) -> bool {
         (0..self.parts.len()).any(|part| self.acked(part, payment) != NEVER)
+    }
+
+    /// The payments that some answer called accepted, once for each record in which one did.
+    pub fn accepted(&self) -> impl Iterator<Item = &ShortId> {
+        let payments = self.parts.iter().flat_map(|part| &part.payments);
+        payments.filter(|(_, story)| story.acked != NEVER).map(|(payment, _)| payment)
     }
 
     /// When `part` first heard that it was accepted.

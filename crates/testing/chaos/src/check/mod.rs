@@ -8,6 +8,7 @@
 //! across load machines whose clocks disagree.
 
 mod answers;
+mod archive;
 mod claims;
 mod facts;
 #[cfg(test)]
@@ -21,7 +22,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use self::{claims::Claims, facts::Facts};
+use self::{archive::ArchiveContents, claims::Claims, facts::Facts};
 use crate::record::{self, RecordEntry};
 
 /// How many violations of each promise are described. All are counted.
@@ -73,6 +74,8 @@ pub enum Promise {
     Recovers,
     /// What the scenario itself demands, such as that a rolling restart fails no payment.
     Scenario,
+    /// The archive holds exactly the accepted payments, as they were sent.
+    EveryPaymentKept,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -120,6 +123,7 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
     for (part, path) in records.iter().enumerate() {
         record::read(path, |entry| facts.learn_spends(part, entry, &mut judgement))?;
     }
+    let mut archive = ArchiveContents::default();
     for (part, path) in records.iter().enumerate() {
         let mut claims = Claims::new(&facts.parts[part]);
         record::read(path, |entry| match entry {
@@ -131,13 +135,14 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
                 claims.judge_watched(*from..*until, *needs, &mut judgement)
             }
             RecordEntry::Failure(promise, description) => judgement.violation(*promise, description),
-            _ => {}
+            _ => archive.learn(&facts, entry, &mut judgement),
         })?;
         claims.judge_refusals(&mut judgement);
         if !facts.parts[part].ended {
             judgement.violation(Promise::Recovers, format_args!("{} stops before its end", path.display()));
         }
     }
+    archive.judge(&facts, &mut judgement);
     facts.judge_doubts(&mut judgement);
     Ok(judgement)
 }

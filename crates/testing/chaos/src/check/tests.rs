@@ -262,3 +262,16 @@ fn a_record_that_is_cut_short_fails() {
     file.as_file().set_len(file.as_file().metadata().unwrap().len() - 3).unwrap();
     assert_eq!(judge(&[file.path().into()]).unwrap().broken[&Recovers], 1);
 }
+
+#[test]
+fn the_archive_must_hold_each_accepted_payment_once_and_no_other() {
+    let with_archive = |names: &[u8]| {
+        let archived = names.iter().map(|&name| RecordEntry::Archived(tag(name)));
+        let answers = [pay(1, 1, &[A], Accepted), pay(2, 2, &[A], SPENT)];
+        Vec::from_iter(answers.into_iter().chain(archived).chain([RecordEntry::ArchiveRead]))
+    };
+    assert_breaks(&with_archive(&[MINT, 1]), &[]);
+    assert_breaks(&with_archive(&[MINT]), &[EveryPaymentKept]);
+    assert_breaks(&with_archive(&[MINT, 1, 1]), &[EveryPaymentKept]);
+    assert_breaks(&with_archive(&[MINT, 1, 2]), &[EveryPaymentKept]);
+}

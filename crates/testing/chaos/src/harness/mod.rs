@@ -3,6 +3,7 @@
 //! Nodes are numbered from zero, in the cluster and among the endpoints alike. Time passes through
 //! [`Harness::wait`], which also notices nodes that stop by themselves.
 
+mod archive;
 mod harm;
 mod watch;
 
@@ -31,8 +32,10 @@ use crate::scenarios::{Scenario, measure_rest};
 use crate::traffic::{LoadArgs, RecordedLoad};
 
 const WARM_UP_S: f64 = 2.0;
-/// Node settings that make even a short run write checkpoints, truncate logs and catch replicas up by snapshot.
-const HURRY: [(&str, &str); 2] = [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB")];
+/// Node settings that make even a short run write checkpoints, truncate logs, catch replicas up by snapshot and
+/// upload often.
+const HURRY: [(&str, &str); 3] =
+    [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB"), ("archive_interval_s", "2")];
 
 pub struct Harness {
     pub cluster: LocalCluster,
@@ -217,6 +220,9 @@ impl Harness {
         self.note("the closing questions");
         self.recording_client.close(self.report.rate).await;
         self.audit().await;
+        if let Err(error) = self.read_archive().await {
+            self.fail(Promise::EveryPaymentKept, format_args!("{error:#}"));
+        }
         self.wait(0.0).await;
         recovered.map(drop)
     }

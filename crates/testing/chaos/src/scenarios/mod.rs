@@ -4,6 +4,7 @@
 //! for the cluster to recover, asks the closing questions and audits. So a scenario only has to inject its faults, and
 //! to record when they took a majority away, since that restarts the 10 s that a claim is allowed.
 
+mod archive_outage;
 mod clock_jump;
 mod corrupt_disk;
 mod full_disk;
@@ -48,6 +49,7 @@ pub const ALL: &[Scenario] = &[
     lost_disk::EMPTY,
     corrupt_disk::SCENARIO,
     full_disk::SCENARIO,
+    archive_outage::SCENARIO,
     clock_jump::SCENARIO,
     mixed::SCENARIO,
     rolling_restart::SCENARIO,

@@ -71,7 +71,13 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
         ledger: ledger.id,
         parts: vec![options.remote.part.to_string()],
         secure: session.endpoints[0].url().starts_with("https:"),
-        settings: options.local.set.clone(),
+        settings: options
+            .local
+            .set
+            .iter()
+            .cloned()
+            .chain(options.local.discard_archive.then(|| "--discard-archive".into()))
+            .collect(),
         import_s,
         commit: env!("TOLLGATE_COMMIT").into(),
         machine,

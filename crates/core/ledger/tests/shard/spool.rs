@@ -1,0 +1,90 @@
+//! What a shard keeps for the archive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tollgate_archive_rules::{Record, Segment};
+use tollgate_ledger::{LedgerTuning, Shard, ShardReply, SpoolLimits, SpoolSlice, SpoolStart, UploadOutcome};
+use tollgate_multiraft::StateMachine;
+use tollgate_payment::{LedgerId, Payment, RetryReason};
+use tollgate_topology::IdRange;
+
+use crate::support::*;
+
+fn small_spool() -> LedgerTuning {
+    LedgerTuning { spool: SpoolLimits { page_bytes: 500, memory_bytes: 1500 }, ..LedgerTuning::default() }
+}
+
+fn signed(payment: &Payment, fill: u8) -> Payment {
+    payment.with_signatures(&[[fill; 64]]).unwrap().into_payment()
+}
+
+fn records(mut slice: SpoolSlice, disk: &BTreeMap<u64, Bytes>) -> Vec<Record> {
+    slice.pages_on_disk().for_each(|(number, page)| *page = disk.get(&number).cloned());
+    slice.records().unwrap()
+}
+
+#[test]
+fn of_two_copies_with_different_signatures_every_replica_keeps_the_first() {
+    let mut leader = TestLeader::new();
+    let owner = tollgate_payment::SecretKey::from_seed(&[1; 32]).public();
+    let output = tollgate_payment::Output { owner, ..mint(0).output(0) };
+    let payment = tollgate_payment::Draft::mint(0, vec![output]).seal().unwrap();
+    let copies = [signed(&payment, 1), signed(&payment, 2)];
+    let calls = copies.each_ref().map(|copy| leader.send(commit(copy, 1), true));
+    leader.round();
+    assert_eq!(calls.map(|call| leader.reply(call)), [Some(ShardReply::Accepted); 2]);
+
+    let mut follower = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), LedgerTuning::default());
+    leader.log.iter().for_each(|entry| follower.apply(Duration::ZERO, entry, false));
+    for shard in [&leader.shard, &follower] {
+        let spooled = shard.state().read_spool(SpoolStart::Position(0), u64::MAX).unwrap().records().unwrap();
+        assert!(matches!(&spooled[..], [Record::Payment(only)] if only.signed == copies[0].submission()));
+    }
+}
+
+#[test]
+fn a_long_outage_takes_bounded_memory_and_writes_each_page_once() {
+    let (mut leader, mut disk) = (TestLeader::with(small_spool()), BTreeMap::new());
+    for nonce in 0..200 {
+        leader.mint(nonce);
+        if nonce % 50 == 0 {
+            leader.shard.begin_capture();
+            leader.shard.abandon_capture();
+        }
+        while let Some((number, page)) = leader.shard.take_page() {
+            assert_eq!(disk.insert(number, page), None);
+        }
+        assert!(leader.shard.stats().spool.memory_bytes <= 2000);
+    }
+    for serial in 1..=200 {
+        let slice = leader.shard.state().read_spool(SpoolStart::Serial(serial), 0).unwrap();
+        assert!(matches!(&records(slice, &disk)[0], Record::Payment(it) if it.id == mint(serial - 1).id()));
+    }
+
+    let upload = leader.shard.tick_spool(Duration::ZERO, false).unwrap();
+    let (from, offered) = (upload.from.cursor(LedgerId([0; 16]), 0), records(upload.slice, &disk));
+    let end = Segment::cut(from, &offered[..120], 0).unwrap().header.end;
+    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::TrimTo(end));
+    leader.round();
+    assert!(leader.shard.state().read_spool(SpoolStart::Serial(120), 0).is_none());
+    assert_eq!(records(leader.shard.tick_spool(Duration::ZERO, false).unwrap().slice, &disk), offered[120..]);
+}
+
+#[test]
+fn a_full_disk_refuses_new_payments_and_still_ends_claims() {
+    let mut leader = TestLeader::with(small_spool());
+    let coins = Vec::from_iter((0..30).map(|nonce| leader.mint(nonce)));
+    let holder = pay(coins[0], 1);
+    assert!(is_claimed(leader.call(claim(&holder, 5))));
+
+    leader.shard.tick_spool(Duration::ZERO, true);
+    let full = Some(ShardReply::Busy(RetryReason::LedgerFull));
+    assert_eq!(leader.call(commit(&pay(coins[1], 1), 6)), full);
+    assert_eq!(leader.call(claim(&pay(coins[2], 1), 7)), full);
+    assert_eq!(leader.call(commit(&mint(3), 8)), Some(ShardReply::Accepted));
+    assert!(matches!(leader.call(abort(&holder, 5)), Some(ShardReply::Dead { .. })));
+    leader.call(release(coins[0], 5));
+    assert_eq!(leader.shard.state().claim_count(), 0);
+}

@@ -1,0 +1,65 @@
+//! The pages of spools, which checkpoints name and do not copy.
+
+mod harness;
+
+use bytes::Bytes;
+use harness::*;
+use tempfile::TempDir;
+use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskJob, Piece};
+use tollgate_storage::FailureKind;
+use tollgate_topology::IdRange;
+
+fn page(number: u64) -> Bytes {
+    vec![number as u8; 1000].into()
+}
+
+fn write_pages(node: &TestStorage, numbers: std::ops::Range<u64>) {
+    numbers.for_each(|number| {
+        node.disk.submit(DiskJob::WritePage { group: shard(0), number, bytes: page(number) })
+    });
+}
+
+fn checkpoint(node: &TestStorage, index: u64, pages: std::ops::Range<u64>) {
+    node.checkpoint(shard(0), CheckpointHeader { pages, ..header(index, IdRange::ALL) }, &[state(1, 10)])
+        .unwrap();
+}
+
+fn held(node: &TestStorage) -> Vec<u64> {
+    let read = |number| {
+        let (reply, replied) = crossbeam_channel::bounded(1);
+        node.storage.read_page(shard(0), number, move |bytes| reply.send(bytes).unwrap());
+        replied.recv().unwrap().inspect(|bytes| assert_eq!(*bytes, page(number)))
+    };
+    (0..10).filter(|&number| read(number).is_some()).collect()
+}
+
+#[test]
+fn a_page_is_written_once_and_stays_while_a_checkpoint_names_it() {
+    let dir = TempDir::new().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(shard(0));
+    write_pages(&node, 0..6);
+    checkpoint(&node, 5, 0..3);
+    checkpoint(&node, 6, 2..4);
+    assert_eq!(held(&node), [2, 3, 4, 5]);
+    assert_eq!(node.storage.totals().spool_written_bytes, 6000);
+    assert_eq!(node.snapshot(shard(0), 6).unwrap()[1..3], [2, 3].map(|n| Piece::Page(n, page(n))));
+    drop(node);
+
+    let node = TestStorage::open(dir.path()).unwrap();
+    assert_eq!(held(&node), [2, 3]);
+    node.disk.submit(DiskJob::DeleteCheckpoint(shard(0)));
+    assert_eq!(held(&node), []);
+}
+
+#[test]
+fn a_missing_page_is_damage() {
+    let dir = TempDir::new().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(shard(0));
+    write_pages(&node, 0..3);
+    checkpoint(&node, 5, 0..3);
+    drop(node);
+    std::fs::remove_file(&files(&dir.path().join("spool"))[1]).unwrap();
+    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+}

@@ -1,0 +1,82 @@
+//! The archive goes away. Payments must go on, an alarm must rise, and nothing may be missing afterwards.
+//!
+//! Meanwhile the spools outgrow their memory, and nodes die and come back, so what waits for the archive passes through
+//! checkpoints and snapshots.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tollgate_admin::AlarmKind;
+use tollgate_payment::{Draft, MAX_OUTPUTS};
+
+use super::Scenario;
+use crate::harness::Harness;
+use crate::record::RecordedReply;
+use crate::recording_client::submit;
+
+pub const SCENARIO: Scenario = Scenario {
+    adjust: |spec| spec.settings.push(("spool_memory".into(), "256KiB".into())),
+    ..Scenario::new("archive-outage", "Take the archive away, and kill nodes meanwhile", |harness| {
+        Box::pin(play(harness))
+    })
+};
+
+/// Enough wide mints, of 80 KiB each, to fill a page of some shard's spool however light the load is.
+const WIDE_MINTS: usize = 100;
+const DOWN_S: f64 = 4.0;
+
+async fn play(harness: &mut Harness) -> Result<()> {
+    let (archive, elsewhere) = (harness.cluster.archive_dir(), harness.cluster.dir().join("elsewhere"));
+    std::fs::create_dir(&elsewhere)?;
+    harness.fault("put an empty directory in the archive's place, as if it were unmounted");
+    exchange(&archive, &elsewhere)?;
+    let outage = during_outage(harness).await;
+    harness.note("restore the archive");
+    exchange(&archive, &elsewhere)?;
+    outage?;
+
+    let seconds = wait_for_alarm(harness, false).await?;
+    harness.report.figure("alarm_cleared_s", seconds);
+    let tally = harness.stop_load().await?;
+    harness.demand_no_failed_payments(&tally);
+    Ok(())
+}
+
+async fn during_outage(harness: &mut Harness) -> Result<()> {
+    let seconds = wait_for_alarm(harness, true).await?;
+    harness.report.figure("alarm_raised_s", seconds);
+    let client = harness.recording_client.clone();
+    for _ in 0..WIDE_MINTS {
+        let mint = client.sign(&Draft::mint(rand::random(), vec![client.output(1); MAX_OUTPUTS]));
+        let reply = client.insist(submit(&mint)).await;
+        ensure!(reply == RecordedReply::Accepted, "during the outage, a mint was answered {reply:?}");
+    }
+    loop {
+        let victim = harness.any_node();
+        harness.kill(&[victim]);
+        harness.wait(DOWN_S).await;
+        harness.recover().await?;
+        if !harness.goes_on() {
+            break;
+        }
+    }
+    let spilled = harness.operator.all_stats().await.iter().map(|stats| stats.spool_disk_bytes).max();
+    harness.report.figure("spool_disk_mib", spilled.unwrap_or(0) as f64 / f64::from(1 << 20));
+    ensure!(spilled > Some(0), "no spool went to disk");
+    Ok(())
+}
+
+async fn wait_for_alarm(harness: &mut Harness, is_wanted: bool) -> Result<f64> {
+    let kinds = [AlarmKind::ArchiveUnusable, AlarmKind::ArchiveBehind, AlarmKind::ArchiveMismatch];
+    let unmet = async |harness: &Harness| match harness.operator.status().await {
+        Ok(status) if status.alarms.iter().any(|alarm| kinds.contains(&alarm.kind)) == is_wanted => None,
+        Ok(status) => Some(format!("the alarms are {:?}", status.alarms)),
+        Err(error) => Some(format!("{error:#}")),
+    };
+    harness.wait_until(unmet).await
+}
+
+fn exchange(one: &Path, other: &Path) -> Result<()> {
+    Ok(renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?)
+}

@@ -1,0 +1,224 @@
+//! The archive, as a running cluster writes it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+use tollgate_admin::{Alarm, AlarmKind};
+use tollgate_local::{LocalCluster, Spec};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Draft, MAX_OUTPUTS, PaymentStatus, RetryReason, SignedPayment, Verdict,
+};
+
+use crate::programs::{duckdb_python, run, start_s3};
+use crate::support::*;
+
+const QUERY: &str = "
+import duckdb
+query = \"SELECT lower(hex(signed)) FROM 'epochs/000000/streams/*/*/*.parquet' ORDER BY timestamp\"
+for (signed,) in duckdb.sql(query).fetchall():
+    print(signed)
+";
+
+fn spec(settings: &[(&str, &str)]) -> Spec {
+    Spec { settings: pairs(&[&[("archive_interval_s", "0.2")], settings].concat()), ..Spec::new(3) }
+}
+
+fn pairs(pairs: &[(&str, &str)]) -> Vec<(String, String)> {
+    pairs.iter().map(|&(key, value)| (key.into(), value.into())).collect()
+}
+
+/// A cluster that has not been started.
+fn formed(spec: Spec) -> LocalCluster {
+    LocalCluster::temporary(Spec { binary: env!("CARGO_BIN_EXE_tollgate").into(), ..spec }).unwrap()
+}
+
+/// The submissions in the archive, in hex, in the order of their timestamps.
+fn read_with_duckdb(archive: &Path) -> Vec<String> {
+    run(Command::new(duckdb_python()).current_dir(archive).args(["-c", QUERY]))
+        .lines()
+        .map(String::from)
+        .collect()
+}
+
+fn copy(from: &Path, to: &Path) {
+    run(Command::new("cp").arg("-r").arg(from).arg(to));
+}
+
+impl TestCluster {
+    async fn spool_records(&self) -> Option<u64> {
+        let mut records = 0;
+        for node in 0..self.endpoints.len() {
+            records += self.admin(node).stats().await.ok()?.spool_records;
+        }
+        Some(records)
+    }
+
+    async fn wait_until_archived(&self) {
+        eventually("empty spools", async || (self.spool_records().await? == 0).then_some(())).await;
+    }
+
+    async fn alarm(&self, kind: AlarmKind) -> Alarm {
+        let find = async || self.admin(0).status().await.ok()?.alarms.into_iter().find(|it| it.kind == kind);
+        eventually(&format!("the alarm {kind:?}"), find).await
+    }
+}
+
+#[tokio::test]
+async fn payments_reach_s3_as_they_were_sent_and_duckdb_reads_them() {
+    let folder = TempDir::new().unwrap();
+    let (_server, endpoint) = start_s3(folder.path());
+    let env = pairs(&[
+        ("AWS_ENDPOINT", &endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "test"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ]);
+    let cluster =
+        TestCluster::start_as(Spec { archive: Some("s3://bucket/ledger".into()), env, ..spec(&[]) }).await;
+
+    // A chain that wanders over the shards, so that its order is that of the timestamps.
+    let mut chain = vec![cluster.sign(&Draft::mint(1, vec![to(&cluster.alice, 10)]))];
+    for (number, shard) in cluster.shards().await.iter().cycle().take(20).enumerate() {
+        let draft = cluster.draft(&[chain[number].payment().spend(0)]);
+        let reference = format!("invoice {number}").into_bytes();
+        chain.push(cluster.sign(&with_home(shard, Draft { reference, ..draft })));
+    }
+    for (number, payment) in chain.iter().enumerate() {
+        cluster.via(number).submit(payment).await.unwrap();
+    }
+    cluster.accept_all(&chain).await;
+    cluster.assert_spent(&[chain[0].payment().spend(0)]).await;
+
+    cluster.wait_until_archived().await;
+    let sent = Vec::from_iter(chain.iter().map(|payment| hex::encode(payment.bytes())));
+    assert_eq!(read_with_duckdb(&folder.path().join("bucket/ledger")), sent);
+    let settings = fs::read_to_string(cluster.local.admin_dir().join("shared.toml")).unwrap();
+    assert!(settings.contains("s3://bucket/ledger") && !settings.contains("secret"), "{settings}");
+}
+
+#[tokio::test]
+async fn with_no_archive_and_no_disk_payments_are_refused_and_none_is_lost() {
+    let settings = [("spool_memory", "1KiB"), ("disk_reserve", "1000TiB"), ("checkpoint_after", "64KiB")];
+    let mut cluster = TestCluster::start_as(spec(&settings)).await;
+    let (archive, shard) = (cluster.local.archive_dir(), cluster.shards().await.remove(0));
+    let coins = vec![to(&cluster.alice, 1); MAX_OUTPUTS];
+    let mut accepted = vec![cluster.sign(&with_home(&shard, Draft::mint(0, coins.clone())))];
+    cluster.accept_all(&accepted).await;
+    cluster.wait_until_archived().await;
+    fs::rename(archive.join("archive.json"), archive.join("away")).unwrap();
+    assert!(cluster.alarm(AlarmKind::ArchiveUnusable).await.message.contains("missing"));
+
+    let refused: SignedPayment = loop {
+        let parent = accepted.last().unwrap().payment();
+        let inputs = (0..parent.output_count()).map(|index| parent.spend(index)).collect();
+        let wide = cluster.sign(&Draft::transfer(inputs, coins.clone()));
+        match cluster.via(0).ask_once(ClientRequest::Submit(wide.bytes().clone())).await.unwrap() {
+            ClientResponse::Submit(Verdict::Retry(retry)) if retry.reason == RetryReason::LedgerFull => {
+                break wide;
+            }
+            ClientResponse::Submit(Verdict::Accepted) => accepted.push(wide),
+            other => panic!("{other:?}"),
+        }
+        assert!(accepted.len() < 100, "the spool grows although the disk is full");
+    };
+    cluster.alarm(AlarmKind::DiskNearlyFull).await;
+    let status = cluster.via(1).ask_once(ClientRequest::Status(accepted[1].id())).await.unwrap();
+    assert_eq!(status, ClientResponse::Status(PaymentStatus::Accepted));
+
+    cluster.local.kill_all();
+    cluster.local.start().await.unwrap();
+    fs::rename(archive.join("away"), archive.join("archive.json")).unwrap();
+    cluster.via(0).submit(&refused).await.unwrap();
+    accepted.push(refused);
+    cluster.wait_until_archived().await;
+    let sent = Vec::from_iter(accepted.iter().map(|payment| hex::encode(payment.bytes())));
+    let archived = read_with_duckdb(&archive);
+    assert!(archived.len() == sent.len() && sent.iter().all(|payment| archived.contains(payment)));
+    let is_freed = async || (cluster.admin(0).stats().await.ok()?.spool_disk_bytes == 0).then_some(());
+    eventually("the spool's disk to be freed", is_freed).await;
+}
+
+/// Every node goes back to an old disk, so the same positions are given to other payments.
+#[tokio::test]
+async fn a_mismatch_raises_an_alarm_and_stops_the_trimming() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shard = cluster.shards().await.remove(0);
+    cluster.local.stop().await;
+    let disks = Vec::from_iter(cluster.local.nodes().iter().map(|node| node.data_dir()));
+    disks.iter().for_each(|disk| copy(disk, &disk.with_extension("old")));
+    cluster.local.start().await.unwrap();
+    cluster.coin_on(&shard, &new_key()).await;
+    cluster.wait_until_archived().await;
+    cluster.local.stop().await;
+    let archived = read_with_duckdb(&cluster.local.archive_dir());
+
+    for disk in disks {
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(disk.with_extension("old"), disk).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    cluster.coin_on(&shard, &new_key()).await;
+    assert_eq!(cluster.alarm(AlarmKind::ArchiveMismatch).await.group, Some(shard.group));
+    eventually("the record to stay on every replica", async || {
+        (cluster.spool_records().await? == 3).then_some(())
+    })
+    .await;
+    assert_eq!(read_with_duckdb(&cluster.local.archive_dir()), archived);
+}
+
+#[tokio::test]
+async fn a_first_start_refuses_an_archive_that_is_missing_damaged_or_another_ledgers() {
+    let (mut cluster, other, folder) = (formed(spec(&[])), formed(spec(&[])), TempDir::new().unwrap());
+    fs::write(folder.path().join("archive.json"), "{").unwrap();
+    let places = [
+        (folder.path().join("absent"), "is missing"),
+        (cluster.admin_dir(), "is missing"),
+        (folder.path().to_owned(), "is damaged"),
+        (other.archive_dir(), "is another ledger's"),
+    ];
+    for (place, complaint) in places {
+        let node = cluster.node_mut(0);
+        node.set("archive", place.display());
+        node.start().unwrap();
+        assert!(!node.wait_for_exit(PATIENCE).await.unwrap().success());
+        assert!(node.log_tail(1).contains(complaint), "{}", node.log_tail(5));
+    }
+}
+
+#[tokio::test]
+async fn a_node_writes_no_payment_to_a_copy_of_the_directory() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let private = cluster.local.dir().join("private");
+    copy(&cluster.local.archive_dir(), &private);
+    fs::remove_dir_all(private.join("epochs/000000/streams")).unwrap_or_default();
+    cluster.local.node_mut(1).set("archive", private.display());
+    cluster.local.node_mut(1).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+
+    cluster.coins(50).await;
+    let alarm = cluster.alarm(AlarmKind::ArchiveUnusable).await;
+    assert!(alarm.message.starts_with("node-2") && alarm.message.contains("does not share"), "{alarm:?}");
+    assert!(!private.join("epochs/000000/streams").exists());
+}
+
+#[test]
+fn credentials_are_refused_in_the_settings() {
+    let secrets = [
+        toml::toml! { archive = "s3://bucket" archive_options = { secret_access_key = "secret" } },
+        toml::toml! { archive = "s3://key:secret@bucket" },
+    ];
+    for settings in secrets {
+        let error = tollgate_node::config::NodeConfig::from_table(settings).unwrap_err().to_string();
+        assert!(error.contains("credentials do not belong"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_for_measurements_empties_its_spools_and_keeps_nothing() {
+    let cluster = TestCluster::start_as(Spec { discards_payments: true, ..spec(&[]) }).await;
+    cluster.coins(20).await;
+    cluster.wait_until_archived().await;
+    assert!(!cluster.local.archive_dir().exists());
+}
