@@ -31,7 +31,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: A node is out of memory for coins, and payments that add some are told to retry.
+          summary: A node is out of memory for coins or of disk for its spools, and payments are told to retry.
 
       - alert: TollgateOverloaded
         expr: |
@@ -48,6 +48,37 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The slowest 1% of accepted payments take {{ $value | humanizeDuration }} or more."
+
+  - name: archive
+    rules:
+      - alert: TollgateArchiveMismatch
+        expr: tollgate_archive_alarm{kind="mismatch"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive disagrees with a shard of {{ $labels.instance }}, which has stopped archiving."
+
+      - alert: TollgateArchiveUnusable
+        expr: tollgate_archive_alarm{kind="unusable"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive, so payments wait on its disk."
+
+      - alert: TollgateArchiveBehind
+        expr: tollgate_archive_alarm{kind="behind"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Payments wait at {{ $labels.instance }} for the archive, and only the nodes have them."
+
+      - alert: TollgateSpoolFillingDisk
+        expr: |
+          predict_linear(tollgate_disk_free_bytes[10m], 3600) < tollgate_disk_reserve_bytes
+            and on (instance) tollgate_archive_lag_seconds > 60
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will refuse payments within an hour unless the archive catches up."
 
   - name: nodes
     rules:

@@ -167,7 +167,7 @@ reasons!(RetryReason {
     Overloaded = "overloaded", "the cluster has more work than it can take";
     RateLimited = "rate_limited", "this client is over its rate limit";
     NoMajority = "no_majority", "a shard that is needed cannot be reached or has no majority";
-    LedgerFull = "ledger_full", "a node is near its memory limit and refuses to hold more coins";
+    LedgerFull = "ledger_full", "a node has no memory for more coins, or no disk for payments that wait for the archive";
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
     NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
