@@ -1,5 +1,7 @@
 //! What an operator should know about, in words that say what to do.
 
+use std::collections::BTreeMap;
+
 use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
 use tollgate_topology::{GroupId, NodeId};
 
@@ -20,11 +22,24 @@ const _: () = assert!(
 /// Returns the alarms, the most severe first. Each group raises only its most severe one.
 pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
-    let reported = cluster.hosts.iter().filter_map(|host| host.heard).flat_map(|heard| heard.alarms.clone());
-    let mut alarms: Vec<Alarm> = nodes.iter().filter_map(of_node).chain(of_groups).chain(reported).collect();
+    let mut alarms: Vec<Alarm> =
+        nodes.iter().filter_map(of_node).chain(of_groups).chain(reported(cluster)).collect();
     alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms
+}
+
+/// The alarms that nodes raise themselves, one of each kind. An outage of the archive is the same at every node.
+fn reported(cluster: &ClusterModel) -> Vec<Alarm> {
+    let mut by_kind: BTreeMap<AlarmKind, (&Alarm, usize)> = BTreeMap::new();
+    for alarm in cluster.hosts.iter().filter_map(|host| host.heard).flat_map(|heard| &heard.alarms) {
+        by_kind.entry(alarm.kind).and_modify(|(_, others)| *others += 1).or_insert((alarm, 0));
+    }
+    let sum_up = |(first, others): (&Alarm, usize)| match others {
+        0 => first.clone(),
+        _ => Alarm { message: format!("{} (and likewise {others} more)", first.message), ..first.clone() },
+    };
+    by_kind.into_values().map(sum_up).collect()
 }
 
 fn of_node(node: &NodeStatus) -> Option<Alarm> {

@@ -14,7 +14,7 @@ use tollgate_topology::GroupId;
 
 use crate::node::Node;
 
-const WATCH_EVERY: Duration = Duration::from_millis(250);
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// An error that may pass by itself raises an alarm once it has lasted this long. Others do so at once.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A record is late once it has waited this much longer than the interval between uploads.
