@@ -2,7 +2,7 @@
 
 - **Decision:** A shard keeps a keyed 16-byte tag and the amount for each coin, in a sorted list of bucketed hash tables.
 - **Status:** In use since 2eac7ab. A look-up by coin ID alone is gone until it can read the parent payment.
-- **Key figure:** The table takes 33 bytes of the process for a coin, on 100 million. A whole node took 95 with whole coins.
+- **Key figure:** A whole node takes 40.5 bytes a coin on 70 million, and by extrapolation 39 on 100 million. It took 95.
 - **What lost:** Whole coins in memory, whole coins on disk, BLAKE3 and HMAC for the tag, and a table for each slot.
 
 ## The problem
@@ -84,6 +84,18 @@ the 39 ms step; we suspect the allocator, which returns gigabytes at once on whi
 The table gives memory back at once, but the allocator returns only whole huge pages, after four seconds. With
 `MIMALLOC_ARENA_PURGE_MIN_SIZE=64` the last row was 39 instead of 51 on 20 million coins. Without huge pages a spend took a quarter longer. So we
 kept the default, and a node still counts what is left as free.
+
+## In a node
+
+`tollgate bench --workload retail --nodes 1 --coins N --rate 20000 --json` at 2eac7ab, one short run each, before payments were spooled:
+
+| coins | all resident memory | bytes a coin |
+| --- | --- | --- |
+| 30 million | 1.45 GB | 48.4 |
+| 70 million | 2.84 GB | 40.5 |
+
+That is 34.6 bytes for each further coin, history's filters included, and 0.41 GB whatever the size. It predicts 38.8 on 100 million, against an
+aim of 40. We stopped a run of that size before its import had ended, for want of disk, so the aim is not yet shown to be met.
 
 ## What it cost
 
