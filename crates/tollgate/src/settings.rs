@@ -16,6 +16,8 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]
   signature_backend    fastest, or fallback for the portable code [default: fastest]
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
+  trace_one_in         trace one payment in this many, or none if 0; the same on every node [default: 1024]
+  otlp_traces_url      where to export traces over OTLP/HTTP, such as http://collector:4318/v1/traces
   snapshot_rate        bytes a second that a lane may send as snapshots [default: 48MiB]
   checkpoint_rate      bytes a second that a lane may write as checkpoints [default: 32MiB]
   checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]
