@@ -396,6 +396,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::ShuttingDown | RetryReason::NotValidating => 50,
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
         RetryReason::Expiring => 500,
+        RetryReason::ArchiveUnavailable => 200,
         RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
     };
     Retry { reason, after_ms }

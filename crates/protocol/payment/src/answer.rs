@@ -3,6 +3,7 @@
 use std::{fmt, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Input, Output, PaymentId};
@@ -68,6 +69,24 @@ pub enum PaymentStatus {
     /// Not accepted so far. An attempt may still be under way.
     NotFound,
     /// Final: it was not accepted, and the ledger's time is past its expiry.
+    Expired,
+    Unavailable(Retry),
+}
+
+/// An accepted payment, as the ledger keeps it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentRecord {
+    /// The submission that was accepted: the body, then the signatures.
+    pub signed: Bytes,
+    /// Unix microseconds. It is above the timestamps of the payment's parents.
+    pub timestamp_us: u64,
+}
+
+/// A [`PaymentStatus`] that comes with the payment itself.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PaymentLookup {
+    Accepted(PaymentRecord),
+    NotFound,
     Expired,
     Unavailable(Retry),
 }
@@ -170,6 +189,7 @@ reasons!(RetryReason {
     LedgerFull = "ledger_full", "a node has no memory for more coins, or no disk for payments that wait for the archive";
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
     NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
+    ArchiveUnavailable = "archive_unavailable", "only the archive can answer, and it is busy or cannot be read";
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
 });
@@ -177,6 +197,6 @@ reasons!(RetryReason {
 impl RetryReason {
     /// Whether another endpoint might do better.
     pub fn may_be_local(self) -> bool {
-        matches!(self, Self::NoMajority | Self::ShuttingDown | Self::NotValidating)
+        matches!(self, Self::NoMajority | Self::ArchiveUnavailable | Self::ShuttingDown | Self::NotValidating)
     }
 }

@@ -18,8 +18,8 @@ mod verify;
 
 pub use address::Address;
 pub use answer::{
-    ClientRequest, ClientResponse, CoinStatus, PaymentStatus, RejectReason, Rejection, Retry, RetryReason,
-    Verdict,
+    ClientRequest, ClientResponse, CoinStatus, PaymentLookup, PaymentRecord, PaymentStatus, RejectReason,
+    Rejection, Retry, RetryReason, Verdict,
 };
 pub use draft::Draft;
 pub use error::{InvalidPayment, ParseError};

@@ -2,11 +2,11 @@
 //! get it.
 
 use tollgate_payment::{
-    Amount, ClientResponse, CoinStatus, Output, PaymentStatus, RejectReason, Rejection, Retry, RetryReason,
-    Verdict,
+    Amount, ClientResponse, CoinStatus, Output, PaymentLookup, PaymentRecord, PaymentStatus, RejectReason,
+    Rejection, Retry, RetryReason, Verdict,
 };
 
-use crate::v1::{self, Empty, answer_group, coin_status, payment_status, verdict};
+use crate::v1::{self, Empty, answer_group, coin_status, payment_lookup, payment_status, verdict};
 use crate::{BadMessage, Tag, public_key};
 
 /// How many of the latest groups a response may join. Searching all of them would take quadratic time for a
@@ -103,6 +103,35 @@ impl TryFrom<v1::PaymentStatus> for PaymentStatus {
             payment_status::Is::NotFound(_) => Self::NotFound,
             payment_status::Is::Expired(_) => Self::Expired,
             payment_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
+        })
+    }
+}
+
+impl From<PaymentLookup> for v1::PaymentLookup {
+    fn from(lookup: PaymentLookup) -> Self {
+        let is = match lookup {
+            PaymentLookup::Accepted(PaymentRecord { signed, timestamp_us }) => {
+                payment_lookup::Is::Accepted(v1::PaymentRecord { payment: signed, timestamp_us })
+            }
+            PaymentLookup::NotFound => payment_lookup::Is::NotFound(Empty {}),
+            PaymentLookup::Expired => payment_lookup::Is::Expired(Empty {}),
+            PaymentLookup::Unavailable(retry) => payment_lookup::Is::Unavailable(retry.into()),
+        };
+        Self { is: Some(is) }
+    }
+}
+
+impl TryFrom<v1::PaymentLookup> for PaymentLookup {
+    type Error = BadMessage;
+
+    fn try_from(lookup: v1::PaymentLookup) -> Result<Self, BadMessage> {
+        Ok(match lookup.is.ok_or(UNKNOWN)? {
+            payment_lookup::Is::Accepted(v1::PaymentRecord { payment, timestamp_us }) => {
+                Self::Accepted(PaymentRecord { signed: payment, timestamp_us })
+            }
+            payment_lookup::Is::NotFound(_) => Self::NotFound,
+            payment_lookup::Is::Expired(_) => Self::Expired,
+            payment_lookup::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })
     }
 }

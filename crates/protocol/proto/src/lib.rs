@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use thiserror::Error;
 use tollgate_payment::{Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
 
-pub use questions::{coin, coin_bytes, payment_id};
+pub use questions::{coin, coin_bytes, coin_id, payment_id};
 
 /// The generated messages, client and server.
 pub mod v1 {

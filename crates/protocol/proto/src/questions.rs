@@ -3,7 +3,7 @@
 use std::iter;
 
 use bytes::Bytes;
-use tollgate_payment::{Amount, ClientRequest, Input, PaymentId};
+use tollgate_payment::{Amount, ClientRequest, CoinId, Input, PaymentId};
 
 use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, public_key, v1};
 
@@ -92,11 +92,17 @@ pub fn coin_bytes(Input { coin, owner, amount }: &Input) -> Vec<u8> {
     [&coin.payment.0[..], &coin.index.to_be_bytes(), &owner.0, &amount.get().to_be_bytes()].concat()
 }
 
+/// `None` unless the bytes are an ID alone, with no owner or amount.
+pub fn coin_id(bytes: &[u8]) -> Option<CoinId> {
+    let (parent, index) = bytes.split_first_chunk()?;
+    Some(PaymentId(*parent).coin(u16::from_be_bytes(index.try_into().ok()?)))
+}
+
 pub fn coin(bytes: &[u8]) -> Result<Input, BadMessage> {
     let (rest, amount) = (bytes.split_last_chunk().filter(|_| bytes.len() == COIN_BYTES))
         .ok_or(BadMessage("a coin is 74 bytes: its ID, its owner and its amount"))?;
     Ok(Input {
-        coin: payment_id(&rest[..32])?.coin(u16::from_be_bytes([rest[32], rest[33]])),
+        coin: coin_id(&rest[..34]).expect("that is the size of an ID"),
         owner: public_key(&rest[34..])?,
         amount: Amount::new(u64::from_be_bytes(*amount)).ok_or(BadMessage("an amount is never zero"))?,
     })

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
-use tollgate_proto::{MAX_BATCH_BYTES, coin, payment_id, v1};
+use tollgate_proto::{MAX_BATCH_BYTES, coin, coin_id, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
@@ -154,11 +154,17 @@ impl Tollgate for Grpc {
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
-        let client_request = ClientRequest::Coin(coin(&request.get_ref().coin)?);
-        match self.service.ask_one(caller(&request), client_request).await {
-            ClientResponse::Coin(coin) => Ok(Response::new(coin.into())),
-            other => unreachable!("{other:?} answers another request"),
-        }
+        let (caller, bytes) = (caller(&request), &request.get_ref().coin);
+        let status = match coin_id(bytes) {
+            Some(id) => self.service.look_up_coin(caller, id).await,
+            None => self.service.ask_coin(caller, coin(bytes)?).await,
+        };
+        Ok(Response::new(status.into()))
+    }
+
+    async fn get_payment(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentLookup> {
+        let id = payment_id(&request.get_ref().payment_id)?;
+        Ok(Response::new(self.service.look_up_payment(caller(&request), id).await.into()))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

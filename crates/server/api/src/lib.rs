@@ -10,6 +10,7 @@ mod auth;
 mod error;
 mod grpc;
 mod http;
+mod lookup;
 mod quota;
 mod server;
 mod service;

@@ -6,8 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tokio::sync::mpsc;
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, Retry, RetryReason};
 use tollgate_proto::Tag;
 
 use crate::{Caller, Denied};
@@ -27,6 +28,11 @@ pub trait Service: Send + Sync + 'static {
     /// Each request must get exactly one answer, within seconds, even if that is "retry". Tags are the
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
     fn ask(&self, caller: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
+
+    /// Finds a payment that is known to be accepted, within seconds. `None` means only that it cannot be read now.
+    fn record(self: Arc<Self>, _payment: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
+        Box::pin(async { None })
+    }
 }
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.

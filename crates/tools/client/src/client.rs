@@ -243,7 +243,7 @@ impl Client {
 
     /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback, and of the last
     /// reason that a node gave.
-    async fn persist<T, F: Future<Output = Result<T, TryError>>>(
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, TryError>>>(
         &self,
         request: Option<&ClientRequest<Bytes>>,
         attempt: impl Fn(usize) -> F,
@@ -312,7 +312,7 @@ impl Client {
         &self.link(position).endpoint
     }
 
-    fn link(&self, position: usize) -> &EndpointLink {
+    pub(crate) fn link(&self, position: usize) -> &EndpointLink {
         &self.shared.links[position]
     }
 }

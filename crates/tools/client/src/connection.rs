@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentLookup};
 use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
 use tollgate_proto::{MAX_BATCH_BYTES, Tag};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
@@ -60,6 +60,11 @@ impl Connection {
 
     pub(crate) async fn leaders(&self) -> Result<Vec<v1::RangeLeader>, ConnectionError> {
         Ok(self.grpc.clone().get_leaders(self.request(v1::Empty {})).await?.into_inner().ranges)
+    }
+
+    pub async fn payment(&self, id: PaymentId) -> Result<PaymentLookup, ConnectionError> {
+        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into() });
+        Ok(self.grpc.clone().get_payment(request).await?.into_inner().try_into()?)
     }
 
     /// Opens a stream. Keep reading its answers, or the node stops taking its questions.

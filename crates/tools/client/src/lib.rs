@@ -12,6 +12,7 @@ mod endpoint;
 mod error;
 mod leaders;
 mod link;
+mod lookup;
 mod router;
 mod sweep;
 pub mod wallet;
@@ -21,6 +22,7 @@ pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error};
 pub use leaders::Leaders;
+pub use lookup::FoundPayment;
 pub use router::{Router, Routing};
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;

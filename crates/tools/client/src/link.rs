@@ -4,7 +4,7 @@ use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{ClientRequest, ClientResponse};
 use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag};
@@ -22,6 +22,8 @@ type ClientCall = (ClientRequest<Bytes>, ResponseSlot);
 pub(crate) struct EndpointLink {
     pub endpoint: Endpoint,
     calls: mpsc::Sender<ClientCall>,
+    /// For the calls that no stream carries. It reconnects by itself.
+    unary: OnceCell<Connection>,
 }
 
 impl EndpointLink {
@@ -30,7 +32,11 @@ impl EndpointLink {
     pub fn spawn(endpoint: Endpoint, patience: Duration, has_others: bool) -> Self {
         let (calls, receiver) = mpsc::channel(MAX_BATCH_QUESTIONS);
         tokio::spawn(run(endpoint.clone(), receiver, patience, has_others));
-        Self { endpoint, calls }
+        Self { endpoint, calls, unary: OnceCell::new() }
+    }
+
+    pub async fn connection(&self) -> Result<&Connection, ConnectionError> {
+        self.unary.get_or_try_init(|| Connection::open(&self.endpoint)).await
     }
 
     pub async fn ask(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {

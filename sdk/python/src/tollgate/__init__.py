@@ -1,7 +1,7 @@
 """Build, sign, submit and look up Tollgate payments. docs/guide.md shows how."""
 
 from .addresses import format_address, parse_address
-from .client import Absent, Client, Status
+from .client import Absent, Client, Record, Status
 from .coins import choose_coins, pay, sweep_link
 from .errors import (
     BadHead,
@@ -35,6 +35,7 @@ __all__ = [
     "Output",
     "Payment",
     "Placement",
+    "Record",
     "Rejected",
     "RequestError",
     "SecretKey",

@@ -4,6 +4,8 @@ import os
 import random
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
 from pathlib import Path
@@ -17,6 +19,7 @@ from .errors import (
     Denied,
     Expired,
     InDoubt,
+    InvalidPayment,
     Rejected,
     RequestError,
     SweepExpired,
@@ -52,6 +55,15 @@ class Absent(Enum):
     """Final: it is spent, or there never was one with this owner and amount."""
     NOT_FOUND = "not_found"
     """Its parent is not accepted so far."""
+
+
+@dataclass(frozen=True)
+class Record:
+    """An accepted payment, as the ledger keeps it."""
+
+    signed: SignedPayment
+    timestamp_us: int
+    """Unix microseconds. It is above the timestamps of the payment's parents."""
 
 
 class Client:
@@ -150,10 +162,27 @@ class Client:
         """False means not so far. `status` also tells whether the payment may still be accepted."""
         return self.status(payment_id) == Status.ACCEPTED
 
-    def coin(self, coin: Coin) -> Coin | Absent:
-        """The coin, if one with this ID, owner and amount is unspent."""
-        wanted = CoinId.parse(str(coin.id))
-        check_hex(coin.owner, "an owner")
+    def payment(self, payment_id: str) -> Record | None:
+        """The payment itself, however old, or None if it is not accepted. It costs far more than its status."""
+        check_hex(payment_id, "a payment ID")
+
+        def read(reply: Json) -> Record | None:
+            match reply if reply.get("id") == payment_id else None:
+                case {"status": "accepted", "encoded": str(encoded), "timestamp_us": str(timestamp_us)}:
+                    with suppress(ValueError, InvalidPayment):
+                        record = Record(SignedPayment.decode(bytes.fromhex(encoded)), int(timestamp_us))
+                        if record.signed.id == payment_id:
+                            return record
+                case {"status": "not_found" | "expired"}:
+                    return None
+            raise unexpected(reply)
+
+        return self._look_up(f"/v1/payments/{payment_id}/record", read, payment_id)
+
+    def coin(self, coin: Coin | CoinId | str) -> Coin | Absent:
+        """The coin, if it is unspent. Given only an ID, the node reads the parent, which costs far more."""
+        wanted = CoinId.parse(str(coin.id if isinstance(coin, Coin) else coin))
+        query = f"?owner={coin.owner}&amount={coin.amount:d}" if isinstance(coin, Coin) else ""
 
         def read(reply: Json) -> Coin | Absent:
             match reply if reply.get("id") == str(wanted) else None:
@@ -163,9 +192,7 @@ class Client:
                     return Absent(status)
             raise unexpected(reply)
 
-        return self._look_up(
-            f"/v1/coins/{wanted}?owner={coin.owner}&amount={coin.amount:d}", read, wanted.payment
-        )
+        return self._look_up(f"/v1/coins/{wanted}{query}", read, wanted.payment)
 
     def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey, expiry: int) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.

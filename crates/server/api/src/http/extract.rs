@@ -8,7 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::{Version, request::Parts};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use tollgate_payment::Input;
+use tollgate_payment::{Amount, CoinId, PublicKey};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::HttpState;
@@ -31,8 +31,8 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathId<T>
     }
 }
 
-/// The `{id}` of a coin, with the `owner` and the `amount` that the query states for it.
-pub struct StatedCoin(pub Input);
+/// The `{id}` of a coin, with the `owner` and the `amount` if the query states them.
+pub struct StatedCoin(pub CoinId, pub Option<PublicKey>, pub Option<Amount>);
 
 impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     type Rejection = ApiError;
@@ -40,16 +40,19 @@ impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let PathId(coin) = PathId::from_request_parts(parts, state).await?;
         let Query(query) = Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?;
-        Ok(Self(Input { coin, owner: parameter(&query, "owner")?, amount: parameter(&query, "amount")? }))
+        Ok(Self(coin, parameter(&query, "owner")?, parameter(&query, "amount")?))
     }
 }
 
-fn parameter<T: FromStr<Err: Display>>(query: &HashMap<String, String>, name: &str) -> Result<T, ApiError> {
-    let parsed = match query.get(name) {
-        Some(text) => text.parse().map_err(ApiError::bad_request),
-        None => Err(ApiError::bad_request("the query must state the coin's owner and amount")),
-    };
-    parsed.map_err(|error| error.at_field(name))
+fn parameter<T: FromStr<Err: Display>>(
+    query: &HashMap<String, String>,
+    name: &str,
+) -> Result<Option<T>, ApiError> {
+    query
+        .get(name)
+        .map(|text| text.parse())
+        .transpose()
+        .map_err(|error| ApiError::bad_request(error).at_field(name))
 }
 
 /// A JSON body, and who sent it. The content type is not checked, so that a bare `curl -d` works.

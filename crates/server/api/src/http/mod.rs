@@ -10,7 +10,9 @@ use std::sync::Arc;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use tollgate_payment::{ClientRequest, ClientResponse, CoinStatus, PaymentId, PaymentStatus};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
+};
 use tollgate_proto::MAX_BATCH_QUESTIONS;
 use tollgate_topology::ClientId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -18,7 +20,7 @@ use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::extract::{JsonBody, PathId, StatedCoin};
-use self::replies::{BatchReply, CoinReply, LeadersReply, LedgerReply, Outcome, PaymentReply};
+use self::replies::{BatchReply, CoinReply, LeadersReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
 use crate::{ApiError, Limits, Service, auth::Payer, quota::Quota};
 
@@ -44,6 +46,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
         .routes(routes!(submit))
         .routes(routes!(submit_batch))
         .routes(routes!(get_payment))
+        .routes(routes!(get_record))
         .routes(routes!(get_coin))
         .with_state(HttpState { service, body_bytes: Quota::new(limits.body_bytes_per_client) })
         .split_for_parts();
@@ -174,11 +177,37 @@ async fn get_payment(
     }
 }
 
+/// An accepted payment itself, with its timestamp
+///
+/// This costs a node far more than the status does.
+#[utoipa::path(get, path = "/v1/payments/{id}/record", tag = "payments", params(("id" = text::Id32, Path)), responses(
+    (status = 200, body = RecordReply, description = "`accepted` and `expired` are final. `not_found` holds only so far."),
+    Failures,
+))]
+async fn get_record(
+    Payer(caller): Payer,
+    State(shared): State<HttpState>,
+    PathId(id): PathId<PaymentId>,
+) -> Result<Json<RecordReply>, ApiError> {
+    Ok(Json(match shared.service.look_up_payment(caller, id).await {
+        PaymentLookup::Accepted(record) => RecordReply::Accepted {
+            id,
+            encoded: hex::encode(record.signed),
+            timestamp_us: record.timestamp_us.to_string(),
+        },
+        PaymentLookup::NotFound => RecordReply::NotFound { id },
+        PaymentLookup::Expired => RecordReply::Expired { id },
+        PaymentLookup::Unavailable(retry) => return Err(retry.into()),
+    }))
+}
+
 /// Is this coin, with this owner and amount, unspent?
+///
+/// Unless both are stated, the node reads the coin's parent, which costs far more.
 #[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(
     ("id" = text::CoinId, Path),
-    ("owner" = text::Id32, Query),
-    ("amount" = text::Amount, Query),
+    ("owner" = Option<text::Id32>, Query, nullable = false),
+    ("amount" = Option<text::Amount>, Query, nullable = false),
 ), responses(
     (status = 200, body = CoinReply, description = "`spent_or_missing` is final. The others hold only so far."),
     Failures,
@@ -186,16 +215,20 @@ async fn get_payment(
 async fn get_coin(
     Payer(caller): Payer,
     State(shared): State<HttpState>,
-    StatedCoin(coin): StatedCoin,
+    StatedCoin(id, owner, amount): StatedCoin,
 ) -> Result<Json<CoinReply>, ApiError> {
-    let id = coin.coin;
-    match shared.service.ask_one(caller, ClientRequest::Coin(coin)).await {
-        ClientResponse::Coin(CoinStatus::Unspent(output)) => {
-            Ok(Json(CoinReply::Unspent { id, owner: output.owner, amount: output.amount }))
-        }
-        ClientResponse::Coin(CoinStatus::SpentOrMissing) => Ok(Json(CoinReply::SpentOrMissing { id })),
-        ClientResponse::Coin(CoinStatus::NotFound) => Ok(Json(CoinReply::NotFound { id })),
-        ClientResponse::Coin(CoinStatus::Unavailable(retry)) => Err(retry.into()),
-        other => unreachable!("{other:?} answers another request"),
-    }
+    let status = match owner.zip(amount) {
+        Some((owner, amount)) => shared.service.ask_coin(caller, Input { coin: id, owner, amount }).await,
+        None => shared.service.look_up_coin(caller, id).await,
+    };
+    let is_misstated = |it: Output| {
+        owner.is_some_and(|owner| owner != it.owner) || amount.is_some_and(|amount| amount != it.amount)
+    };
+    Ok(Json(match status {
+        CoinStatus::Unspent(output) if is_misstated(output) => CoinReply::SpentOrMissing { id },
+        CoinStatus::Unspent(output) => CoinReply::Unspent { id, owner: output.owner, amount: output.amount },
+        CoinStatus::SpentOrMissing => CoinReply::SpentOrMissing { id },
+        CoinStatus::NotFound => CoinReply::NotFound { id },
+        CoinStatus::Unavailable(retry) => return Err(retry.into()),
+    }))
 }

@@ -104,6 +104,30 @@ impl PaymentReply {
 
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
+#[schema(as = Record)]
+pub enum RecordReply {
+    Accepted {
+        #[schema(value_type = text::Id32)]
+        id: PaymentId,
+        /// The body and the signatures, as they were submitted.
+        #[schema(value_type = text::Hex)]
+        encoded: String,
+        /// Unix microseconds. It is above the timestamps of the payment's parents.
+        #[schema(value_type = text::Decimal)]
+        timestamp_us: String,
+    },
+    NotFound {
+        #[schema(value_type = text::Id32)]
+        id: PaymentId,
+    },
+    Expired {
+        #[schema(value_type = text::Id32)]
+        id: PaymentId,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
 #[schema(as = Coin)]
 pub enum CoinReply {
     Unspent {

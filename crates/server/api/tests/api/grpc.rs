@@ -91,7 +91,13 @@ async fn unary_calls_get_the_same_answers() {
         tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Coin(CoinStatus::SpentOrMissing)]));
     assert_eq!(reply.unwrap().into_inner(), CoinStatus::SpentOrMissing.into());
 
-    let short = grpc.get_coin(authorized(v1::CoinRequest { coin: vec![1; 34].into() })).await;
+    // By its ID alone, a coin is sought through its parent.
+    let request = authorized(v1::CoinRequest { coin: vec![1; 34].into() });
+    let (reply, ()) =
+        tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Status(PaymentStatus::Expired)]));
+    assert_eq!(reply.unwrap().into_inner(), CoinStatus::SpentOrMissing.into());
+
+    let short = grpc.get_coin(authorized(v1::CoinRequest { coin: vec![1; 35].into() })).await;
     assert_eq!(short.unwrap_err().code(), Code::InvalidArgument);
     let long = grpc.submit(authorized(v1::SubmitRequest { payment: vec![1; 1 << 20].into() })).await;
     assert_eq!(long.unwrap_err().code(), Code::OutOfRange);

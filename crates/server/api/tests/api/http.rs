@@ -93,7 +93,7 @@ async fn mistakes_get_a_specific_error_and_reach_nobody() {
     for (line, body, expected) in [
         ("GET /v1/payments/xyz", "", (400, "bad_request")),
         ("GET /v1/coins/%ff", "", (400, "bad_request")),
-        (&format!("GET /v1/coins/{ID}:3?amount=5"), "", (400, "bad_request")),
+        (&format!("GET /v1/coins/{ID}:3?amount=five"), "", (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"} and more"#, (400, "bad_request")),
         ("POST /v1/payments", &r#"{"fields":"#.repeat(10_000), (400, "bad_request")),
         ("POST /v1/payments", r#"{"encoded": "00"}"#, (422, "malformed")),
@@ -118,7 +118,7 @@ async fn every_route_refuses_a_bad_credential() {
     };
     let lines: Vec<_> =
         paths.iter().map(line).map(|line| line.replace("{id}", "1")).chain(["GET /admin".into()]).collect();
-    assert_eq!(lines.len(), 6);
+    assert_eq!(lines.len(), 8);
 
     for (token, revoked, code) in [
         (None, false, "credential_missing"),

@@ -10,7 +10,7 @@ use tollgate_payment::{
 };
 
 use super::{Event, Wallet, read_key};
-use crate::{Client, CoinState, ConnectArgs, PaymentState};
+use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
 const EXAMPLE: &str = "\
 Example, with `tollgate up` running in this folder:
@@ -106,11 +106,14 @@ enum WalletCommand {
     Lookup {
         /// A payment ID, or a coin as `PAYMENT_ID:INDEX`
         id: String,
-        /// For a coin: the address or key of its owner
-        #[arg(long, value_name = "ADDRESS", value_parser = Address::parse_or_key)]
+        /// For a payment: show its timestamp, inputs and outputs too
+        #[arg(long)]
+        full: bool,
+        /// For a coin: the address or key of its owner. With the amount, this makes the look-up cheaper
+        #[arg(long, requires = "amount", value_name = "ADDRESS", value_parser = Address::parse_or_key)]
         owner: Option<Address>,
         /// For a coin: its amount, in minor units
-        #[arg(long)]
+        #[arg(long, requires = "owner")]
         amount: Option<Amount>,
     },
 }
@@ -192,10 +195,16 @@ impl Args {
                 let text = "no payment is in doubt; `tollgate wallet history` lists those that were made";
                 WalletReport { text: text.into(), json: json!({ "id": null }) }
             }
-            WalletCommand::Lookup { id, owner, amount } if id.contains(':') => {
-                let (Address(owner), amount) =
-                    owner.zip(*amount).context("state the coin's --owner and --amount")?;
-                look_up_coin(&self.client()?, Input { coin: id.parse()?, owner, amount }).await?
+            WalletCommand::Lookup { id, owner, amount, .. } if id.contains(':') => {
+                let (client, coin) = (self.client()?, id.parse()?);
+                let state = match owner.zip(*amount) {
+                    Some((Address(owner), amount)) => client.coin(Input { coin, owner, amount }).await?,
+                    None => client.coin_by_id(coin).await?,
+                };
+                coin_report(coin, state)
+            }
+            WalletCommand::Lookup { id, full: true, .. } => {
+                show_payment(&self.client()?, id.parse()?).await?
             }
             WalletCommand::Lookup { id, .. } => look_up_payment(&self.client()?, id.parse()?).await?,
         };
@@ -275,9 +284,39 @@ async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport>
     Ok(WalletReport { text: text.into(), json: json!({ "id": id, "status": status }) })
 }
 
-async fn look_up_coin(client: &Client, coin: Input) -> Result<WalletReport> {
-    let id = coin.coin;
-    Ok(match client.coin(coin).await? {
+async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
+    let FoundPayment::Accepted { signed, timestamp_us } = client.payment(id).await? else {
+        return look_up_payment(client, id).await;
+    };
+    let (payment, time) = (
+        signed.payment(),
+        humantime::format_rfc3339_micros(std::time::UNIX_EPOCH + Duration::from_micros(timestamp_us)),
+    );
+    let inputs = Vec::from_iter(payment.inputs());
+    let outputs = Vec::from_iter((0..payment.output_count()).map(|index| payment.spend(index)));
+    let line = |side, Input { coin, owner, amount }: &Input| {
+        format!("  {side}  {coin}  {amount}  {}", Address(*owner))
+    };
+    let reference = String::from_utf8_lossy(payment.reference());
+    let mut lines = vec![format!("accepted at {time}  {}", reference.escape_debug()).trim_end().to_owned()];
+    lines.extend(
+        inputs.iter().map(|coin| line("in ", coin)).chain(outputs.iter().map(|coin| line("out", coin))),
+    );
+    let json = json!({
+        "id": id,
+        "status": "accepted",
+        "timestamp_us": timestamp_us.to_string(),
+        "kind": payment.kind(),
+        "inputs": inputs,
+        "outputs": outputs,
+        "reference": hex::encode(payment.reference()),
+        "encoded": hex::encode(signed.bytes()),
+    });
+    Ok(WalletReport { text: lines.join("\n"), json })
+}
+
+fn coin_report(id: CoinId, state: CoinState) -> WalletReport {
+    match state {
         CoinState::Unspent(Output { owner, amount }) => WalletReport {
             text: format!("unspent: {amount}, owned by {}", Address(owner)),
             json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
@@ -290,5 +329,5 @@ async fn look_up_coin(client: &Client, coin: Input) -> Result<WalletReport> {
             text: "not found, so far".into(),
             json: json!({ "id": id, "status": "not_found" }),
         },
-    })
+    }
 }

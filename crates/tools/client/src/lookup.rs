@@ -1,0 +1,50 @@
+//! Reading whole payments back from the ledger, however old they are.
+
+use tollgate_payment::{ClientRequest, CoinId, PaymentId, PaymentLookup, SignedPayment};
+
+use crate::client::TryError;
+use crate::{Client, CoinState, ConnectionError, Error};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FoundPayment {
+    /// The timestamp is in Unix microseconds, and is above those of the payment's parents.
+    Accepted { signed: Box<SignedPayment>, timestamp_us: u64 },
+    /// Not accepted so far.
+    NotFound,
+    /// Final: it was not accepted, and never will be.
+    Expired,
+}
+
+impl Client {
+    /// The payment itself. This costs a node far more than asking whether it is accepted.
+    pub async fn payment(&self, id: PaymentId) -> Result<FoundPayment, Error> {
+        let look_up = |position| async move {
+            match self.link(position).connection().await?.payment(id).await? {
+                PaymentLookup::Accepted(record) => match SignedPayment::decode(record.signed) {
+                    Ok(signed) if signed.id() == id => Ok(FoundPayment::Accepted {
+                        signed: Box::new(signed),
+                        timestamp_us: record.timestamp_us,
+                    }),
+                    _ => {
+                        Err(ConnectionError::Broken("a record is not of the payment asked for".into()).into())
+                    }
+                },
+                PaymentLookup::NotFound => Ok(FoundPayment::NotFound),
+                PaymentLookup::Expired => Ok(FoundPayment::Expired),
+                PaymentLookup::Unavailable(retry) => Err(TryError::Retry(retry)),
+            }
+        };
+        self.persist(Some(&ClientRequest::Status(id)), look_up, Error::Unavailable).await
+    }
+
+    /// Like [`Client::coin`], for a coin whose owner and amount are not known. It reads the coin's parent.
+    pub async fn coin_by_id(&self, coin: CoinId) -> Result<CoinState, Error> {
+        match self.payment(coin.payment).await? {
+            FoundPayment::Accepted { signed, .. } if coin.index < signed.payment().output_count() => {
+                self.coin(signed.payment().spend(coin.index)).await
+            }
+            FoundPayment::Accepted { .. } | FoundPayment::Expired => Ok(CoinState::SpentOrMissing),
+            FoundPayment::NotFound => Ok(CoinState::NotFound),
+        }
+    }
+}
