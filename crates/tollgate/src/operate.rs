@@ -189,6 +189,7 @@ pub async fn audit(args: AuditArgs) -> Result<()> {
   balancing          whether to even out the work; drains and repairs go on regardless
   split_coins        a shard with more coins than this is split
   max_lifetime_s     how far ahead a payment's expiry may lie
+  horizon_grace_s    how long after its expiry a payment is answered for without the archive
   grace_s            how long a node may be silent before its replicas are rebuilt elsewhere
   moves_per_node     how many replicas a node may send, and receive, at once
   replicas_per_node  how finely to divide the work, if not by the size of the cluster")]

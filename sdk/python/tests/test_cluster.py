@@ -44,6 +44,21 @@ def test_a_payment_of_two_owners_is_seen_at_once_by_every_node(cluster: Cluster)
         node.submit(payment.sign(client.ledger, ALICE, BOB))
 
 
+def test_a_payment_reads_back_whole_and_its_coins_by_id_alone(cluster: Cluster) -> None:
+    client = cluster.client()
+    (coin,) = cluster.mint(ALICE, 10)
+    signed = Payment.transfer([coin], [Output(BOB.public, 10)], b"rent").sign(client.ledger, ALICE)
+    assert client.payment(signed.id) is None
+
+    client.submit(signed)
+    record, parent = client.payment(signed.id), client.payment(coin.id.payment)
+    assert record and parent
+    assert record.signed == signed
+    assert record.timestamp_us > parent.timestamp_us
+    assert client.coin(CoinId(signed.id, 0)) == signed.payment.coins[0]
+    assert client.coin(CoinId(signed.id, 1)) == client.coin(coin.id) == Absent.SPENT_OR_MISSING
+
+
 def test_a_redemption_needs_the_issuer(cluster: Cluster) -> None:
     client = cluster.client()
     redemption = Payment.redeem(cluster.mint(ALICE, 10), [Output(ALICE.public, 3)])

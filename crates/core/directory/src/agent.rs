@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupChange, GroupId, NodeId, Now, Route};
 
@@ -49,6 +50,8 @@ pub struct Agent {
     vouches: BTreeMap<u64, Vouching>,
     /// If this is true, the lane refuses every vouch, and tells the operator why.
     pub has_torn_write: bool,
+    /// The furthest that the directory has allowed horizons to rise.
+    pub horizon_target: Expiry,
     next_number: u64,
     events: Vec<AgentEvent>,
 }
@@ -74,6 +77,7 @@ impl Agent {
             commands: BTreeMap::new(),
             vouches: BTreeMap::new(),
             has_torn_write: false,
+            horizon_target: Expiry::ZERO,
             next_number: 0,
             events: Vec::new(),
         }
@@ -233,6 +237,7 @@ impl Agent {
             self.report_at = self.reported_at + REPORT_EVERY;
         }
         (self.leader, self.stamp, self.unanswered) = (from, Some(update.stamp), 0);
+        self.horizon_target = self.horizon_target.max(update.horizon_target);
         if update.report_again {
             self.hurry();
             self.commands.values_mut().for_each(|pending| pending.send_at = now);

@@ -17,6 +17,7 @@ use crate::{
     Origin, View,
     cluster::ClusterModel,
     decide,
+    horizon::HorizonTracker,
     message::{RequestId, Stamp, Update},
     monitor::ClusterMonitor,
     planner::Planner,
@@ -46,6 +47,7 @@ pub struct Directory {
 struct DirectoryLeader {
     monitor: ClusterMonitor,
     planner: Planner,
+    horizon: HorizonTracker,
     /// Newer routes that have yet to be proposed.
     new_routes: BTreeMap<GroupId, Route>,
     /// The requests that have yet to be answered. The first may be in the log.
@@ -96,6 +98,7 @@ impl Directory {
         let view = &self.state.view;
         leader.tick_at = now + TICK_EVERY + TICK_PER_GROUP * view.shards.routes().len() as u32;
         leader.monitor.tick(now, view);
+        leader.horizon.tick(now, view.settings.horizon_grace_s, self.genesis.seal_period_s);
         if leader.monitor.is_warm(now, view) {
             let cluster = ClusterModel::new(now, view, self.genesis.replication, &leader.monitor);
             for (node, order) in leader.planner.plan(now, &cluster) {
@@ -137,6 +140,7 @@ impl Directory {
             facts,
             since,
             version,
+            horizon_target: leader.horizon.target,
             report_again: lane_report.is_none() || version < self.state.view.version,
         };
         self.outbox.push((origin.node, origin.lane, DirectoryMessage::Update(update)));
@@ -145,6 +149,7 @@ impl Directory {
                 .replicas
                 .iter()
                 .for_each(|replica| leader.note_route(&replica.route, &self.state.view));
+            lane_report.replicas.iter().for_each(|replica| leader.horizon.record(replica));
             leader.monitor.record_report(now, origin, lane_report);
         }
     }
@@ -156,7 +161,9 @@ impl Directory {
             if leader.monitor.is_warm(now, &self.state.view) {
                 let cluster =
                     ClusterModel::new(now, &self.state.view, self.genesis.replication, &leader.monitor);
-                let status = survey(now, &cluster, &leader.monitor, &leader.planner);
+                let mut status = survey(now, &cluster, &leader.monitor, &leader.planner);
+                status.alarms.extend(leader.horizon.alarm(now));
+                status.alarms.sort_by_key(|alarm| alarm.kind);
                 let outcome = DirectoryMessage::Outcome(id, Ok(CommandReply::Status(Box::new(status))));
                 self.outbox.push((id.origin.node, id.origin.lane, outcome));
             }
@@ -215,6 +222,7 @@ impl DirectoryLeader {
         Self {
             monitor: ClusterMonitor::new(now),
             planner: Planner::default(),
+            horizon: HorizonTracker::new(now),
             new_routes: BTreeMap::new(),
             requests: VecDeque::new(),
             proposal: None,

@@ -31,6 +31,8 @@ pub struct Genesis {
     pub settings: Settings,
     /// The epoch of the archive to which this cluster writes.
     pub epoch: u32,
+    /// The archive seals IDs in periods of this much expiry time, and in powers of 16 of them.
+    pub seal_period_s: u32,
     /// For measurements only: payments are encoded for the archive, and then thrown away. It is fixed here, and is no
     /// setting of a node, so that no mistake can turn it on for a ledger that matters.
     pub discards_payments: bool,
@@ -91,6 +93,7 @@ impl Genesis {
             credentials,
             settings,
             epoch: 0,
+            seal_period_s: 4,
             discards_payments: false,
         })
     }

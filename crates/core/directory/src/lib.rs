@@ -15,6 +15,7 @@ mod command;
 mod decide;
 mod directory;
 mod genesis;
+mod horizon;
 mod message;
 mod monitor;
 mod node;

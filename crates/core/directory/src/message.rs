@@ -1,6 +1,7 @@
 //! The messages between agents and the directory's leader. Any of them may be lost, duplicated or late.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::Expiry;
 use tollgate_topology::{GroupChange, Incarnation, NodeId, Route};
 
 use crate::{CommandOutcome, DirectoryCommand, LaneReport, Origin, view::Fact};
@@ -66,6 +67,8 @@ pub struct Update {
     pub version: u64,
     /// More facts are waiting, or the report's stamp was stale.
     pub report_again: bool,
+    /// Shards may raise their horizons this far.
+    pub horizon_target: Expiry,
 }
 
 /// A reading of the leader's clock. Agents echo the latest, so that the leader can tell a late message from a

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, NodeId, Route, Timestamp};
 
 use crate::{Alarm, Traffic};
@@ -63,6 +64,10 @@ pub struct ReplicaReport {
     pub load: u32,
     /// Zero for the directory, and for a shard that has never had a leader.
     pub ledger_time: Timestamp,
+    /// No payment that expires below this will ever again be accepted, hold a claim or wait in the spool here. Only a
+    /// leader's is read.
+    pub finished_below: Expiry,
+    pub horizon: Expiry,
     /// The prefix that halves its coins. Without one, the range is halved.
     pub split_by_coins: Option<u32>,
     /// The slot boundary that best halves its load; none unless each side gets at least a quarter.

@@ -23,6 +23,8 @@ pub struct Settings {
     pub replicas_per_node: Option<u32>,
     /// How far ahead a payment's expiry may lie. Nodes keep an accepted ID at least until its expiry.
     pub max_lifetime_s: u32,
+    /// How long after its expiry nodes still keep an accepted ID. After that, only the archive answers for it.
+    pub horizon_grace_s: u32,
 }
 
 impl Default for Settings {
@@ -34,6 +36,7 @@ impl Default for Settings {
             moves_per_node: 2,
             replicas_per_node: None,
             max_lifetime_s: 3600,
+            horizon_grace_s: 120,
         }
     }
 }

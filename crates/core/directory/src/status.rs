@@ -89,6 +89,8 @@ pub struct ShardStatus {
     pub lag: u64,
     /// How far its ledger time is ahead of the median node's clock. An idle shard is a few seconds behind.
     pub time_offset_s: i64,
+    /// Only the archive answers for its payments that expire below this Unix time.
+    pub horizon: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -140,6 +142,8 @@ pub enum AlarmKind {
     ArchiveBehind,
     MemoryNearLimit,
     UnderReplicated,
+    /// Nodes cannot free old history, so their memory and disk grow.
+    HorizonStuck,
     LedgerTimeWrong,
     ClockWrong,
 }

@@ -132,6 +132,7 @@ fn shard(cluster: &ClusterModel, group: &GroupInfo, median_clock: Option<Timesta
         bytes: group.bytes(),
         load: group.load(),
         lag: group.voters().map(lag).max().unwrap_or(0),
+        horizon: group.report.map_or(0, |report| report.horizon.0),
         time_offset_s: offset_s(ledger_time.filter(|&time| time != Timestamp::ZERO), median_clock),
     }
 }

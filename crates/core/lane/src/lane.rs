@@ -10,17 +10,19 @@ use tollgate_directory::{
     Origin, Traffic, View,
 };
 use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState, Upload, UploadOutcome};
-use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, History};
+use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route, Timestamp};
 use tollgate_trace::Span;
-use tollgate_validator::{Dispatch, Validator};
+use tollgate_validator::{ArchiveAnswer, Dispatch, Validator};
 
 use crate::clocks::WallClocks;
 use crate::group::GroupMachine;
+use crate::locating::{LocateCaller, RecordPlace, SpoolRead, locate};
 use crate::report::{Reporter, replica_stats};
+use crate::sealing::{SealOutcome, Sealing};
 use crate::tracer::Tracer;
 use crate::{Inspection, LaneMessage, LaneStats, LedgerTuning, ReplicaTuning, ValidatorTuning};
 
@@ -61,6 +63,13 @@ pub struct LaneOutput {
     pub inspections: Vec<(u64, Option<Inspection>)>,
     /// Each must be answered by one call of [`Lane::finish_upload`], however long that takes.
     pub uploads: Vec<(GroupId, Upload)>,
+    /// IDs to be sealed. Each list must be answered by one call of [`Lane::finish_seal`].
+    pub seals: Vec<ExpiredRows>,
+    /// Payments below the horizon, with tags. Each must be answered by one call of [`Lane::take_archive_answer`].
+    pub archive_queries: Vec<(u64, PaymentId)>,
+    /// Each should be answered by a call of [`Lane::finish_spool_read`].
+    pub spool_reads: Vec<SpoolRead>,
+    pub located: Vec<(u64, RecordPlace)>,
     pub view_changed: bool,
     /// Another process has taken this node's place, and this one must end.
     pub superseded: Option<Superseded>,
@@ -73,6 +82,7 @@ pub struct Lane<D: Disk + History> {
     validator: Validator,
     agent: Agent,
     reporter: Reporter,
+    sealing: Sealing<D>,
     clocks: WallClocks,
     tracer: Tracer,
     /// The routes that this lane's replicas knew at the last tick.
@@ -96,6 +106,8 @@ pub struct Lane<D: Disk + History> {
     again: bool,
     outbox: Vec<(NodeId, LaneMessage)>,
     backpressured_shards: Vec<GroupId>,
+    spool_reads: Vec<SpoolRead>,
+    located: Vec<(u64, RecordPlace)>,
     inspections: Vec<(u64, Option<Inspection>)>,
 }
 
@@ -111,6 +123,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         let LaneConfig { origin, seed, wall_clock, tuning } = config;
         let mut random = StdRng::seed_from_u64(seed);
         let sampling = tuning.ledger.sampling;
+        let sealing = Sealing::new(disk.clone(), tuning.ledger.seal.max_ids);
         let new_machine = {
             let (genesis, history, tuning) = (genesis.clone(), disk.clone(), tuning.ledger);
             move |group: GroupId, range: IdRange| match group {
@@ -145,6 +158,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             validator: Validator::new(now, wall_clock, me.validator, known.shards.clone(), tuning.validator),
             agent: Agent::new(origin, known.clone(), now),
             reporter: Reporter::default(),
+            sealing,
             clocks: WallClocks::new(origin.node, wall_clock),
             tracer: Tracer::new(me, sampling),
             routes: Vec::new(),
@@ -162,6 +176,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             again: false,
             outbox: Vec::new(),
             backpressured_shards: Vec::new(),
+            spool_reads: Vec::new(),
+            located: Vec::new(),
             inspections: Vec::new(),
         })
     }
@@ -195,13 +211,37 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.outbox.push((node, LaneMessage::Inspect { group, asker: self.me, tag }));
     }
 
+    /// Asks the payment's home where its record is. The request or its response may be lost or duplicated.
+    pub fn locate(&mut self, tag: u64, payment: PaymentId) {
+        let (route, caller) =
+            (self.validator.map().route(payment.prefix()), LocateCaller { asker: self.me, tag });
+        let node = route.serving_node().or_else(|| route.membership.nodes().next());
+        self.outbox
+            .extend(node.map(|node| (node, LaneMessage::Locate { group: route.group, payment, caller })));
+    }
+
+    pub fn finish_spool_read(&mut self, caller: LocateCaller, place: RecordPlace) {
+        self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place)));
+    }
+
     /// The order is ignored unless this lane leads the group. The directory's orders are handled the same way.
     pub fn order(&mut self, now: Now, order: GroupChange) {
         self.host.order(now, order);
     }
 
     pub fn disk_done(&mut self, now: Now, done: DiskDone) {
-        self.host.disk_done(now, done);
+        match done {
+            DiskDone::ExpiredRead(rows) => self.sealing.read = Some(rows),
+            done => self.host.disk_done(now, done),
+        }
+    }
+
+    pub fn finish_seal(&mut self, now: Now, outcome: SealOutcome) {
+        self.sealing.finish(now, &mut self.host, outcome);
+    }
+
+    pub fn take_archive_answer(&mut self, now: Now, tag: u64, answer: ArchiveAnswer) {
+        self.validator.take_archive_answer(now, tag, answer);
     }
 
     pub fn finish_upload(&mut self, now: Now, group: GroupId, outcome: UploadOutcome) {
@@ -312,8 +352,18 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneMessage::Inspected { asker, tag, inspection } if asker == self.me => {
                 self.inspections.push((tag, inspection));
             }
+            LaneMessage::Locate { payment, caller, .. } => {
+                let shard = self.host.shard_covering(payment.prefix());
+                match locate(shard.and_then(|group| Some((group, self.state(group)?))), payment, caller) {
+                    Ok(read) => self.spool_reads.push(read),
+                    Err(place) => self.finish_spool_read(caller, place),
+                }
+            }
+            LaneMessage::Located(caller, place) if caller.asker == self.me => {
+                self.located.push((caller.tag, place))
+            }
             // These were meant for an earlier start.
-            LaneMessage::Replies { .. } | LaneMessage::Inspected { .. } => {}
+            LaneMessage::Replies { .. } | LaneMessage::Located(..) | LaneMessage::Inspected { .. } => {}
         }
     }
 
@@ -349,6 +399,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
             self.tick(now);
+            self.sealing.tick(now, &mut self.host, self.agent.horizon_target);
             self.tick_spools(now, output);
         }
         self.poll_agent(now, output);
@@ -366,6 +417,10 @@ impl<D: Disk + History + 'static> Lane<D> {
         let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
         self.again |= has_backlog;
         output.backpressure.append(&mut self.backpressured_shards);
+        output.seals.extend(self.sealing.read.take());
+        output.archive_queries.extend(self.validator.take_archive_queries());
+        output.spool_reads.append(&mut self.spool_reads);
+        output.located.append(&mut self.located);
         output.inspections.append(&mut self.inspections);
         output.superseded = self.host.superseded();
     }

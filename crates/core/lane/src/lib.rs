@@ -7,13 +7,17 @@
 mod clocks;
 mod group;
 mod lane;
+mod locating;
 mod message;
 mod report;
+mod sealing;
 mod tracer;
 
 pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning};
+pub use locating::{LocateCaller, RecordPlace, SpoolRead};
 pub use message::{Inspection, LaneMessage};
 pub use report::{LaneStats, ReplicaStats};
+pub use sealing::SealOutcome;
 pub use tollgate_ledger::{LedgerTuning, ShardAudit, SpoolSlice, SpoolStart, Upload, UploadOutcome};
 pub use tollgate_multiraft::{Phase, ReplicaStatus, ReplicaTuning, Superseded};
-pub use tollgate_validator::ValidatorTuning;
+pub use tollgate_validator::{ArchiveAnswer, ValidatorTuning};

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
+use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
+
+use crate::{LocateCaller, RecordPlace};
 
 /// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +45,13 @@ pub enum LaneMessage {
         lane_key: u8,
         message: tollgate_directory::DirectoryMessage,
     },
+    /// Asks the payment's home where its record is.
+    Locate {
+        group: GroupId,
+        payment: PaymentId,
+        caller: LocateCaller,
+    },
+    Located(LocateCaller, RecordPlace),
     Inspect {
         group: GroupId,
         asker: Requester,
@@ -70,12 +80,13 @@ impl LaneMessage {
             | Self::Probe { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
+            | Self::Locate { group, .. }
             | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Replica(message, _) => message.group().lane_key(),
-            Self::Inspected { asker, .. } => asker.lane,
+            Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,
         }
     }
 
@@ -91,6 +102,14 @@ impl LaneMessage {
 
     /// Whether it may go by way of another node. Replicas have few partners, and talk to them directly.
     pub fn may_relay(&self) -> bool {
-        matches!(self, Self::Requests { .. } | Self::Replies { .. } | Self::Probe { .. } | Self::Route { .. })
+        matches!(
+            self,
+            Self::Requests { .. }
+                | Self::Replies { .. }
+                | Self::Probe { .. }
+                | Self::Route { .. }
+                | Self::Locate { .. }
+                | Self::Located(..)
+        )
     }
 }

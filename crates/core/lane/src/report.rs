@@ -7,6 +7,7 @@ use tollgate_directory::{ReplicaReport, ReplicaState};
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
 use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
+use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, IdRange, Membership, Now, Route, Timestamp};
 
 use crate::group::GroupMachine;
@@ -31,6 +32,7 @@ pub struct ReplicaStats {
     pub old_claims: Vec<OldClaim>,
     pub ledger_time: Timestamp,
     pub watermark: Timestamp,
+    pub horizon: Expiry,
     /// All zero for the directory, and for an uninitialized replica.
     pub shard: tollgate_ledger::ShardStats,
 }
@@ -46,6 +48,7 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
                 claims,
                 ledger_time,
                 watermark,
+                horizon: shard.state().horizon(),
                 old_claims: shard.old_claims(),
                 shard: shard.stats(),
             }
@@ -56,6 +59,7 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
             claims: 0,
             ledger_time: Timestamp::ZERO,
             watermark: Timestamp::ZERO,
+            horizon: Expiry::ZERO,
             old_claims: Vec::new(),
             shard: Default::default(),
         },
@@ -107,6 +111,8 @@ impl Reporter {
             bytes: 0,
             load: 0,
             ledger_time: Timestamp::ZERO,
+            finished_below: Expiry::ZERO,
+            horizon: Expiry::ZERO,
             split_by_coins: None,
             split_by_load: None,
         };
@@ -115,6 +121,8 @@ impl Reporter {
         report.ledger_time = shard.state().ledger_time();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;
         if report.state == ReplicaState::Leading {
+            (report.finished_below, report.horizon) =
+                (shard.state().finished_below(), shard.state().horizon());
             report.load = self.load(now, group, shard.stats().requests);
             (report.split_by_coins, report.split_by_load) =
                 (shard.state().median_prefix(), shard.median_of_load());

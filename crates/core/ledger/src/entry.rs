@@ -1,7 +1,7 @@
 //! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
 use tollgate_archive_rules::StreamCursor;
-use tollgate_payment::{Packer, PaymentId, Unpacker};
+use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
@@ -14,6 +14,7 @@ const SETTLE: u64 = 3;
 const RELEASE: u64 = 4;
 const RAISE_FLOOR: u64 = 5;
 const ADVANCE_TIME: u64 = 6;
+const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 
 /// `bytes` is a guess at the size.
@@ -59,6 +60,10 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
             }
+            Write::RaiseHorizon(horizon) => {
+                to.number(RAISE_HORIZON);
+                to.number(horizon.0.into());
+            }
             Write::AdvanceTime(time) => {
                 to.number(ADVANCE_TIME);
                 to.number(time.0);
@@ -87,6 +92,7 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
+        RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
         TRIM_SPOOL => Write::TrimSpool(StreamCursor {
             epoch: from.number() as u32,
@@ -123,7 +129,7 @@ impl Ticket {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey};
+    use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey};
 
     use super::*;
 
@@ -158,7 +164,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..7, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..8, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -171,6 +177,7 @@ mod tests {
                 3 => Write::Settle { coin: input.coin },
                 4 => Write::Release { coin: input.coin, ticket },
                 5 => Write::RaiseFloor(ticket),
+                6 => Write::RaiseHorizon(payment.expiry()),
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

@@ -9,6 +9,7 @@
 mod entry;
 mod proposer;
 mod protocol;
+mod sealer;
 mod shard;
 mod spool;
 mod state;
@@ -16,6 +17,7 @@ mod trace;
 
 pub use proposer::{LedgerTuning, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
+pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{
     Spool, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats, Upload, UploadOutcome,

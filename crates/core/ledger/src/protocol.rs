@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
-use tollgate_payment::{CoinId, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
+use tollgate_payment::{CoinId, Expiry, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
 use tollgate_topology::{ClientId, NodeId, Timestamp};
 
 /// Names one attempt at a payment. Later attempts by one validator have higher tickets.
@@ -40,6 +40,8 @@ pub enum Write {
     TrimSpool(StreamCursor),
     /// The leader's own: the ledger time is now at least this.
     AdvanceTime(Timestamp),
+    /// The leader's own: the archive lists the accepted IDs that expire below this, so history need not.
+    RaiseHorizon(Expiry),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -66,7 +68,7 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::RaiseFloor(_) | Self::AdvanceTime(_) | Self::TrimSpool(_) => None,
+            Self::RaiseFloor(_) | Self::RaiseHorizon(_) | Self::AdvanceTime(_) | Self::TrimSpool(_) => None,
         }
     }
 
@@ -165,6 +167,8 @@ pub enum ShardReply {
     /// To a Commit or a read of a status: the home's time is past the expiry, and the payment was not accepted.
     /// So it never will be.
     Expired,
+    /// The payment expires below the home's horizon. It has no claims anywhere, and only the archive knows its fate.
+    TooOld,
     /// To a Claim, or to a Commit with the position of the input at fault.
     Refused { input: u16, obstacle: Obstacle },
     /// To a read: no such payment or coin so far.

@@ -4,11 +4,13 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::{StateMachine, disk::History};
+use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
 use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
+use crate::sealer::{SealPart, Sealer};
 use crate::spool::Uploader;
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
@@ -42,6 +44,7 @@ pub struct Shard<H> {
     stats: ShardStats,
     tracer: SyncTracer,
     uploader: Uploader,
+    sealer: Sealer,
     /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
@@ -68,6 +71,7 @@ impl<H: History> Shard<H> {
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
             uploader: Uploader::default(),
+            sealer: Sealer::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -171,6 +175,21 @@ impl<H: History> Shard<H> {
         let trim = trim.filter(|cursor| cursor.position <= self.state.spool().end().position);
         if let (Some(cursor), Some(proposer)) = (trim, &mut self.proposer) {
             proposer.write(now, &self.state, Write::TrimSpool(cursor));
+        }
+    }
+
+    /// What a leader wants sealed next, so that its horizon may rise to `target`. The caller must read that part of the
+    /// history before the shard's next checkpoint can free it, and then call [`Self::finish_seal`].
+    pub fn poll_seal(&mut self, now: Now, target: Expiry) -> Option<SealPart> {
+        self.proposer.as_ref()?;
+        self.sealer.poll(now, &self.state, target)
+    }
+
+    /// The part may be narrower than the one that was wanted.
+    pub fn finish_seal(&mut self, now: Now, part: SealPart, is_sealed: bool) {
+        let horizon = self.sealer.finish(now, &self.state, (part, is_sealed), &self.tuning.seal);
+        if let (Some(horizon), Some(proposer)) = (horizon, &mut self.proposer) {
+            proposer.write(now, &self.state, Write::RaiseHorizon(horizon));
         }
     }
 
@@ -327,6 +346,10 @@ impl<H: History> StateMachine for Shard<H> {
     fn restore_piece(&mut self, piece: &[u8]) {
         self.state.restore_piece(piece);
         self.restored = true;
+    }
+
+    fn horizon(&self) -> Expiry {
+        self.state.horizon()
     }
 
     fn size_bytes(&self) -> u64 {

@@ -72,6 +72,20 @@ pub enum Bug {
     HistoryAhead,
     /// History is freed as soon as the horizon is applied, before a checkpoint has it.
     ForgetUnsaved,
+    /// The horizon does not wait for open claims.
+    HorizonPassesClaims,
+    /// The horizon does not wait for payments to reach the archive.
+    HorizonPassesSpool,
+    /// A shard's horizon follows the fastest shard, and not the slowest.
+    HorizonOfFastest,
+    /// The horizon rises although sealing failed.
+    HorizonUnsealed,
+    /// The horizon rises when the first part of the range is sealed.
+    SealOnePart,
+    /// A shard answers from its history below the horizon.
+    ReadBelowHorizon,
+    /// An ID that no sealed file covers is reported as expired.
+    TrustUncovered,
     /// A starting replica trusts its disk.
     SkipRejoin,
     /// A replica that has rejoined votes in the highest term that it was told of.
@@ -113,7 +127,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 42] = [
+    pub const ALL: [(&str, Bug); 50] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -137,6 +151,14 @@ impl Bug {
         ("trust-name", Bug::TrustName),
         ("overwrite-segment", Bug::OverwriteSegment),
         ("history-ahead", Bug::HistoryAhead),
+        ("forget-unsaved", Bug::ForgetUnsaved),
+        ("horizon-passes-claims", Bug::HorizonPassesClaims),
+        ("horizon-passes-spool", Bug::HorizonPassesSpool),
+        ("horizon-of-fastest", Bug::HorizonOfFastest),
+        ("horizon-unsealed", Bug::HorizonUnsealed),
+        ("seal-one-part", Bug::SealOnePart),
+        ("read-below-horizon", Bug::ReadBelowHorizon),
+        ("trust-uncovered", Bug::TrustUncovered),
         ("skip-rejoin", Bug::SkipRejoin),
         ("vote-twice", Bug::VoteTwice),
         ("skip-promoted", Bug::SkipPromoted),

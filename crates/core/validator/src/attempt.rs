@@ -54,6 +54,8 @@ pub enum Effect {
     Tell(Write),
     /// Another payment spent this coin.
     Contested { coin: CoinId, spender: PaymentId },
+    /// The attempt is over, and only the archive has the answer.
+    TooOld,
     /// The attempt is over.
     Answer(Verdict),
 }
@@ -156,6 +158,11 @@ impl Attempt {
                 self.granted(input, watermark, world)
             }
             (_, ShardReply::Accepted, _) => self.accepted(world),
+            // Whatever claims this ticket was granted have ended already, or the horizon could not have passed.
+            (_, ShardReply::TooOld, _) => {
+                self.stage = AttemptStage::Over;
+                world.emit(Effect::TooOld);
+            }
             (_, ShardReply::Expired, _) => {
                 reached("attempt: expired at home");
                 self.let_go(Next::Answer(Verdict::EXPIRED), world);

@@ -5,6 +5,7 @@
 //! one payment. The shard client gets each request to the right leader. The [`Validator`] runs many attempts
 //! and look-ups at once over one shard client.
 
+mod archive_queries;
 mod attempt;
 mod commit_order;
 mod health;
@@ -12,6 +13,7 @@ mod shard_client;
 mod tickets;
 mod validator;
 
+pub use archive_queries::ArchiveAnswer;
 pub use attempt::{Attempt, AttemptContext, CallKind, Effect};
 pub use shard_client::Dispatch;
 pub use validator::{Validator, ValidatorOutput, ValidatorTuning};

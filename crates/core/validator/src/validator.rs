@@ -13,6 +13,7 @@ use tollgate_probe::reached;
 use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
+use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
@@ -59,6 +60,7 @@ pub struct Validator {
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
+    archive_queries: ArchiveQueries,
     pub output: ValidatorOutput,
 }
 
@@ -73,7 +75,11 @@ struct Task {
 
 enum TaskKind {
     Submit(Attempt),
-    Status,
+    Status(PaymentId),
+    /// The payment is below its home's horizon, and the archive has been asked.
+    Archive {
+        is_submission: bool,
+    },
     Coin,
     /// The coin is claimed, so it is spent if and only if its holder is accepted.
     Holder(payment::Output),
@@ -103,6 +109,7 @@ struct TaskContext<'a> {
     tickets: &'a mut TicketClock,
     contested: &'a mut Vec<(CoinId, PaymentId)>,
     answer: Option<ClientResponse>,
+    is_too_old: bool,
 }
 
 impl Validator {
@@ -118,6 +125,7 @@ impl Validator {
             shard_client,
             commit_order: CommitOrder::new(),
             tickets,
+            archive_queries: ArchiveQueries::default(),
             output,
         }
     }
@@ -129,7 +137,7 @@ impl Validator {
         }
         self.start(now, tag, client, |world| match client_request {
             ClientRequest::Submit(payment) => TaskKind::Submit(Attempt::begin(payment, world)),
-            ClientRequest::Status(payment) => world.read(Read::Status(payment), TaskKind::Status),
+            ClientRequest::Status(payment) => world.read(Read::Status(payment), TaskKind::Status(payment)),
             ClientRequest::Coin(coin) => world.read(Read::Coin(coin), TaskKind::Coin),
         });
     }
@@ -183,6 +191,7 @@ impl Validator {
             tickets,
             contested,
             answer: None,
+            is_too_old: false,
         });
         self.tasks.insert(Task { number: self.started, tag, client, began: now, work });
     }
@@ -229,8 +238,13 @@ impl Validator {
             tickets,
             contested,
             answer: None,
+            is_too_old: false,
         };
-        let over = act(work, &mut world) || world.answer.is_some();
+        let is_over = act(work, &mut world);
+        if world.is_too_old {
+            work.turn_to_archive(&mut self.archive_queries, &mut world);
+        }
+        let over = is_over || world.answer.is_some();
         responses.extend(world.answer.map(|answer| (*tag, answer)));
         if over {
             match self.tasks.remove(place).work {
@@ -240,6 +254,23 @@ impl Validator {
                 TaskKind::Resolve { payment, ticket, .. } => _ = self.resolving.remove(&(payment, ticket)),
                 _ => {}
             }
+        }
+    }
+
+    /// The payments to look up in the archive, each with a tag. Each must end in one [`Self::take_archive_answer`].
+    pub fn take_archive_queries(&mut self) -> Vec<(u64, PaymentId)> {
+        std::mem::take(&mut self.archive_queries.unsent)
+    }
+
+    pub fn take_archive_answer(&mut self, now: Now, tag: u64, answer: ArchiveAnswer) {
+        let Some(place) = self.archive_queries.finish(tag) else { return };
+        if let Some(&Task { work: TaskKind::Archive { is_submission }, .. }) =
+            self.tasks.get(place).filter(|task| task.number == tag)
+        {
+            self.advance(now, place, |_, world| {
+                world.answer = Some(answer.response(is_submission));
+                true
+            });
         }
     }
 
@@ -307,6 +338,7 @@ fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
     tasks.get(purpose.place).filter(|task| task.number == purpose.number).is_some_and(|task| {
         match &task.work {
             TaskKind::Submit(attempt) => attempt.wants(purpose.call),
+            TaskKind::Archive { .. } => false,
             _ => true,
         }
     })
@@ -321,9 +353,17 @@ impl TaskKind {
                 return false;
             }
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
-            (Self::Status, ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
-            (Self::Status, ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
-            (Self::Status, ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
+            (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
+            (Self::Status(_), ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
+            (Self::Status(_), ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
+            (Self::Status(_), ShardReply::TooOld) => {
+                world.is_too_old = true;
+                return false;
+            }
+            // In both cases the claim has long ended, and was seen on an old state.
+            (Self::Holder(_) | Self::Resolve { .. }, ShardReply::TooOld) => {
+                return self.give_up(RetryReason::Overloaded, world);
+            }
             (Self::Coin, ShardReply::NotFound) => ClientResponse::Coin(CoinStatus::NotFound),
             (Self::Coin, ShardReply::Spent) | (Self::Holder(_), ShardReply::Accepted) => {
                 ClientResponse::Coin(CoinStatus::SpentOrMissing)
@@ -352,10 +392,33 @@ impl TaskKind {
         true
     }
 
+    fn turn_to_archive(&mut self, queries: &mut ArchiveQueries, world: &mut TaskContext) {
+        let (payment, is_submission) = match self {
+            Self::Submit(attempt) => (attempt.payment(), true),
+            Self::Status(payment) => (*payment, false),
+            _ => unreachable!("only a payment can be too old"),
+        };
+        reached(if is_submission {
+            "horizon: an old payment sent again"
+        } else {
+            "horizon: an old status asked"
+        });
+        if is_submission {
+            world.commit_order.step_aside(payment, |it| world.shard_client.ask(world.now, it));
+        }
+        *self = Self::Archive { is_submission };
+        if !queries.ask(world.task, payment) {
+            self.give_up(RetryReason::ArchiveUnavailable, world);
+        }
+    }
+
     fn give_up(&mut self, reason: RetryReason, world: &mut TaskContext) -> bool {
         match self {
             Self::Submit(attempt) => attempt.give_up(reason, world),
-            Self::Status => {
+            Self::Archive { is_submission } => {
+                world.answer = Some(ArchiveAnswer::Unknown.response(*is_submission))
+            }
+            Self::Status(_) => {
                 world.answer = Some(ClientResponse::Status(PaymentStatus::Unavailable(retry_later(reason))))
             }
             Self::Coin | Self::Holder(_) => {
@@ -412,6 +475,7 @@ impl AttemptContext for TaskContext<'_> {
             }
             Effect::Tell(write) => self.shard_client.tell(Op::Write(write)),
             Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
+            Effect::TooOld => self.is_too_old = true,
             Effect::Answer(verdict) => self.answer = Some(ClientResponse::Submit(verdict)),
         }
     }

@@ -181,6 +181,11 @@ impl Snapshot {
         page.family("ledger_time_seconds", help, "shard", times(|it| it.ledger_time))?;
         let help = "Unix time at or below which the shard will accept nothing more";
         page.family("watermark_seconds", help, "shard", times(|it| it.watermark))?;
+        let help = "Unix time below which only the archive answers for an expiry";
+        let shards = self.lanes.replicas.iter().filter(|it| it.ledger_time != Timestamp::ZERO);
+        let horizons =
+            shards.map(|it| (it.status.group.to_string(), ConstGauge::new(u64::from(it.horizon.0))));
+        page.family("horizon_seconds", help, "shard", horizons)?;
         page.family(
             "replication_lag_entries",
             "Log entries not yet applied or, at a leader, not yet on every voter",
@@ -233,6 +238,15 @@ impl Snapshot {
         let attempts = [("succeeded", archive.uploads), ("failed", archive.failures)];
         page.family("archive_uploads", "Attempts to write to the archive", "outcome", attempts.map(counted))?;
         page.counter("archived_payments", "Payments that this node has archived", archive.archived_payments)?;
+        let seals = [("succeeded", archive.seals), ("failed", archive.failed_seals)];
+        page.family("archive_seals", "Attempts to seal expired IDs", "outcome", seals.map(counted))?;
+        let queries = [("answered", archive.answered_queries), ("unavailable", archive.unanswered_queries)];
+        page.family(
+            "archive_queries",
+            "Questions about payments below the horizon",
+            "outcome",
+            queries.map(counted),
+        )?;
         let kinds = [
             ("mismatch", AlarmKind::ArchiveMismatch),
             ("disk_nearly_full", AlarmKind::DiskNearlyFull),

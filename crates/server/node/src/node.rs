@@ -12,7 +12,7 @@ use tollgate_archive::Probe;
 use tollgate_directory::{NodeProfile, View};
 use tollgate_lane::LaneStats;
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
-use tollgate_payment::{Ledger, Retry, RetryReason};
+use tollgate_payment::{Ledger, PaymentId, PaymentRecord, Retry, RetryReason};
 use tollgate_pki::Identity;
 use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
@@ -106,6 +106,10 @@ impl Service for Node {
             true => self.keyring.read().authenticate(bearer_token),
             false => Ok(Caller { client: ANYONE, scopes: Scope::Admin.into() }),
         }
+    }
+
+    fn record(self: Arc<Self>, payment: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
+        Box::pin(crate::archive::find_record(self, payment))
     }
 
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {

@@ -59,7 +59,7 @@ impl World {
         }
     }
 
-    fn archive_delay(&mut self) -> Duration {
+    pub fn archive_delay(&mut self) -> Duration {
         self.rng.up_to(if self.is_in_storm { self.mix.archive_delay } else { Duration::from_millis(10) })
     }
 

@@ -52,6 +52,10 @@ impl ArchiveChecker {
         borsh::from_slice(&encoded).expect("that is how nodes encode a payment")
     }
 
+    pub fn holds(&self, payment: &PaymentId) -> bool {
+        self.timestamps.contains_key(payment)
+    }
+
     fn stream(&mut self, at: &StreamCursor) -> &mut CheckedStream {
         let new = CheckedStream { origin: *at, end: *at, watermark: 0, earliest: u64::MAX, is_named: false };
         self.streams.entry(at.shard()).or_insert(new)

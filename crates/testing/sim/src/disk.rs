@@ -5,7 +5,7 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     rc::Rc,
 };
 
@@ -27,6 +27,8 @@ pub struct DiskImage {
     logs: BTreeMap<GroupId, SimLog>,
     checkpoints: BTreeMap<GroupId, SimCheckpoint>,
     history: BTreeMap<PaymentId, HistoryRecord>,
+    /// Rows that were freed as expired. No replica may look for one, unless a snapshot has since set it back.
+    freed: BTreeSet<PaymentId>,
     pages: BTreeMap<(GroupId, u64), Bytes>,
     has_torn_write: bool,
 }
@@ -215,7 +217,8 @@ impl Drive {
             }
             DiskJob::ForgetExpired(range, horizon) => {
                 for table in [&mut self.image.history, &mut self.unsynced_history] {
-                    table.retain(|id, _| !range.contains(id) || id.expiry() >= horizon);
+                    let freed = table.extract_if(.., |id, _| range.contains(id) && id.expiry() < horizon);
+                    self.image.freed.extend(freed.map(|(id, _)| id));
                 }
             }
             DiskJob::ReadExpired { group, mut range, expiries, max_rows } => {
@@ -281,6 +284,7 @@ impl Drive {
             Piece::State(bytes) => checkpoint.pieces.push(bytes),
             Piece::Page(number, bytes) => drop(self.image.pages.insert((group, number), bytes)),
             Piece::History(rows) => {
+                self.image.freed.retain(|id| !checkpoint.header.range.contains(id));
                 for (id, record) in rows {
                     assert!(last_row.replace(id) < Some(id), "{group}: rows of history are out of order");
                     self.unsynced_history.insert(id, record);
@@ -376,6 +380,7 @@ impl Disk for SimDisk {
 impl History for SimDisk {
     fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
         let drive = self.drive.borrow();
+        assert!(!drive.image.freed.contains(payment), "a replica needs the row of {payment}, which is freed");
         drive.unsynced_history.get(payment).or_else(|| drive.image.history.get(payment)).copied()
     }
 

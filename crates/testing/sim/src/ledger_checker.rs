@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_multiraft::disk::HistoryRecord;
 use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinId, CoinStatus, Input, Output, Payment, PaymentId, PaymentStatus,
-    RejectReason, Rejection, RetryReason, Verdict,
+    ClientRequest, ClientResponse, CoinId, CoinStatus, Expiry, Input, Output, Payment, PaymentId,
+    PaymentStatus, RejectReason, Rejection, RetryReason, Verdict,
 };
 
 /// An instant in the reference ledger's history, given as the number of payments accepted until then.
@@ -22,6 +22,8 @@ pub struct LedgerChecker {
     spenders: BTreeMap<CoinId, PaymentId>,
     /// The payments of which some client has been told `expired`.
     pub expired: BTreeSet<PaymentId>,
+    /// The highest horizon of any shard. Nothing below it may be accepted any more.
+    pub horizon: Expiry,
 }
 
 impl LedgerChecker {
@@ -43,6 +45,7 @@ impl LedgerChecker {
             return assert_eq!(*first, record, "{id} was accepted twice");
         }
         assert!(!self.expired.contains(&id), "{id} was accepted after a client was told that it had expired");
+        assert!(id.expiry() >= self.horizon, "{id} was accepted below a horizon");
         let payment = self.payment(id).clone();
         assert_eq!(record.outputs, payment.output_count(), "{id} is recorded wrongly");
         for Input { coin, owner, amount } in payment.inputs() {
@@ -91,7 +94,9 @@ impl LedgerChecker {
                     }
                     CoinStatus::SpentOrMissing => {
                         let is_false = self.output(coin, now) != Some(Output { owner, amount });
-                        self.was_spent(coin, now) || (is_false && self.was_accepted(coin.payment, now))
+                        let is_final =
+                            self.was_accepted(coin.payment, now) || coin.payment.expiry() < self.horizon;
+                        self.was_spent(coin, now) || (is_false && is_final)
                     }
                     CoinStatus::NotFound => !self.was_accepted(coin.payment, asked),
                     CoinStatus::Unavailable(_) => true,
@@ -127,6 +132,7 @@ impl LedgerChecker {
             RejectReason::SpentOrMissing => {
                 self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id())
                     || output.is_some_and(|output| output.owner != input.owner)
+                    || (output.is_none() && input.coin.payment.expiry() < self.horizon)
             }
             RejectReason::WrongAmount => output.is_some_and(|output| output.amount != input.amount),
             RejectReason::NoSuchOutput => output.is_none() && self.accepted.contains_key(&input.coin.payment),

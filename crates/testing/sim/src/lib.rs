@@ -26,6 +26,7 @@ mod damage;
 mod disk;
 mod event_queue;
 mod faults;
+mod horizon;
 mod ledger_checker;
 mod mix;
 mod network;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tollgate_directory::Settings;
 use tollgate_lane::{LaneTuning, LedgerTuning, ReplicaTuning};
-use tollgate_ledger::{SpoolLimits, UploadTuning};
+use tollgate_ledger::{SealTuning, SpoolLimits, UploadTuning};
 
 use crate::{
     faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng, workload::MAX_LIFETIME,
@@ -63,6 +63,8 @@ impl Mix {
                 grace_s: rng.pick(&[2, 4, 8]),
                 moves_per_node: rng.pick(&[1, 2]),
                 replicas_per_node: Some(rng.pick(&[1, 2, 3])),
+                // The longest keeps the horizon still, and the run cheap.
+                horizon_grace_s: rng.pick(&[0, 0, 2, u32::MAX]),
                 max_lifetime_s: MAX_LIFETIME.as_secs() as u32,
             },
             tuning: draw_tuning(rng),
@@ -92,6 +94,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
         max_uncommitted_entries: rng.pick(&[1, 4, 16]),
         log_cache_bytes: rng.pick(&[0, 2_000, 1 << 20]),
         min_checkpoint_log_bytes: rng.pick(&[1_000, 4_000, 16_000, 1 << 20]),
+        max_horizon_lag_s: rng.pick(&[3, 10, u32::MAX]),
         log_to_state_ratio: rng.pick(&[0.0, 0.5]),
         piece_bytes: rng.pick(&[500, 2_000, 1 << 20]),
         checkpoint_bytes_per_s: rng.pick(&[20_000, 1 << 20]),
@@ -118,6 +121,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
             max_bytes: rng.pick(&[1_000, 8_000, 1 << 20]),
             retry_after: rng.millis(100.0..=1_000.0),
         },
+        seal: SealTuning { max_ids: rng.pick(&[0, 3, 1000]), retry_after: rng.millis(200.0..=2_000.0) },
         ..shipped
     };
     LaneTuning { replica, ledger, ..LaneTuning::default() }

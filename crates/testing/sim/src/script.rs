@@ -53,6 +53,8 @@ impl World {
         let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_repaired());
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.contest_coins();
+        let target = self.reachable_horizon();
+        self.wait_for(REPAIRS_END_WITHIN, |world| world.every_horizon_reached(target))?;
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.wait_for(REPAIRS_END_WITHIN, Self::every_spool_drained)?;
         self.audit();

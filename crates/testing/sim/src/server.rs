@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeProfile, Origin, View};
-use tollgate_lane::{Lane, LaneConfig, LaneMessage, LaneOutput, UploadOutcome};
+use tollgate_lane::{ArchiveAnswer, Lane, LaneConfig, LaneMessage, LaneOutput, SealOutcome, UploadOutcome};
 use tollgate_ledger::{Op, Write};
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment};
@@ -12,6 +12,7 @@ use tollgate_topology::{ClientId, GroupChange, GroupId, Incarnation, NodeId};
 use crate::clock::Clock;
 use crate::disk::{DiskImage, DiskObservation, DiskQueue, Drive, SimDisk};
 use crate::event_queue::Time;
+use crate::horizon::HorizonEvent;
 use crate::twins::Twin;
 use crate::wall_clocks::ClockError;
 use crate::world::{Event, World};
@@ -58,7 +59,7 @@ pub struct SimLane {
 pub struct LaneAddress {
     pub server: usize,
     pub incarnation: Incarnation,
-    lane: usize,
+    pub lane: usize,
 }
 
 #[derive(Debug)]
@@ -73,6 +74,8 @@ pub enum SimInput {
     Memory(MemoryUsage),
     DiskFull(bool),
     Uploaded(GroupId, UploadOutcome),
+    Sealed(SealOutcome),
+    ArchiveAnswer(u64, ArchiveAnswer),
     HandOver,
     /// No input: this only causes a poll, so that the lane notices the time.
     Wake,
@@ -194,6 +197,8 @@ impl World {
             SimInput::VouchForGroup(group, duration) => lane.vouch_for_group(now, group, duration),
             SimInput::Memory(memory) => lane.set_memory(memory),
             SimInput::DiskFull(is_disk_full) => lane.set_disk_full(is_disk_full),
+            SimInput::Sealed(outcome) => lane.finish_seal(now, outcome),
+            SimInput::ArchiveAnswer(tag, answer) => lane.take_archive_answer(now, tag, answer),
             SimInput::Uploaded(group, outcome) => lane.finish_upload(now, group, outcome),
             SimInput::HandOver => lane.hand_over(),
             SimInput::Wake => {}
@@ -236,6 +241,7 @@ impl World {
             return self.exit_superseded(place.server);
         }
         self.raft_checker.watch(node, lane);
+        self.horizon_checker.watch(lane);
         self.poll_within(place, rest);
         self.watch_disk(place.server);
         if let Some(process) = Self::process_at(&mut self.servers, place) {
@@ -252,6 +258,14 @@ impl World {
             self.answered(tag, answer);
         }
         output.uploads.into_iter().for_each(|(group, upload)| self.begin_upload(place, group, upload));
+        self.check_horizons();
+        for rows in output.seals {
+            self.steps.push("begin a seal");
+            self.send_to_archive(HorizonEvent::Seal(place, rows));
+        }
+        for (tag, payment) in output.archive_queries {
+            self.send_to_archive(HorizonEvent::Query(place, tag, payment));
+        }
         output.outcomes.into_iter().for_each(|(tag, outcome)| self.commanded(tag, outcome));
         self.dismiss_torn_write(place.server);
         if !is_twins_turn {

@@ -18,6 +18,7 @@ use crate::clients::Clients;
 use crate::disk::DiskQueue;
 use crate::event_queue::{EventQueue, Time};
 use crate::faults::{Fault, FaultStep};
+use crate::horizon::{HorizonChecker, HorizonEvent};
 use crate::ledger_checker::LedgerChecker;
 use crate::mix::Mix;
 use crate::network::{Cut, Packet, Tap};
@@ -40,6 +41,7 @@ pub enum Event {
     Upload(Box<SimUpload>),
     Uploaded(LaneAddress, GroupId, UploadOutcome),
     FaultStep(FaultStep),
+    Horizon(Box<HorizonEvent>),
     Episode,
     Fault,
     Change,
@@ -59,6 +61,7 @@ pub struct World {
     pub workload: SimWorkload,
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
+    pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
     pub archive: SimArchive,
     pub archive_checker: ArchiveChecker,
@@ -101,6 +104,7 @@ impl World {
             mix.settings,
         )
         .expect("the mix makes a valid cluster");
+        let genesis = Genesis { seal_period_s: 1, ..genesis };
         let founders =
             genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
         Self {
@@ -117,6 +121,7 @@ impl World {
             tap: None,
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
+            horizon_checker: HorizonChecker::default(),
             raft_checker: RaftChecker::default(),
             time_checker: TimeChecker::default(),
             time_switched_off: Duration::ZERO,
@@ -170,6 +175,7 @@ impl World {
             Event::Arrive(packet) => self.arrive(packet),
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
+            Event::Horizon(event) => self.take_horizon_event(*event),
             Event::Ask(client_request) => self.ask(client_request),
             Event::Upload(upload) => self.receive_upload(*upload),
             Event::Uploaded(place, group, outcome) => {

@@ -1,6 +1,6 @@
 //! Honest payments, of every shape.
 
-use tollgate_client::CoinState;
+use tollgate_client::{CoinState, FoundPayment};
 use tollgate_payment::{Draft, Input, Placement, SecretKey};
 
 use crate::support::{TestCluster, new_key, to, with_home};
@@ -29,6 +29,26 @@ async fn five_owners_on_five_shards_pay_into_a_sixth() {
     }
     cluster.assert_spendable(&[payment.spend(0), payment.spend(1)]).await;
     assert_eq!(cluster.audit().await.unspent, 50);
+}
+
+#[tokio::test]
+async fn a_new_payment_reads_back_whole_at_every_node_and_so_do_its_coins() {
+    let cluster = TestCluster::start().await;
+    let inputs = cluster.coins(2).await;
+    let payment = cluster.spend(&inputs);
+    assert_eq!(cluster.via(1).payment(payment.id()).await.unwrap(), FoundPayment::NotFound);
+    cluster.via(0).submit(&payment).await.unwrap();
+
+    let found = cluster.via(0).payment(payment.id()).await.unwrap();
+    assert!(matches!(&found, FoundPayment::Accepted { signed, .. } if **signed == payment), "{found:?}");
+    for client in &cluster.clients {
+        assert_eq!(client.payment(payment.id()).await.unwrap(), found);
+        let unspent = CoinState::Unspent(payment.payment().output(0));
+        assert_eq!(client.coin_by_id(payment.id().coin(0)).await.unwrap(), unspent);
+        for coin in [inputs[0].coin, payment.id().coin(1)] {
+            assert_eq!(client.coin_by_id(coin).await.unwrap(), CoinState::SpentOrMissing);
+        }
+    }
 }
 
 #[tokio::test]

@@ -34,8 +34,8 @@ pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::state::WriteTags;
 use crate::{
-    Obstacle, Op, Read, Requester, ShardReply, ShardRequest, ShardState, SpoolLimits, SpoolStats, Ticket,
-    UploadTuning, Waiting, Write, entry,
+    Obstacle, Op, Read, Requester, SealTuning, ShardReply, ShardRequest, ShardState, SpoolLimits, SpoolStats,
+    Ticket, UploadTuning, Waiting, Write, entry,
 };
 
 /// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
@@ -69,6 +69,7 @@ pub struct LedgerTuning {
     pub sampling: Sampling,
     pub spool: SpoolLimits,
     pub upload: UploadTuning,
+    pub seal: SealTuning,
 }
 
 impl Default for LedgerTuning {
@@ -88,6 +89,7 @@ impl Default for LedgerTuning {
             sampling: Sampling::default(),
             spool: SpoolLimits::default(),
             upload: UploadTuning::default(),
+            seal: SealTuning::default(),
         }
     }
 }
@@ -234,6 +236,7 @@ impl Proposer {
             (
                 reply @ (ShardReply::Accepted
                 | ShardReply::Expired
+                | ShardReply::TooOld
                 | ShardReply::Spent
                 | ShardReply::Elsewhere),
                 _,

@@ -18,7 +18,7 @@ use std::{collections::VecDeque, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_archive_rules::{Split, StreamCursor};
-use tollgate_payment::{LedgerId, Payment};
+use tollgate_payment::{Expiry, LedgerId, Payment};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::IdRange;
 
@@ -138,6 +138,11 @@ impl Spool {
         self.open.summary.end
     }
 
+    /// At or below the expiry of every payment here. It is lower if a full page is only partly trimmed.
+    pub(crate) fn lowest_expiry(&self) -> Option<Expiry> {
+        self.pages.iter().chain([&self.open.summary]).filter_map(|page| page.lowest_expiry).min()
+    }
+
     pub fn stats(&self) -> SpoolStats {
         SpoolStats {
             records: self.end().position - self.front.place().position,
@@ -234,6 +239,7 @@ impl Spool {
         if to.position == self.end().position {
             self.open = OpenPage::empty_at(self.end());
         }
+        self.open.note_trim(to.position);
     }
 
     /// The numbers of the full pages.

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_archive_rules::{Accepted, Record, Split};
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Expiry, PaymentId};
 
 const RECORD_HEADER_BYTES: usize = 4 + 8 + 32;
 
@@ -27,11 +27,12 @@ pub(crate) struct PageSummary {
     pub size_bytes: u64,
     /// The highest watermark that can hold at `start`, as far as this page's records go.
     pub watermark_before: u64,
+    pub lowest_expiry: Option<Expiry>,
 }
 
 impl PageSummary {
     pub fn empty_at(start: SpoolPlace) -> Self {
-        Self { start, end: start, size_bytes: 0, watermark_before: u64::MAX }
+        Self { start, end: start, size_bytes: 0, watermark_before: u64::MAX, lowest_expiry: None }
     }
 }
 
@@ -51,6 +52,17 @@ impl OpenPage {
         assert!(!submission.is_empty(), "only a split has no submission");
         self.push(id, timestamp, submission, timestamp.saturating_sub(1));
         self.summary.end.serial += 1;
+        self.summary.lowest_expiry =
+            Some(self.summary.lowest_expiry.map_or(id.expiry(), |it| it.min(id.expiry())));
+    }
+
+    /// Leaves the payments before `position` out of the lowest expiry. A page can stay open for minutes, and would
+    /// hold the horizon back for as long.
+    pub fn note_trim(&mut self, position: u64) {
+        let (mut rest, mut place) = (&self.bytes[..], self.summary.start);
+        let records = std::iter::from_fn(|| Some((next_record(&mut rest, &mut place)?, place.position)));
+        let payments = records.filter(|((.., submission), end)| *end > position && !submission.is_empty());
+        self.summary.lowest_expiry = payments.map(|((_, id, _), _)| id.expiry()).min();
     }
 
     pub fn push_split(&mut self, Split { at, watermark }: Split) {

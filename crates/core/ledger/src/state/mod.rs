@@ -13,6 +13,7 @@ mod audit;
 mod capture;
 #[cfg(test)]
 mod collisions;
+mod horizon;
 mod tags;
 mod time;
 
@@ -24,7 +25,9 @@ use smallvec::SmallVec;
 use tollgate_archive_rules::Split;
 use tollgate_coins::{CoinTable, Tag, TagKey};
 use tollgate_multiraft::disk::{History, HistoryRecord};
-use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentId, PaymentKind, RejectReason};
+use tollgate_payment::{
+    Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PaymentKind, RejectReason,
+};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now, Timestamp};
 
@@ -66,6 +69,7 @@ struct Claim {
 struct Totals {
     floor: Ticket,
     time: ShardTime,
+    horizon: Expiry,
     /// Payments accepted by this shard and its ancestors: the serial of the last.
     accepted: u64,
     accepted_digest: u64,
@@ -146,6 +150,7 @@ impl<H: History> ShardState<H> {
                 }
             }
             Write::Release { coin, ticket } => self.release(coin, ticket),
+            Write::RaiseHorizon(horizon) => self.raise_horizon(horizon),
             Write::AdvanceTime(time) => self.totals.time.advance(time),
             Write::TrimSpool(cursor) => self.spool.trim(cursor),
             Write::RaiseFloor(floor) => {
@@ -188,11 +193,13 @@ impl<H: History> ShardState<H> {
             Write::Commit { payment, ticket, claimed, .. } => {
                 self.judge_commit(payment, tags, *ticket, claimed, &expected)
             }
+            Write::Abort { payment, .. } if self.is_too_old(payment) => Err(ShardReply::TooOld),
             Write::Abort { payment, .. } if self.record(payment).is_some() => Err(ShardReply::Accepted),
             Write::Abort { payment, ticket } => self.check_alive(*payment, *ticket),
             Write::Settle { .. }
             | Write::Release { .. }
             | Write::RaiseFloor(_)
+            | Write::RaiseHorizon(_)
             | Write::AdvanceTime(_)
             | Write::TrimSpool(_) => Ok(()),
         }
@@ -224,6 +231,7 @@ impl<H: History> ShardState<H> {
                 output: Output { owner: *owner, amount: *amount },
                 holder: self.holder(coin),
             },
+            Read::Coin(input) if self.is_too_old(&input.coin.payment) => ShardReply::Spent,
             Read::Coin(input) => {
                 self.record(&input.coin.payment).map_or(ShardReply::NotFound, |_| ShardReply::Spent)
             }
@@ -311,6 +319,11 @@ impl<H: History> ShardState<H> {
             if expected(&input.coin.payment) {
                 return Ok(false);
             }
+            // Whether the parent was accepted or not, this coin will never appear.
+            if self.is_too_old(&input.coin.payment) {
+                reached("horizon: an old input was spent or missing");
+                return Err(Obstacle::Spent { spender: None });
+            }
             return Err(match self.record(&input.coin.payment) {
                 Some(parent) if input.coin.index < parent.outputs => Obstacle::Spent { spender: None },
                 Some(_) => Obstacle::Invalid(RejectReason::NoSuchOutput),
@@ -333,6 +346,10 @@ impl<H: History> ShardState<H> {
 
     /// The payment's record, if this shard has applied its log as far as that.
     fn record(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+        assert!(
+            !self.is_too_old(payment) || planted(Bug::ReadBelowHorizon),
+            "history below the horizon is read"
+        );
         let record = self.history.get(payment)?;
         if record.serial > self.totals.accepted && !planted(Bug::HistoryAhead) {
             reached("ledger: history ahead of the coins ignored");

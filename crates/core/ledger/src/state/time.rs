@@ -54,6 +54,9 @@ pub(crate) fn is_past_expiry(time: Timestamp, payment: &PaymentId) -> bool {
 impl<H: History> ShardState<H> {
     /// What the home says of a payment. Only `NotFound` can change.
     pub(super) fn status(&self, payment: &PaymentId) -> ShardReply {
+        if self.is_too_old(payment) && !planted(Bug::ReadBelowHorizon) {
+            return ShardReply::TooOld;
+        }
         match (self.record(payment), self.is_past_expiry(payment)) {
             (Some(_), true) if planted(Bug::ExpireAccepted) => ShardReply::Expired,
             (Some(_), _) => ShardReply::Accepted,

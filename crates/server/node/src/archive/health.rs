@@ -17,6 +17,8 @@ use crate::node::Node;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// An error that may pass by itself raises an alarm once it has lasted this long. Others do so at once.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Damage is found only when somebody asks for it, so its alarm lasts this long after each time.
+const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(30);
 /// A record is late once it has waited this much longer than the interval between uploads.
 const LATE_AFTER: Duration = Duration::from_secs(20);
 /// The default reserve: this much, and room for the logs and the next checkpoints, which grow with the present ones.
@@ -30,6 +32,9 @@ pub struct ArchiveHealth(Mutex<HealthRecord>);
 struct HealthRecord {
     /// What keeps each shard that this node leads from uploading, or under `None` the node from connecting.
     troubles: BTreeMap<Option<GroupId>, Trouble>,
+    /// The last failure to seal or to answer that will not pass by itself, and when it happened. Uploads may succeed
+    /// meanwhile, so it is kept apart from their troubles.
+    damage: Option<(Instant, AlarmKind, String)>,
     figures: ArchiveFigures,
 }
 
@@ -45,6 +50,10 @@ pub struct ArchiveFigures {
     pub uploads: u64,
     pub failures: u64,
     pub archived_payments: u64,
+    pub seals: u64,
+    pub failed_seals: u64,
+    pub answered_queries: u64,
+    pub unanswered_queries: u64,
     pub disk_free_bytes: u64,
     pub disk_reserve_bytes: u64,
     pub alarms: Vec<Alarm>,
@@ -60,14 +69,44 @@ impl ArchiveHealth {
     }
 
     pub(super) fn note_success(&self, group: GroupId, payments: u64) {
-        let HealthRecord { troubles, figures } = &mut *self.0.lock();
+        let HealthRecord { troubles, figures, .. } = &mut *self.0.lock();
         troubles.remove(&Some(group));
         figures.uploads += 1;
         figures.archived_payments += payments;
     }
 
+    pub(super) fn note_seal(&self, group: GroupId, error: Option<&Error>) {
+        let HealthRecord { damage, figures, .. } = &mut *self.0.lock();
+        let Some(error) = error else { return figures.seals += 1 };
+        figures.failed_seals += 1;
+        if matches!(error, Error::Mismatch { .. } | Error::Damaged { .. }) {
+            let kind = if matches!(error, Error::Mismatch { .. }) {
+                AlarmKind::ArchiveMismatch
+            } else {
+                AlarmKind::ArchiveUnusable
+            };
+            *damage = Some((Instant::now(), kind, format!("cannot seal the IDs of shard {group}: {error}")));
+        }
+    }
+
+    pub(super) fn note_query(&self, is_answered: bool) {
+        let figures = &mut self.0.lock().figures;
+        *(if is_answered { &mut figures.answered_queries } else { &mut figures.unanswered_queries }) += 1;
+    }
+
+    pub(super) fn note_read_error(&self, error: &Error) {
+        if !error.is_transient() {
+            self.note_unreadable(error.to_string());
+        }
+    }
+
+    pub(super) fn note_unreadable(&self, why: String) {
+        let message = format!("cannot answer for an old payment: {why}");
+        self.0.lock().damage = Some((Instant::now(), AlarmKind::ArchiveUnusable, message));
+    }
+
     pub(super) fn note_failure(&self, group: Option<GroupId>, error: &Error) {
-        let HealthRecord { troubles, figures } = &mut *self.0.lock();
+        let HealthRecord { troubles, figures, .. } = &mut *self.0.lock();
         figures.failures += 1;
         // An outage that follows a mismatch does not resolve it.
         if troubles.get(&group).is_some_and(|earlier| earlier.is_mismatch) {
@@ -117,6 +156,7 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
     let mut raise = |kind, group, message| alarms.push(Alarm { kind, node: Some(node.id), group, message });
     let led = || replicas.iter().filter(|replica| replica.status.phase == Phase::Leading);
 
+    let damage = node.archive.health.0.lock().damage.clone();
     let troubles = &mut node.archive.health.0.lock().troubles;
     troubles.retain(|group, _| group.is_none_or(|group| led().any(|replica| replica.status.group == group)));
     if let Some((group, Trouble { message, .. })) = troubles.iter().find(|(_, trouble)| trouble.is_mismatch) {
@@ -145,6 +185,11 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
              refuse payments. Restore the archive, or enlarge the disk"
         );
         raise(AlarmKind::DiskNearlyFull, None, message);
+    }
+    if let Some((_, kind, trouble)) = damage.filter(|(at, ..)| at.elapsed() < DAMAGE_SHOWN_FOR)
+        && alarms.iter().all(|alarm| alarm.kind != kind)
+    {
+        alarms.push(Alarm { kind, node: Some(node.id), group: None, message: format!("{me} {trouble}") });
     }
     alarms
 }

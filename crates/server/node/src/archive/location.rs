@@ -7,9 +7,6 @@ use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Archive, ArchiveManifest, Store};
 use tollgate_directory::Genesis;
 
-/// IDs are sealed in periods of this much expiry time.
-const PERIOD_SECONDS: u32 = 600;
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ArchiveLocation {
     Directory(PathBuf),
@@ -64,7 +61,7 @@ impl ArchiveLocation {
 }
 
 pub(super) async fn found(store: &Store, genesis: &Genesis) -> tollgate_archive::Result<()> {
-    let manifest = ArchiveManifest { ledger: genesis.ledger.id, period_seconds: PERIOD_SECONDS };
+    let manifest = ArchiveManifest { ledger: genesis.ledger.id, period_seconds: genesis.seal_period_s };
     Archive::create(store, manifest, &Vec::from_iter(genesis.shards.iter().map(|shard| shard.range))).await
 }
 

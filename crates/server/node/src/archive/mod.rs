@@ -6,6 +6,9 @@
 
 mod health;
 mod location;
+mod reads;
+mod records;
+mod seal;
 mod sharing;
 mod upload;
 
@@ -24,11 +27,19 @@ use tollgate_directory::Genesis;
 
 pub use self::health::ArchiveHealth;
 pub use self::location::ArchiveLocation;
+use self::reads::ReadRation;
+pub use self::reads::start_query;
+pub use self::records::{find_record, start_spool_read};
+pub use self::seal::start_seal;
 pub use self::upload::start_upload;
 use crate::{config::NodeConfig, node::Node, process};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
 const UPLOADS_AT_ONCE: usize = 4;
+/// This makes 2,000 reads a second at most.
+const READS_AT_ONCE: usize = 16;
+/// Each may read a page from disk, on the thread that writes checkpoints.
+const SPOOL_READS_AT_ONCE: usize = 2;
 const CONNECT_EVERY: Duration = Duration::from_millis(250);
 const RECONNECT_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 /// A first start waits this long to learn that the archive is wrong, and then goes on as through any outage.
@@ -42,6 +53,9 @@ pub struct NodeArchive {
     /// Set once other nodes have seen what this one wrote.
     shared: OnceLock<Arc<Archive>>,
     uploads: Semaphore,
+    reads: ReadRation,
+    /// For other nodes too, whose own rations would add up.
+    spool_reads: ReadRation,
     pub health: ArchiveHealth,
 }
 
@@ -64,6 +78,8 @@ impl NodeArchive {
             opened: OnceLock::new(),
             shared: OnceLock::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            reads: ReadRation::new(READS_AT_ONCE),
+            spool_reads: ReadRation::new(SPOOL_READS_AT_ONCE),
             health: ArchiveHealth::default(),
         });
         // It serves until the process ends.

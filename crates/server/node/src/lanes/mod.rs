@@ -11,9 +11,11 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use tollgate_api::Tag;
 use tollgate_directory::{Alarm, CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
-use tollgate_lane::{Inspection, LaneMessage, LaneStats, UploadOutcome};
+use tollgate_lane::{
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, SealOutcome, UploadOutcome,
+};
 use tollgate_multiraft::disk::DiskDone;
-use tollgate_payment::{ClientRequest, Payment};
+use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{GroupId, NodeId};
 
 use self::mailbox::Mailbox;
@@ -49,6 +51,10 @@ enum LaneInput {
     Memory(MemoryUsage),
     Traffic(Box<Traffic>),
     Uploaded(GroupId, UploadOutcome),
+    Locate(PaymentId, oneshot::Sender<RecordPlace>),
+    SpoolRead(LocateCaller, RecordPlace),
+    Sealed(SealOutcome),
+    ArchiveAnswer(u64, ArchiveAnswer),
     DiskFull(bool),
     Alarms(Vec<Alarm>),
     Vouch(Duration),
@@ -134,6 +140,23 @@ impl Lanes {
 
     pub fn finish_upload(&self, group: GroupId, outcome: UploadOutcome) {
         self.0[self.index_of(group.lane_key())].post([LaneInput::Uploaded(group, outcome)]);
+    }
+
+    /// Asks the payment's home where its record is. The caller needs a timeout.
+    pub async fn locate(&self, payment: PaymentId) -> Option<RecordPlace> {
+        self.call(self.index_of(payment.0[2]), |reply| LaneInput::Locate(payment, reply)).await.ok()
+    }
+
+    pub fn finish_spool_read(&self, group: GroupId, caller: LocateCaller, place: RecordPlace) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::SpoolRead(caller, place)]);
+    }
+
+    pub fn finish_seal(&self, group: GroupId, outcome: SealOutcome) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::Sealed(outcome)]);
+    }
+
+    pub fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer) {
+        self.0[lane].post([LaneInput::ArchiveAnswer(tag, answer)]);
     }
 
     pub fn set_disk_full(&self, is_disk_full: bool) {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
-use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, Superseded};
+use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, Superseded};
 use tollgate_mesh::SendOptions;
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_storage::LaneDisk;
@@ -18,11 +18,13 @@ use crate::{archive, node::Node, pace::BatchPacer, process};
 
 struct LaneThread<'a> {
     node: &'a Arc<Node>,
+    index: usize,
     lane: Lane<LaneDisk>,
     output: LaneOutput,
     open_requests: OpenRequests,
     commands: BTreeMap<u64, oneshot::Sender<CommandOutcome>>,
     inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
+    locations: BTreeMap<u64, oneshot::Sender<RecordPlace>>,
     last_tag: u64,
 }
 
@@ -34,11 +36,13 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
     });
     let mut runner = LaneThread {
         node,
+        index,
         lane,
         output: LaneOutput::default(),
         open_requests: OpenRequests::default(),
         commands: BTreeMap::new(),
         inspections: BTreeMap::new(),
+        locations: BTreeMap::new(),
         last_tag: 0,
     };
     let (mut inputs, mut pace) = (Vec::new(), BatchPacer::new(Instant::now(), node.lanes.count()));
@@ -96,6 +100,15 @@ impl LaneThread<'_> {
             LaneInput::Memory(memory) => self.lane.set_memory(memory),
             LaneInput::Traffic(traffic) => self.lane.set_traffic(*traffic),
             LaneInput::Uploaded(group, outcome) => self.lane.finish_upload(now, group, outcome),
+            LaneInput::Locate(payment, reply) => {
+                self.last_tag += 1;
+                self.locations.retain(|_, earlier| !earlier.is_closed());
+                self.locations.insert(self.last_tag, reply);
+                self.lane.locate(self.last_tag, payment);
+            }
+            LaneInput::SpoolRead(caller, place) => self.lane.finish_spool_read(caller, place),
+            LaneInput::Sealed(outcome) => self.lane.finish_seal(now, outcome),
+            LaneInput::ArchiveAnswer(tag, answer) => self.lane.take_archive_answer(now, tag, answer),
             LaneInput::DiskFull(is_disk_full) => self.lane.set_disk_full(is_disk_full),
             LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
             LaneInput::Vouch(duration) => self.lane.vouch(now, duration),
@@ -140,6 +153,13 @@ impl LaneThread<'_> {
             .uploads
             .drain(..)
             .for_each(|(group, upload)| archive::start_upload(self.node, group, upload));
+        self.output.seals.drain(..).for_each(|rows| archive::start_seal(self.node, rows));
+        self.output
+            .archive_queries
+            .drain(..)
+            .for_each(|query| archive::start_query(self.node, self.index, query));
+        self.output.spool_reads.drain(..).for_each(|read| archive::start_spool_read(self.node, read));
+        reply(&mut self.locations, &mut self.output.located);
         reply(&mut self.commands, &mut self.output.outcomes);
         reply(&mut self.inspections, &mut self.output.inspections);
         if std::mem::take(&mut self.output.view_changed) {

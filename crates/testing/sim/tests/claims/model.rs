@@ -5,14 +5,15 @@
 //! is heard at once or lost: to hear it late is only to send the next request late.
 //!
 //! In a case with expiry, each shard's time may pass it at any step, whatever the other shards' times are. That
-//! covers every way in which clocks can be wrong.
+//! covers every way in which clocks can be wrong. The horizon of its home may then pass it too, as soon as every shard
+//! has finished with it, and very late requests arrive after that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
 use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
-use tollgate_payment::{CoinId, Input, Payment, PaymentId, RetryReason, Verdict};
+use tollgate_payment::{CoinId, Expiry, Input, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_topology::Timestamp;
 use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
 
@@ -39,6 +40,8 @@ pub struct ModelState {
     tickets_drawn: u64,
     /// A status query for the first payment could have been answered `expired`, now or earlier.
     was_expired: bool,
+    /// What the sealed file says of the first payment, once there is one.
+    sealed_status: Option<ShardReply>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -66,6 +69,8 @@ pub enum Action {
     RaiseFloor(PaymentId, Ticket),
     /// This shard's time passes the first payment's expiry.
     PassExpiry(usize),
+    /// The first payment's home seals it, and forgets it.
+    RaiseHorizon,
     Split,
 }
 
@@ -105,8 +110,16 @@ impl ModelState {
         self.shards.iter().position(|shard| shard.range.contains_prefix(prefix)).unwrap()
     }
 
-    fn read(&self, read: Read) -> ShardReply {
+    fn read_shard(&self, read: Read) -> ShardReply {
         self.shards[self.shard(read.address().prefix())].state().read(&read)
+    }
+
+    /// Turns to the archive if the shard has forgotten.
+    fn read(&self, read: Read) -> ShardReply {
+        match self.read_shard(read) {
+            ShardReply::TooOld => self.sealed_status.expect("only what is sealed is forgotten"),
+            reply => reply,
+        }
     }
 
     fn write(&mut self, prefix: u32, write: &Write) -> ShardReply {
@@ -116,7 +129,7 @@ impl ModelState {
 
     fn perform(&mut self, op: &Op) -> ShardReply {
         match op {
-            Op::Read(read) => self.read(*read),
+            Op::Read(read) => self.read_shard(*read),
             Op::Write(write) => self.write(op.prefix(), write),
             Op::DryRun(write) => match self.shards[self.shard(op.prefix())].state().judge(write, |_| false) {
                 Ok(()) | Err(ShardReply::Refused { obstacle: Obstacle::Held { .. }, .. }) => {
@@ -175,6 +188,14 @@ impl ModelCase {
                 (Effect::Tell(write), _) => _ = state.sent.insert(encode(&Op::Write(write))),
                 (Effect::Answer(Verdict::Retry(_)), _) => *validator = ModelValidator::Gone,
                 (Effect::Answer(verdict), _) => *validator = ModelValidator::Answered(verdict),
+                (Effect::TooOld, _) => {
+                    let is_listed = state.sealed_status == Some(ShardReply::Accepted);
+                    *validator = ModelValidator::Answered(if is_listed {
+                        Verdict::Accepted
+                    } else {
+                        Verdict::EXPIRED
+                    });
+                }
                 (Effect::Ask { .. } | Effect::Contested { .. }, _) => {}
             }
         }
@@ -247,6 +268,7 @@ impl Model for ModelCase {
             sent: BTreeSet::new(),
             tickets_drawn: 0,
             was_expired: false,
+            sealed_status: None,
         };
         for (validator, (payment, _)) in self.submissions.iter().enumerate() {
             let mut world = self.context(validator, &mut state.tickets_drawn);
@@ -279,6 +301,10 @@ impl Model for ModelCase {
             actions.push(Action::Arrive(op));
         }
         actions.extend((0..state.shards.len()).filter(|_| self.has_expiry).map(Action::PassExpiry));
+        let is_finished = |shard: &Arc<ModelShard>| shard.finished_below() > self.submissions[0].0.expiry();
+        if self.has_expiry && state.sealed_status.is_none() && state.shards.iter().all(is_finished) {
+            actions.push(Action::RaiseHorizon);
+        }
         actions.extend(state.shards[0].range.contains_prefix(1 << 16).then_some(Action::Split));
     }
 
@@ -314,6 +340,12 @@ impl Model for ModelCase {
                 let time = Timestamp((u64::from(self.submissions[0].0.expiry().0) + 1) * 1_000_000);
                 state.write(state.shards[shard].range.first, &Write::AdvanceTime(time));
             }
+            Action::RaiseHorizon => {
+                let (first, status) = (self.submissions[0].0.id(), self.first_status(&state));
+                let home = state.shard(first.prefix());
+                state.sealed_status = Some(status);
+                Arc::make_mut(&mut state.shards[home]).raise_horizon(Expiry(first.expiry().0 + 1));
+            }
             Action::Split => {
                 let new_shard = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
                 state.shards.push(Arc::new(new_shard));
@@ -339,6 +371,15 @@ impl Model for ModelCase {
             properties.extend([
                 Property::always("`expired` is final", |case: &Self, state: &ModelState| {
                     !state.was_expired || case.first_status(state) == ShardReply::Expired
+                }),
+                Property::always("no claim is below the horizon", |case: &Self, state: &ModelState| {
+                    let holds = |shard: &Arc<ModelShard>| {
+                        shard.state().claims().any(|(_, holder)| holder == case.submissions[0].0.id())
+                    };
+                    state.sealed_status.is_none() || !state.shards.iter().any(holds)
+                }),
+                Property::sometimes("an accepted payment is forgotten", |_, state: &ModelState| {
+                    state.sealed_status == Some(ShardReply::Accepted)
                 }),
                 Property::sometimes("the first expires", |_, state: &ModelState| {
                     state.validators[0] == ModelValidator::Answered(Verdict::EXPIRED)

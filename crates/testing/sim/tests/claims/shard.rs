@@ -2,9 +2,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use tollgate_ledger::{ShardState, TagKey};
+use tollgate_archive_rules::StreamCursor;
+use tollgate_ledger::{ShardState, TagKey, Write};
 use tollgate_multiraft::disk::{History, HistoryRecord};
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Expiry, LedgerId, PaymentId};
 use tollgate_topology::IdRange;
 
 #[derive(Clone, Default)]
@@ -43,6 +44,20 @@ impl ModelShard {
         let result = change(&mut shard_state);
         *self = Self::close(shard_state, &rows);
         result
+    }
+
+    /// What the shard would report to the directory, once its spool is uploaded.
+    pub fn finished_below(&self) -> Expiry {
+        let mut state = self.state();
+        let (front, end) = (state.spool().front().cursor(LedgerId([0; 16]), 0), state.spool().end());
+        state.apply(&Write::TrimSpool(StreamCursor { position: end.position, serial: end.serial, ..front }));
+        state.finished_below()
+    }
+
+    /// Raises the horizon, and at once frees the history below it.
+    pub fn raise_horizon(&mut self, to: Expiry) {
+        self.change(|state| state.apply(&Write::RaiseHorizon(to)));
+        self.history.retain(|payment, _| payment.expiry() >= to);
     }
 
     pub fn split(&mut self, at: u32) -> Self {

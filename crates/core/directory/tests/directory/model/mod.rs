@@ -13,7 +13,7 @@ use shard::BYTES_PER_COIN;
 pub use shard::{SimulatedShard, WorkDone};
 use tollgate_directory::*;
 use tollgate_multiraft::StateMachine;
-use tollgate_payment::{Ledger, LedgerId, PublicKey};
+use tollgate_payment::{Expiry, Ledger, LedgerId, PublicKey};
 use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
 
 const STEP: Duration = Duration::from_millis(50);
@@ -276,6 +276,8 @@ impl SimulatedCluster {
                 bytes: shard.coins * BYTES_PER_COIN,
                 load: (self.true_load(shard) * noise) as u32,
                 ledger_time: Default::default(),
+                finished_below: Expiry(self.now.as_secs() as u32),
+                horizon: Expiry(self.now.as_secs() as u32),
                 split_by_coins: None,
                 split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
                 state,

@@ -1,0 +1,69 @@
+//! A lane's part in sealing: it reads the expired IDs of a shard that it leads, and hands them out for the archive.
+//!
+//! The read is queued on the disk while the shard's horizon is still below those IDs, and so ahead of any job that could
+//! free them. A list that lacked one would have the archive call an accepted payment expired.
+
+use tollgate_ledger::SealPart;
+use tollgate_multiraft::MultiRaft;
+use tollgate_multiraft::disk::{Disk, DiskJob, ExpiredRows, History};
+use tollgate_payment::Expiry;
+use tollgate_topology::{GroupId, Now};
+
+use crate::group::GroupMachine;
+
+/// One part is sealed at a time, which bounds the memory that its IDs take.
+pub(crate) struct Sealing<D> {
+    disk: D,
+    max_ids: usize,
+    is_under_way: bool,
+    /// Shards take turns, so that one which keeps failing does not hold up the rest.
+    last: Option<GroupId>,
+    /// Read from disk, and yet to be handed out.
+    pub read: Option<ExpiredRows>,
+}
+
+impl<D: Disk + History> Sealing<D> {
+    pub fn new(disk: D, max_ids: usize) -> Self {
+        Self { disk, max_ids, is_under_way: false, last: None, read: None }
+    }
+
+    pub fn tick(&mut self, now: Now, host: &mut MultiRaft<GroupMachine<D>, D>, target: Expiry) {
+        if self.is_under_way {
+            return;
+        }
+        let wanted = host.machines_mut().filter_map(|(group, machine)| match machine {
+            GroupMachine::Shard(shard) => Some((group, shard.poll_seal(now, target)?)),
+            GroupMachine::Directory(_) => None,
+        });
+        let next = wanted.min_by_key(|&(group, _)| (Some(group) <= self.last, group));
+        if let Some((group, SealPart { range, expiries })) = next {
+            (self.is_under_way, self.last) = (true, Some(group));
+            self.disk.submit(DiskJob::ReadExpired { group, range, expiries, max_rows: self.max_ids });
+        }
+    }
+
+    pub fn finish(&mut self, now: Now, host: &mut MultiRaft<GroupMachine<D>, D>, outcome: SealOutcome) {
+        assert!(std::mem::take(&mut self.is_under_way), "a seal ends once");
+        if let Some(GroupMachine::Shard(shard)) = host.machine_mut(outcome.group) {
+            shard.finish_seal(now, outcome.part, outcome.is_sealed);
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct SealOutcome {
+    group: GroupId,
+    part: SealPart,
+    is_sealed: bool,
+}
+
+impl SealOutcome {
+    /// `is_sealed` says that the archive durably holds these rows. Otherwise they are tried again later.
+    pub fn of(rows: &ExpiredRows, is_sealed: bool) -> Self {
+        Self {
+            group: rows.group,
+            part: SealPart { range: rows.range, expiries: rows.expiries.clone() },
+            is_sealed,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The horizon: the expiry below which a shard has forgotten its payments, and only the archive can answer.
+//!
+//! Invariants:
+//! 1. The horizon never falls, and a split's new shard inherits it.
+//! 2. It is at or below the shard's own ledger time, so a payment below it can never again be accepted here.
+//! 3. Nothing reads history below it, since replicas free those rows at different moments.
+//!
+//! The leader that raises it keeps two more. The archive lists every accepted ID of the range below it. And it is
+//! at or below every shard's [`ShardState::finished_below`], so no claim needs to know what is forgotten.
+
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{Expiry, PaymentId};
+use tollgate_probe::{Bug, planted, reached};
+
+use super::ShardState;
+
+impl<H: History> ShardState<H> {
+    /// The serial of an accepted payment that is not below the horizon.
+    pub fn serial_of(&self, payment: &PaymentId) -> Option<u64> {
+        let is_known = self.range.contains(payment) && !self.is_too_old(payment);
+        is_known.then(|| self.record(payment)).flatten().map(|record| record.serial)
+    }
+}
+
+impl<H> ShardState<H> {
+    pub fn horizon(&self) -> Expiry {
+        self.totals.horizon
+    }
+
+    /// The lowest expiry that has not passed here.
+    pub(crate) fn first_open_expiry(&self) -> Expiry {
+        Expiry(self.ledger_time().seconds().try_into().unwrap_or(u32::MAX))
+    }
+
+    /// No payment that expires below this holds a claim here or waits in the spool, and none ever will. That stays
+    /// true of the range through any split, so a report of it is never out of date.
+    pub fn finished_below(&self) -> Expiry {
+        let claims = self.claims.values().map(|claim| claim.holder.expiry());
+        let claims = claims.filter(|_| !planted(Bug::HorizonPassesClaims));
+        let spooled = self.spool.lowest_expiry().filter(|_| !planted(Bug::HorizonPassesSpool));
+        claims.chain(spooled).fold(self.first_open_expiry(), Expiry::min)
+    }
+
+    pub(super) fn is_too_old(&self, payment: &PaymentId) -> bool {
+        payment.expiry() < self.horizon()
+    }
+
+    pub(super) fn raise_horizon(&mut self, to: Expiry) {
+        assert!(to <= self.first_open_expiry(), "the horizon must not pass the ledger time");
+        reached("horizon: raised");
+        self.totals.horizon = self.totals.horizon.max(to);
+    }
+}

@@ -1,0 +1,78 @@
+//! Reading the archive for clients.
+//!
+//! Anybody with a credential can invent old IDs, and each costs a read and a checksum of some 100 kB. So reads are
+//! rationed, and take a bounded share of one core however many are asked for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tollgate_archive::Lookup;
+use tollgate_lane::ArchiveAnswer;
+use tollgate_payment::PaymentId;
+use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
+
+use crate::node::Node;
+
+/// The longest that a read may take, with its wait for a turn.
+const READ_WITHIN: Duration = Duration::from_secs(2);
+const _: () = assert!(READ_WITHIN.as_millis() + TIME_FOR_REPLY.as_millis() <= REQUEST_DEADLINE.as_millis());
+/// A read keeps its turn for at least this long.
+const SHORTEST_TURN: Duration = Duration::from_millis(8);
+const MAX_WAITING_READS: usize = 4096;
+
+/// Runs a few reads at a time, in the order of their arrival.
+pub struct ReadRation {
+    turns: Arc<Semaphore>,
+    waiting: Semaphore,
+}
+
+impl ReadRation {
+    /// Allows 125 reads a second for each one `at_once`.
+    pub fn new(at_once: usize) -> Self {
+        Self { turns: Arc::new(Semaphore::new(at_once)), waiting: Semaphore::new(MAX_WAITING_READS) }
+    }
+
+    /// `None` if there is no room, or the read fails or takes too long.
+    pub async fn run<T>(&self, read: impl Future<Output = Option<T>>) -> Option<T> {
+        let _place = self.waiting.try_acquire().ok()?;
+        let in_turn = async {
+            let turn = Arc::new(self.turns.clone().acquire_owned().await.expect("it is never closed"));
+            let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
+            tokio::spawn(async move {
+                shortest.await;
+                drop(kept);
+            });
+            read.await
+        };
+        timeout(READ_WITHIN, in_turn).await.ok()?
+    }
+}
+
+/// Returns at once. The lane is told the answer, whatever it is.
+pub fn start_query(node: &Arc<Node>, lane: usize, (tag, payment): (u64, PaymentId)) {
+    let task_node = node.clone();
+    node.archive.spawn(async move {
+        let node = task_node;
+        let answer = match node.archive.reads.run(look_up(&node, payment)).await {
+            Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
+            Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
+            Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
+        };
+        node.archive.health.note_query(answer != ArchiveAnswer::Unknown);
+        node.lanes.give_archive_answer(lane, tag, answer);
+    });
+}
+
+async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
+    let lookup = node.archive.get()?.lookup(&payment).await;
+    match &lookup {
+        Ok(Lookup::Unknown) => {
+            node.archive.health.note_unreadable(format!("no sealed file covers {payment}"))
+        }
+        Err(error) => node.archive.health.note_read_error(error),
+        Ok(_) => {}
+    }
+    lookup.ok()
+}
