@@ -77,7 +77,8 @@ impl ExchangeCheck<'_> {
     }
 
     /// Checks that a rejection has a cause. The only invalid payments that these clients send are forgeries and wrong
-    /// amounts, and both are recorded. Any other rejection needs another payment to have spent the input.
+    /// amounts, and both are recorded. Any other rejection needs another payment to have spent the input, or the
+    /// input's parent to have expired.
     fn rejection(&self, payment: &ShortId, inputs: &[ShortCoinId], rejection: Rejection) -> Ruling {
         let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
         let is_false = blamed.is_some_and(|coin| self.facts.misstated.get(payment) == Some(coin));
@@ -86,7 +87,8 @@ impl ExchangeCheck<'_> {
         }
         let spender = blamed.and_then(|coin| self.facts.spender(coin));
         let caused = rejection.reason == RejectReason::SpentOrMissing
-            && spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender));
+            && (spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender))
+                || blamed.is_some_and(|coin| self.facts.has_lapsed(&coin.parent)));
         forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }
 
@@ -112,7 +114,8 @@ impl ExchangeCheck<'_> {
         match self.exchange.reply {
             RecordedReply::Spent => {
                 let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
-                forbid(!spent, Promise::AllOrNothing, "no accepted payment had spent it")
+                let is_missing = self.facts.has_lapsed(&coin.parent);
+                forbid(!spent && !is_missing, Promise::AllOrNothing, "no accepted payment had spent it")
             }
             RecordedReply::Unspent => {
                 let made = self.facts.is_accepted(&coin.parent) && self.was_sent(&coin.parent);

@@ -136,6 +136,11 @@ impl Facts {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
     }
 
+    /// Whether it is proven that the payment's outputs never exist: an answer said `expired`, and none `accepted`.
+    pub fn has_lapsed(&self, payment: &ShortId) -> bool {
+        !self.is_accepted(payment) && (0..self.parts.len()).any(|part| self.expired(part, payment) != NEVER)
+    }
+
     /// When `part` first heard that it had expired.
     pub fn expired(&self, part: usize, payment: &ShortId) -> Micros {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.expired)

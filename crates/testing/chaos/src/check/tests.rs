@@ -118,6 +118,15 @@ fn expired_is_final_and_ends_a_doubt() {
 }
 
 #[test]
+fn a_coin_is_missing_only_if_its_parent_has_expired() {
+    let child = || [look(3, coin(1, 0), Spent), pay(4, 2, &[coin(1, 0)], SPENT)];
+    let after = |parent| Vec::from_iter([pay(1, 1, &[A], Lost), parent].into_iter().chain(child()));
+    assert_breaks(&after(status(100, 1, Expired)), &[]);
+    assert_breaks(&after(status(100, 1, NotFound)), &[AllOrNothing, RejectionsHaveCauses]);
+    assert_breaks(&after(status(100, 1, Accepted)), &[AllOrNothing, RejectionsHaveCauses]);
+}
+
+#[test]
 fn a_lost_ack() {
     let ack = || pay(1, 1, &[A], Accepted);
     assert_breaks(&[ack(), status(100, 1, NotFound)], &[AckIsSaved]);

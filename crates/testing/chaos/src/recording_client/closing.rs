@@ -6,12 +6,13 @@
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use hashbrown::HashMap;
 use tokio::task::JoinSet;
-use tollgate_payment::{ClientRequest, CoinId, Input, Payment};
+use tollgate_payment::{ClientRequest, CoinId, Expiry, Input, Payment};
 
 use super::{RecordingClient, memory::SeenPayments, outputs};
 use crate::check::Promise;
@@ -61,8 +62,12 @@ fn coins_of(payment: &Payment, most: usize) -> impl Iterator<Item = (CoinId, Inp
 
 impl Closing {
     async fn try_to_spend(self: Arc<Self>, input: Input) {
-        if matches!(self.ask(ClientRequest::Coin(input)).await, RecordedReply::Spent | RecordedReply::Unspent)
-        {
+        let (found, parent) = (self.ask(ClientRequest::Coin(input)).await, input.coin.payment);
+        // Below the horizon, the outputs of a payment that was never accepted get this answer too.
+        if found == RecordedReply::Spent && parent.expiry() < Expiry::after(Duration::ZERO) {
+            self.ask(ClientRequest::Status(parent)).await;
+        }
+        if matches!(found, RecordedReply::Spent | RecordedReply::Unspent) {
             let (_, reply) =
                 self.recording_client.insist_on_new(|| self.recording_client.take([input])).await;
             self.demand_an_answer(reply, reply.is_open() || reply == RecordedReply::Expired);

@@ -77,6 +77,6 @@ async fn wait_for_alarm(harness: &mut Harness, is_wanted: bool) -> Result<f64> {
     harness.wait_until(unmet).await
 }
 
-fn exchange(one: &Path, other: &Path) -> Result<()> {
+pub(super) fn exchange(one: &Path, other: &Path) -> Result<()> {
     Ok(renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?)
 }

@@ -16,6 +16,7 @@ mod leader_kill;
 mod lost_disk;
 mod mixed;
 mod no_majority;
+mod old_ledger;
 mod partition;
 mod pause;
 mod relays;
@@ -51,6 +52,7 @@ pub const ALL: &[Scenario] = &[
     full_disk::SCENARIO,
     archive_outage::SCENARIO,
     clock_jump::SCENARIO,
+    old_ledger::SCENARIO,
     mixed::SCENARIO,
     rolling_restart::SCENARIO,
     relays::SCENARIO,
