@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "Payments wait at {{ $labels.instance }} for the archive, and only the nodes have them."
 
+      - alert: TollgateHorizonStuck
+        expr: min(tollgate_horizon_seconds) - min(tollgate_horizon_seconds offset 10m) <= 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The horizon has not moved for ten minutes, so history grows on every node."
+
       - alert: TollgateSpoolFillingDisk
         expr: |
           predict_linear(tollgate_disk_free_bytes[10m], 3600) < tollgate_disk_reserve_bytes

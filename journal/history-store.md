@@ -1,7 +1,7 @@
 # The history store
 
 - **Decision:** Accepted payments are stored in sorted runs of our own, merged 32 at a time.
-- **Status:** In use.
+- **Status:** The runs are in use. They are now [grouped by expiry and dropped](horizon.md), and only small ones are merged.
 - **Key figure:** A row costs 1.4 µs and 74 bytes of writes, against 4.5 µs and 107 bytes with a tuned `fjall`.
 - **What lost:** `fjall`, which could also open damaged files without an error and without any rows.
 
