@@ -223,6 +223,14 @@ then corrected the guess.
 **Still open.** The node in those two attacks holds no replica, and its search for the directory does not use its tombstone of the directory. So it
 goes on validating payments, but we saw it get no newer view.
 
+### A snapshot made of two checkpoints
+
+After the horizon was added, one seed in 4,000 had a replica refuse a payment that its leader had accepted, though that run's horizon never moved. The replica's snapshot lacked coins.
+A fetch names a checkpoint by its log index. The sender finished a second checkpoint at the same index in mid-fetch, cut into other pieces, and the fetch took some of each.
+We had guarded against that only across a restart of the sender. But a replica that applies nothing can also checkpoint twice, because of the random head start of its log's size.
+
+A replica now takes no checkpoint at the position of its last, and the simulated disk asserts it. Before the fix that assertion failed on 64 of 200 seeds, so the cause was common and only the overlap with a fetch was rare.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims

@@ -200,7 +200,12 @@ impl Drive {
                 self.image.pages.retain(|&(of, number), _| of != group || number >= needed.start);
                 let is_whole = needed.clone().all(|number| self.image.pages.contains_key(&(group, number)));
                 assert!(is_whole, "{group}: a checkpoint names a page that is not on disk");
-                self.image.checkpoints.insert(group, checkpoint);
+                let position = checkpoint.header.position;
+                let replaced = self.image.checkpoints.insert(group, checkpoint);
+                assert!(
+                    replaced.is_none_or(|old| old.header.position != position),
+                    "{group}: a second checkpoint at {position:?}, whose pieces a fetch could mix with the first's"
+                );
                 return Some(DiskDone::CheckpointFinished { group, token });
             }
             DiskJob::AbandonCheckpoint(group) => drop(self.unfinished.remove(&group)),

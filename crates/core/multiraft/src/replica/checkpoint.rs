@@ -50,6 +50,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return 0.0;
         };
         let log = self.raft.store();
+        // A fetch names a checkpoint by its index. A second one there could be cut into other pieces, and a fetch
+        // that took some of each would lose state.
+        if log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied) {
+            return 0.0;
+        }
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
             return f64::MAX;
         }
