@@ -2,7 +2,7 @@
 
 - **Decision:** History is kept in runs grouped by expiry, and a checkpoint's horizon frees them. The directory relays the lowest expiry with which every shard has finished. Below the horizon, only sealed files answer.
 - **Status:** In use. [docs/horizon.md](../docs/horizon.md) describes it.
-- **Key figure:** A node holds about lifetime + 3 minutes of history, and normally writes a row once: 40 bytes, where it wrote 74.
+- **Key figure:** With one-minute expiries at 2,000 payments a second, a node's history stayed at 20 MB from the fifth minute to the sixteenth.
 - **What lost:** The merge thread with its tiers and pacing; freeing history when the horizon is applied; a logged target. The rivals were rejected by argument, and not built.
 
 ## The problem
@@ -44,6 +44,18 @@ Sealing and raising could have been two logged values. One is enough, since seal
 
 An archive's period is fixed for its life, but tests need steps of seconds and a real cluster wants few files. The period is therefore 4 s, and the usual step is the next span, 64 s, which is
 one file. The one setting, the grace, chooses between them. A step of 256 s would make a quarter of the files, but with its grace the history would take nearly ten minutes to level off.
+
+## What it holds
+
+Three nodes on one busy machine ran `tollgate bench --workload pairs --coins 200000 --rate 2000 --expire-after 60`, with `checkpoint_after=4MiB`. These are one node's means.
+
+| minutes | resident memory | history on disk | history written |
+| --- | --- | --- | --- |
+| 5 to 10 | 267 MB | 20.0 MB | 87 bytes a row |
+| 11 to 16 | 272 MB | 19.7 MB | 86 bytes a row |
+
+We expected each row to be written once, which is 40 bytes. It is written twice here, because every checkpoint flushes a small run and those are merged. Only runs of 32,768 rows or more escape that.
+The machine was too busy for CPU time to mean anything.
 
 ## Old parents
 

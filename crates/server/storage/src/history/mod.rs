@@ -5,8 +5,8 @@
 //! look-up never waits for a sync.
 //!
 //! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group, and
-//! once the horizons of the node's shards have passed a group, its runs are deleted with their filters. So a row is
-//! normally written once. Only small runs are merged, so that clients who scatter their expiries cannot multiply
+//! once the horizons of the node's shards have passed a group, its runs are deleted with their filters. Large runs
+//! are never merged. Small ones are, so that clients who scatter their expiries cannot multiply
 //! the files: a group has fewer than eight small runs, and expiries are limited to a number of groups ahead.
 //!
 //! One thread makes all changes.
