@@ -38,13 +38,17 @@ So there are three layers, none of which knows a route.
    Under the floods of `hostile-client`, which reconnect at once, a node's API threads used 0.31 of a core. Without a flood they used 0.13.
 3. A payer has quotas of connections, requests under way, bodies and unread responses.
 
-Three things were wrong in our first version.
+Four things were wrong in our first version.
 
 - **We bounded a payer's unread responses by their bytes.** A request costs about 3 kB whatever its response, and so does the refusal, so a token
   still held 419 MiB, on the 512 connections that we then allowed it. Requests beyond 16,384 are now reset, which leaves nothing behind.
   Unary gRPC calls had no quota at all, and one token could take all of a node's connections.
 - **A client whose token had expired got no 401 for a large body.** We discarded 64 KiB before answering, but its first frame could be larger
   than all that we read of an anonymous connection. We now answer when we stop reading.
+- **Over HTTP/1 that 401 was still lost now and then.** Schemathesis saw a TLS EOF on a batch that it sent without a token. We closed the
+  socket with the body unread, which resets it, and most HTTP/1 clients read nothing until they have sent everything. Nor did the
+  response say `Connection: close`, so a client could send its next request into the closing connection. Now it says so, and the rest
+  of the body, up to 64 MiB, is discarded in the connection's turns without being decrypted.
 - **The newest connection always displaced the oldest.** We noticed that 1,000 attackers held only 6 MiB, and reasoned that they were
   dropping each other in mid-handshake. Honest clients behind one address would do the same after a restart. A connection now has three
   seconds, unless the newcomer's address is less crowded.

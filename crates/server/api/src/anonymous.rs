@@ -5,7 +5,8 @@
 //!
 //! - **CPU.** They run one at a time, addresses taking turns, and together use at most a quarter of a core. The handlers
 //!   of HTTP/2 requests run outside those turns, but only a turn can start one or send its response.
-//! - **Memory.** Each may send only so many bytes and requests in its whole life.
+//! - **Memory.** Each may send only so many bytes and requests in its whole life. The rest of a refused body is
+//!   [discarded](crate::linger).
 //! - **Number.** When there are too many, the address that has the most loses its oldest. So they cannot use up the
 //!   places of clients that have a credential. A newcomer that does not come from a less crowded address displaces
 //!   only a connection that has had time for its handshake. Otherwise a crowd that keeps reconnecting would never
@@ -27,6 +28,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex as FairMutex, Notify};
 use tokio_util::sync::CancellationToken;
+
+use crate::linger::Linger;
 
 /// After this many requests, a connection is asked to close. It is dropped at twice as many.
 const REQUESTS_PER_CONNECTION: usize = 32;
@@ -231,11 +234,12 @@ impl Wake for Wakeup {
 pub(crate) struct MeteredSocket {
     pub socket: TcpStream,
     pub allowance: Arc<Allowance>,
+    pub linger: Linger,
 }
 
 impl AsyncRead for MeteredSocket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { socket, allowance } = self.get_mut();
+        let Self { socket, allowance, .. } = self.get_mut();
         if allowance.is_lifted() {
             return Pin::new(socket).poll_read(cx, buf);
         }
@@ -281,8 +285,10 @@ impl AsyncWrite for MeteredSocket {
         Pin::new(&mut self.socket).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, linger, .. } = self.get_mut();
+        ready!(Pin::new(&mut *socket).poll_shutdown(cx))?;
+        linger.poll_discard(socket, cx)
     }
 }
 

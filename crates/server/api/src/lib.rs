@@ -10,6 +10,7 @@ mod auth;
 mod error;
 mod grpc;
 mod http;
+mod linger;
 mod lookup;
 mod quota;
 mod server;

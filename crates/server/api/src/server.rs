@@ -2,7 +2,8 @@
 
 use std::{io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
-use axum::http::{Request, StatusCode};
+use axum::body::Body;
+use axum::http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
 use axum::{Extension, Router, response::IntoResponse};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -18,6 +19,7 @@ use tower::ServiceExt;
 
 use crate::account::{Account, ClientQuotas, Refused};
 use crate::anonymous::{Allowance, AnonymousPool, MeteredSocket, Spent};
+use crate::linger::{Linger, UnreadBody};
 use crate::quota::{Quota, Share, keep_until_end_of};
 use crate::{ApiError, Service, auth::bearer_token, grpc, http};
 
@@ -183,12 +185,16 @@ struct ConnectionContext {
 impl ConnectionContext {
     async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
-        let socket = MeteredSocket { socket, allowance: allowance.clone() };
+        let unread = UnreadBody::default();
+        let socket =
+            MeteredSocket { socket, allowance: allowance.clone(), linger: Linger::new(unread.clone()) };
         let connection = async {
-            let Some(tls) = &self.tls else { return self.serve_http(socket, from, &allowance).await };
+            let Some(tls) = &self.tls else {
+                return self.serve_http(socket, from, &allowance, &unread).await;
+            };
             let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
             if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
-                self.serve_http(socket, from, &allowance).await;
+                self.serve_http(socket, from, &allowance, &unread).await;
             }
         };
         allowance.run(connection).await;
@@ -199,21 +205,30 @@ impl ConnectionContext {
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         from: IpAddr,
         allowance: &Allowance,
+        unread: &UnreadBody,
     ) {
         let (activity, account) = (Activity::default(), Account::new(&self.service, &self.quotas, allowance));
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
             request.extensions_mut().insert(Spent(allowance.spent.clone()));
             let (under_way, admitted) = (activity.begin(), account.admit(bearer_token(request.headers())));
+            let is_http1 = request.version() < Version::HTTP_2;
+            let request =
+                request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });
+            let (unread, spent) = (unread.clone(), allowance.spent.clone());
             let (answer, limit) = (self.routes.clone().oneshot(request), self.limits.request_timeout);
             async move {
-                let response = match admitted {
+                let mut response = match admitted {
                     Ok(admitted) => admitted.hold_until_sent(
                         timeout(limit, answer).await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok),
                     ),
                     Err(Refused::Answer(error)) => error.into_response(),
                     Err(Refused::Reset) => return Err(io::Error::from(io::ErrorKind::QuotaExceeded)),
                 };
+                if is_http1 && (unread.exists() || spent.is_cancelled()) {
+                    // Otherwise the client would send its next request on a connection that is closing.
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
                 Ok(response.map(|body| keep_until_end_of(body, under_way)))
             }
         });

@@ -12,9 +12,7 @@ use tollgate_payment::{Amount, CoinId, PublicKey};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::HttpState;
-use crate::{ApiError, Caller, anonymous::Spent, auth::Payer};
-
-const MOST_DISCARDED_BYTES: usize = 16 * MAX_BATCH_BYTES;
+use crate::{ApiError, Caller, anonymous::Spent, auth::Payer, linger::MOST_DISCARDED_BYTES};
 
 /// The `{id}` of a route.
 pub struct PathId<T>(pub T);

@@ -72,6 +72,41 @@ async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
     assert_eq!(response.await.unwrap().status(), 401);
 }
 
+fn post_head(bytes: usize) -> String {
+    format!("POST /v1/batches HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n")
+}
+
+#[tokio::test]
+async fn a_stranger_who_sends_a_whole_large_body_before_reading_gets_its_answer() {
+    let api = TestServer::open().await;
+    let (mut socket, body) = (TcpStream::connect(api.address).await.unwrap(), vec![b' '; 16 << 20]);
+    socket.write_all(post_head(body.len()).as_bytes()).await.unwrap();
+    socket.write_all(&body).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 401") && response.contains("connection: close"), "{response}");
+}
+
+#[tokio::test]
+async fn a_refused_body_is_not_discarded_for_ever() {
+    let api = TestServer::with_limits(patient()).await;
+    let (mut socket, chunk) = (TcpStream::connect(api.address).await.unwrap(), vec![b' '; 1 << 20]);
+    socket.write_all(post_head(1 << 40).as_bytes()).await.unwrap();
+    for _ in 0..200 {
+        if socket.write_all(&chunk).await.is_err() {
+            return;
+        }
+    }
+    panic!("the server has read 200 MB");
+}
+
+#[tokio::test]
+async fn the_last_response_on_a_strangers_connection_says_that_it_is_the_last() {
+    let api = TestServer::with_limits(patient()).await;
+    let responses = exchange(api.address, &get_line("/none", "guess").repeat(40)).await;
+    assert!(responses.rsplit("HTTP/1.1 404").next().unwrap().contains("connection: close"), "{responses}");
+}
+
 #[tokio::test]
 async fn silent_connections_displace_each_other_and_no_client() {
     let limits =
