@@ -45,6 +45,7 @@ struct BenchSession<'a> {
 pub async fn run(options: &BenchOptions) -> Result<Results> {
     let workload = Workload::find(&options.workload)?;
     let (machine, reference_verify_us) = (Machine::this_one(), machine::reference_verify_us());
+    machine::allow_many_connections();
     let mut session = BenchSession::open(options).await?;
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
