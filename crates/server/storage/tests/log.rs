@@ -11,6 +11,16 @@ mod harness;
 
 #[test]
 fn random_writes_survive_merging_purging_and_restarts() {
+    write_and_restart(100);
+}
+
+/// A purge then has to copy the live entries in several batches, which small entries never need.
+#[test]
+fn large_entries_outlive_purges_and_restarts() {
+    write_and_restart(30_000);
+}
+
+fn write_and_restart(entry_bytes: usize) {
     for seed in 0..4 {
         let (dir, mut random, mut model) =
             (tempdir().unwrap(), SmallRng::seed_from_u64(seed), ExpectedLog::default());
@@ -21,7 +31,8 @@ fn random_writes_survive_merging_purging_and_restarts() {
                 for _burst in 0..random.random_range(0..60) {
                     let last = random.random_range(0..8);
                     for sequence in 0..=last {
-                        node.disk.submit(DiskJob::Log { sequence, writes: model.step(&mut random) });
+                        let writes = model.step_with(&mut random, entry_bytes);
+                        node.disk.submit(DiskJob::Log { sequence, writes });
                     }
                     while node.done.recv().unwrap() != (DiskDone::Logged { sequence: last }) {}
                     assert!(node.has_log(&model), "seed {seed}");

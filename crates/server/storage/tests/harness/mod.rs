@@ -124,6 +124,10 @@ pub struct ExpectedLog(pub BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>);
 impl ExpectedLog {
     /// Makes a few random writes, and returns them. Some groups are far busier than others.
     pub fn step(&mut self, random: &mut SmallRng) -> Vec<LogWrite> {
+        self.step_with(random, 100)
+    }
+
+    pub fn step_with(&mut self, random: &mut SmallRng, entry_bytes: usize) -> Vec<LogWrite> {
         let mut writes = Vec::new();
         for _ in 0..random.random_range(1..5) {
             let group = shard(random.random::<u32>().trailing_zeros().min(9) as u8);
@@ -151,7 +155,8 @@ impl ExpectedLog {
                         None => random.random_range(1..100),
                     };
                     let indexes = first..first + random.random_range(1..4);
-                    let entries: Vec<_> = indexes.map(|index| entry(index, random.random(), 100)).collect();
+                    let entries: Vec<_> =
+                        indexes.map(|index| entry(index, random.random(), entry_bytes)).collect();
                     log.retain(|entry| entry.index < first);
                     log.extend(entries.clone());
                     writes.push(LogWrite::Append(group, entries));
