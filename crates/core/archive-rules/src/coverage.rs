@@ -75,7 +75,7 @@ impl Coverage {
         self.range.contains(id) && self.span.contains(expiry(id))
     }
 
-    /// Whether two sorted lists say the same wherever both speak, as a shard's and its parent's must.
+    /// Whether two sorted lists say the same wherever both speak, as a shard's and its source shard's must.
     pub fn agrees(&self, ids: &[AcceptedId], other: &Self, other_ids: &[AcceptedId]) -> bool {
         let ours = ids.iter().filter(|row| other.covers(&row.id));
         ours.eq(other_ids.iter().filter(|row| self.covers(&row.id)))

@@ -11,7 +11,8 @@ use crate::{BrokenRule, require};
 pub struct Epoch {
     pub number: u32,
     /// `None` for epoch 0 only.
-    pub parent: Option<Parent>,
+    #[serde(alias = "parent")]
+    pub predecessor: Option<Predecessor>,
     /// The shards that the epoch starts with, in order. Every other stream is named by a split.
     pub roots: Vec<Root>,
 }
@@ -24,15 +25,15 @@ pub struct Root {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parent {
+pub struct Predecessor {
     pub epoch: u32,
     pub cut: EpochCut,
-    /// The parent's sealed files answer for expiries below this, and the new epoch's for the rest.
+    /// The predecessor's sealed files answer for expiries below this, and the new epoch's for the rest.
     /// No payment that the cut drops may expire below it. It is a multiple of the archive's period.
     pub ids_from: u32,
 }
 
-/// How much of the parent epoch is part of the new one's past.
+/// How much of the earlier epoch is part of the new one's past.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EpochCut {
@@ -55,15 +56,18 @@ impl Epoch {
     /// The epoch of a new ledger that starts with these shards.
     pub fn first(ranges: impl IntoIterator<Item = IdRange>) -> Self {
         let roots = ranges.into_iter().map(|range| Root { range, serial: 0 }).collect();
-        Self { number: 0, parent: None, roots }
+        Self { number: 0, predecessor: None, roots }
     }
 
     pub fn check(&self, period_seconds: u32) -> Result<(), BrokenRule> {
         require(period_seconds > 0, "the period must be at least a second")?;
-        let descends = self.parent.as_ref().map_or(self.number == 0, |parent| parent.epoch < self.number);
-        require(descends, "every epoch but 0 must name an earlier one as its parent")?;
-        let aligned =
-            self.parent.as_ref().is_none_or(|parent| parent.ids_from.is_multiple_of(period_seconds));
+        let descends =
+            self.predecessor.as_ref().map_or(self.number == 0, |predecessor| predecessor.epoch < self.number);
+        require(descends, "every epoch but 0 must name an earlier one as its predecessor")?;
+        let aligned = self
+            .predecessor
+            .as_ref()
+            .is_none_or(|predecessor| predecessor.ids_from.is_multiple_of(period_seconds));
         require(aligned, "an epoch must take over the sealed IDs at a multiple of the period")?;
         let end = self.roots.iter().try_fold(0, |next, Root { range, .. }| {
             (u64::from(range.first) == next && range.first <= range.last).then(|| u64::from(range.last) + 1)
@@ -73,6 +77,6 @@ impl Epoch {
 
     /// The first expiry for which this epoch's own sealed files answer.
     pub fn ids_from(&self) -> u32 {
-        self.parent.as_ref().map_or(0, |parent| parent.ids_from)
+        self.predecessor.as_ref().map_or(0, |predecessor| predecessor.ids_from)
     }
 }

@@ -10,7 +10,7 @@ pub mod names;
 mod stream;
 
 pub use coverage::{AcceptedId, Coverage, Span, expiry};
-pub use epoch::{Epoch, EpochCut, Parent, Root};
+pub use epoch::{Epoch, EpochCut, Predecessor, Root};
 pub use stream::{
     Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Overlap, Record, Segment, SegmentHeader, Split,
     StreamCursor,

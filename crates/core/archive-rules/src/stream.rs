@@ -61,7 +61,7 @@ pub struct StreamCursor {
 }
 
 impl StreamCursor {
-    /// The start of a stream. It needs no hash of the parent's, so applying a split costs no hashing of
+    /// The start of a stream. It needs no hash of the source shard's, so applying a split costs no hashing of
     /// payments: only the replica that uploads computes the chain.
     pub fn origin(ledger: LedgerId, epoch: u32, range: IdRange, serial: u64) -> Self {
         let fields = borsh::to_vec(&(ledger, epoch, range, serial)).expect("writing to memory");
@@ -118,7 +118,7 @@ pub struct SegmentHeader {
 
 impl SegmentHeader {
     /// The origin of the stream that this segment's split creates, with its first watermark.
-    pub fn child(&self, ledger: LedgerId) -> Option<(StreamCursor, u64)> {
+    pub fn new_stream(&self, ledger: LedgerId) -> Option<(StreamCursor, u64)> {
         let split = self.split?;
         let (_, range) = self.start.range.split(split.at)?;
         Some((StreamCursor::origin(ledger, self.end.epoch, range, self.end.serial), split.watermark))

@@ -288,14 +288,14 @@ impl<H: History> StateMachine for Shard<H> {
     }
 
     fn split(&mut self, at: u32) -> Self {
-        let child = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
-        if child.state.claim_count() > 0 {
+        let new_shard = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
+        if new_shard.state.claim_count() > 0 {
             reached("split: claims went with the new shard");
         }
         if let Some(proposer) = &mut self.proposer {
             proposer.screen_parked(&self.state);
         }
-        child
+        new_shard
     }
 
     fn lead(&mut self, now: Now, leading: bool) {

@@ -48,7 +48,7 @@ name! {
 name! {
     /// A Raft group: a shard, or the directory.
     ///
-    /// A shard is named by the first prefix of its range. A split leaves the lower half with the parent and
+    /// A shard is named by the first prefix of its range. A split leaves the lower half with the source shard, and
     /// shards never merge, so the name is unique for good and nobody has to hand it out.
     pub struct GroupId(u64);
 }

@@ -36,7 +36,7 @@ impl Route {
         if elected {
             (self.term, self.leader) = (other.term, other.leader);
         }
-        // A child that has never moved has version zero, as a guess does. Its leader tells which is right.
+        // A new shard that has never moved has version zero, as a guess does. Its leader tells which is right.
         let has_leader =
             |route: &Route| self.leader.is_some_and(|leader| route.membership.on(leader).is_some());
         let corrected = self.membership.version == 0 && !has_leader(self) && has_leader(other);
@@ -106,15 +106,15 @@ impl RangeMap {
 
     /// Merges news of a shard. Returns whether it was news.
     pub fn learn(&mut self, news: &Route) -> bool {
-        // A range that ends early betrays a child, which began with the members of its parent. It goes first,
+        // A range that ends early betrays a new shard, which began with its source's members. It goes first,
         // so that the guess comes from an ancestor and not from `news`, which may have moved since.
-        let child = news.range.last.checked_add(1).is_some_and(|next| {
-            let parent = self.route(next).clone();
-            self.divide_at(next, &Route { group: parent.group.new_shard_at(next), term: 0, ..parent })
+        let has_split = news.range.last.checked_add(1).is_some_and(|next| {
+            let source = self.route(next).clone();
+            self.divide_at(next, &Route { group: source.group.new_shard_at(next), term: 0, ..source })
         });
         let added = self.divide_at(news.range.first, news);
         let position = self.position(news.range.first);
-        self.routes[position].merge(news) || added || child
+        self.routes[position].merge(news) || added || has_split
     }
 
     /// Makes a route like `template` start at `first`, unless one does.
@@ -136,14 +136,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_wrong_guess_at_a_child_gives_way_to_members_that_include_its_leader() {
+    fn a_wrong_guess_at_a_new_shard_gives_way_to_members_that_include_its_leader() {
         let (group, [moved, founding]) =
             (GroupId::shard(0, 0), [[1, 2, 4], [1, 2, 3]].map(|it| it.map(NodeId)));
         let membership = Membership { version: 3, ..Membership::founding(moved) };
-        let parent = Route { group, range: IdRange::ALL, membership, term: 2, leader: Some(moved[0]) };
-        let mut map = RangeMap::new([parent.clone()]);
+        let source = Route { group, range: IdRange::ALL, membership, term: 2, leader: Some(moved[0]) };
+        let mut map = RangeMap::new([source.clone()]);
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
-        map.learn(&Route { range: lower, ..parent });
+        map.learn(&Route { range: lower, ..source });
 
         let (group, membership) = (group.new_shard_at(upper.first), Membership::founding(founding));
         map.learn(&Route { group, range: upper, membership, term: 3, leader: Some(founding[2]) });

@@ -40,7 +40,7 @@ pub struct Position {
 /// A membership that the group's log has committed. A node appears in it at most once.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
-    /// Counts the changes. A child carries on from its parent's count.
+    /// Counts the changes. A new shard carries on from its source shard's count.
     pub version: u32,
     pub members: Vec<Member>,
     /// The voter that the move under way replaces. It is in the log so that any leader can finish the move.

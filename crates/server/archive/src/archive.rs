@@ -55,7 +55,7 @@ pub struct Probe {
 pub struct Archive {
     pub(crate) store: Store,
     pub(crate) manifest: ArchiveManifest,
-    /// This epoch, then its parent, and so on back to epoch 0.
+    /// This epoch, then its predecessor, and so on back to epoch 0.
     pub(crate) lineage: Vec<Epoch>,
     pub(crate) lookups: Semaphore,
     pub(crate) segment_indexes: Cache<Index<SegmentHeader>>,
@@ -99,7 +99,7 @@ impl Archive {
             if epoch.number != number {
                 return Err(Error::damaged(&name, "it describes another epoch"));
             }
-            next = epoch.parent.as_ref().map(|parent| parent.epoch);
+            next = epoch.predecessor.as_ref().map(|predecessor| predecessor.epoch);
             lineage.push(epoch);
         }
         let eighth = limits.cache_bytes / 8;
@@ -115,12 +115,12 @@ impl Archive {
         })
     }
 
-    /// Records an epoch whose parent is this one, to be opened next. It may be repeated. If the number is
+    /// Records an epoch whose predecessor is this one, to be opened next. It may be repeated. If the number is
     /// taken by a different epoch, the error is [`Error::Mismatch`].
     pub async fn begin_epoch(&self, epoch: &Epoch) -> Result<()> {
         epoch.check(self.manifest.period_seconds)?;
-        if epoch.parent.as_ref().is_none_or(|parent| parent.epoch != self.epoch().number) {
-            return Err(BrokenRule("an epoch must be begun from its parent").into());
+        if epoch.predecessor.as_ref().is_none_or(|predecessor| predecessor.epoch != self.epoch().number) {
+            return Err(BrokenRule("an epoch must be begun from its predecessor").into());
         }
         self.check_present().await?;
         create_json(&self.store, &names::epoch(epoch.number), self.ledger(), epoch).await

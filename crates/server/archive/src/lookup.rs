@@ -85,7 +85,7 @@ impl Archive {
             {
                 return Ok(Some(payment));
             }
-            cut = epoch.parent.as_ref().map(|parent| &parent.cut);
+            cut = epoch.predecessor.as_ref().map(|it| &it.cut);
         }
         self.check_present().await.map(|()| None)
     }

@@ -23,9 +23,9 @@ pub enum Depth {
 /// The streams of one epoch, found from its roots through its splits.
 #[derive(Debug, Clone)]
 pub struct Survey {
-    /// In the order of their names, which puts a parent before its children.
+    /// In the order of their names, which puts a source shard before its new shards.
     pub streams: Vec<StreamSurvey>,
-    /// Streams that no archived split names: the parent's upload is behind, or its end has been lost.
+    /// Streams that no archived split names: the source shard's upload is behind, or its end has been lost.
     pub unattached: Vec<u32>,
 }
 
@@ -54,7 +54,7 @@ impl Survey {
 
 impl Archive {
     /// The segment that starts at `cursor`, fully checked, or `None` if there is none yet. To follow a
-    /// stream, start at its origin and go on from each `header.end`; `header.child` names new streams.
+    /// stream, start at its origin and go on from each `header.end`; `header.new_stream` names new streams.
     pub async fn segment_at(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {
         let name = names::segment(cursor);
         match self.read_segment(&name).await? {
@@ -103,9 +103,9 @@ impl Archive {
             {
                 running.push(self.survey_stream(origin, watermark, depth));
             }
-            let Some((stream, children)) = running.try_next().await? else { break };
+            let Some((stream, new_streams)) = running.try_next().await? else { break };
             unattached.retain(|shard| *shard != stream.origin.shard());
-            waiting.extend(children);
+            waiting.extend(new_streams);
             streams.push(stream);
         }
         streams.sort_by_key(|stream| stream.origin.shard());
@@ -126,7 +126,7 @@ impl Archive {
             listed.into_iter().filter_map(|name| Some((names::parse_segment(&name)?.0, name))).collect();
 
         let mut survey = StreamSurvey { origin, end: origin, watermark, gaps: Vec::new() };
-        let (mut cursor, mut children) = (origin, Vec::new());
+        let (mut cursor, mut new_streams) = (origin, Vec::new());
         loop {
             let (name, unbroken) = (names::segment(&cursor), survey.gaps.is_empty());
             if let Some(mark) = mark.filter(|mark| unbroken && mark.at.position == cursor.position) {
@@ -142,7 +142,7 @@ impl Archive {
                     return Err(Error::damaged(&name, "it has a payment at or below an earlier watermark"));
                 }
                 unvisited.remove(&cursor.position);
-                children.extend(header.child(self.ledger()));
+                new_streams.extend(header.new_stream(self.ledger()));
                 cursor = header.end;
                 if unbroken {
                     (survey.end, survey.watermark) = (cursor, survey.watermark.max(header.watermark));
@@ -156,7 +156,7 @@ impl Archive {
             } else {
                 let lost = cursor.position..mark.map_or(0, |mark| mark.at.position);
                 survey.gaps.extend((!lost.is_empty()).then_some(lost));
-                return Ok((survey, children));
+                return Ok((survey, new_streams));
             }
         }
     }

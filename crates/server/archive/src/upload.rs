@@ -97,7 +97,7 @@ impl Archive {
     ///
     /// `expiries` must be whole periods that the shard's committed ledger time has passed, and the payments
     /// should be in the stream already. Start the first call at [`crate::Epoch::ids_from`], so that there is
-    /// an answer for every past expiry. After a split each shard seals its own range, and what the parent
+    /// an answer for every past expiry. After a split each shard seals its own range, and what the source shard
     /// may have sealed of the same span is compared with it.
     pub async fn seal(&self, range: IdRange, expiries: Range<u32>, mut ids: Vec<AcceptedId>) -> Result<()> {
         let spans = Span::tiling(expiries.clone(), self.manifest.period_seconds)?;

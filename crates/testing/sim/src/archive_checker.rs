@@ -88,7 +88,7 @@ impl ArchiveChecker {
         (stream.end, stream.watermark) = (header.end, before.max(header.watermark));
         stream.earliest = stream.earliest.min(header.earliest);
 
-        if let Some((origin, watermark)) = header.child(ledger) {
+        if let Some((origin, watermark)) = header.new_stream(ledger) {
             let stream = self.stream(&origin);
             assert_eq!(stream.origin, origin, "a new shard's stream does not start as its split says");
             assert!(watermark >= before, "a split hands down less than its shard had promised");
@@ -135,7 +135,7 @@ impl World {
             };
             assert!(segment.header.start == cursor && segment.check().is_ok(), "the hash chain is broken");
             found.extend(segment.payments.iter().map(|payment| payment.id));
-            cursors.extend(segment.header.child(self.genesis.ledger.id).map(|(origin, _)| origin));
+            cursors.extend(segment.header.new_stream(self.genesis.ledger.id).map(|(origin, _)| origin));
             cursors.push(segment.header.end);
         }
         assert_eq!(found.len(), timestamps.len(), "a reader cannot find every archived payment");

@@ -5,7 +5,7 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-on_both_stores!(absence_counts_only_where_a_file_covers_it, a_parent_and_its_halves_may_all_seal);
+on_both_stores!(absence_counts_only_where_a_file_covers_it, a_source_shard_and_its_halves_may_all_seal);
 
 fn rows(prefix: u32, count: u64) -> Vec<AcceptedId> {
     let row = |n| AcceptedId { id: id(prefix, 2 * n, EXPIRY), serial: n, outputs: n as u16 % 2049 };
@@ -38,7 +38,7 @@ async fn absence_counts_only_where_a_file_covers_it(site: &Site) {
     assert_eq!(answer(id(HALF, 2, EXPIRY)).await, Lookup::NeverAccepted, "an old listing hides nothing");
 }
 
-async fn a_parent_and_its_halves_may_all_seal(site: &Site) {
+async fn a_source_shard_and_its_halves_may_all_seal(site: &Site) {
     let (archive, (low, high)) = (site.open().await, IdRange::ALL.split(HALF).unwrap());
     let seal = |range, ids| archive.seal(range, EXPIRY..EXPIRY + PERIOD, ids);
     seal(IdRange::ALL, [rows(1, 5), rows(HALF, 5)].concat()).await.unwrap();

@@ -13,7 +13,7 @@ on_both_stores!(
     a_split_ledger_is_cut_at_its_lowest_watermark,
     lost_segments_are_found,
     any_payment_of_a_long_stream_can_be_fetched,
-    an_epoch_keeps_its_parent_only_up_to_the_cut,
+    an_epoch_keeps_its_predecessor_only_up_to_the_cut,
 );
 
 async fn serials_until(archive: &Archive, time: u64) -> Vec<(u32, u64)> {
@@ -72,19 +72,19 @@ async fn a_split_ledger_is_cut_at_its_lowest_watermark(site: &Site) {
         Record::Split(Split { at: HALF, watermark: 20 }),
         Record::Payment(payment(1, 3, 50)),
     ];
-    let child = StreamCursor::origin(LEDGER, 0, IdRange { first: HALF, last: u32::MAX }, 2);
+    let new_shard = StreamCursor::origin(LEDGER, 0, IdRange { first: HALF, last: u32::MAX }, 2);
     upload(&archive, origin(), &spool, 60).await;
     let survey = archive.survey(Depth::Headers).await.unwrap();
     assert_eq!(
         (survey.streams[1].origin, survey.consistent_time()),
-        (child, 20),
-        "a silent child holds it back"
+        (new_shard, 20),
+        "a silent new shard holds it back"
     );
     assert!(archive.payments_until(&survey, 21).is_err());
     assert_eq!(serials_until(&archive, 20).await, [(0, 2)]);
     assert_eq!(archive.fetch(&id(HALF, 3, EXPIRY), 3).await.unwrap(), None);
 
-    let end = upload(&archive, child, &[Record::Payment(payment(HALF, 3, 21))], 25).await;
+    let end = upload(&archive, new_shard, &[Record::Payment(payment(HALF, 3, 21))], 25).await;
     for watermark in 40..45 {
         assert_eq!(archive.append(end, Vec::new(), watermark).await.unwrap(), Appended::Idle);
     }
@@ -129,15 +129,15 @@ async fn any_payment_of_a_long_stream_can_be_fetched(site: &Site) {
     assert_eq!(archive.fetch(&id(1, 75_001, EXPIRY), 75_001).await.unwrap(), None);
 }
 
-async fn an_epoch_keeps_its_parent_only_up_to_the_cut(site: &Site) {
+async fn an_epoch_keeps_its_predecessor_only_up_to_the_cut(site: &Site) {
     let old = site.open().await;
     upload(&old, origin(), &payments(1, 1..=10), 10).await;
     let dropped = AcceptedId { id: id(1, 9, EXPIRY), serial: 9, outputs: 1 };
     old.seal(IdRange::ALL, EXPIRY - PERIOD..EXPIRY + PERIOD, vec![dropped]).await.unwrap();
 
     let epoch = |time| {
-        let parent = Parent { epoch: 0, cut: EpochCut::Time(time), ids_from: EXPIRY };
-        Epoch { number: 1, parent: Some(parent), ..Epoch::first([IdRange::ALL]) }
+        let predecessor = Predecessor { epoch: 0, cut: EpochCut::Time(time), ids_from: EXPIRY };
+        Epoch { number: 1, predecessor: Some(predecessor), ..Epoch::first([IdRange::ALL]) }
     };
     old.begin_epoch(&epoch(5)).await.unwrap();
     old.begin_epoch(&epoch(5)).await.unwrap();
