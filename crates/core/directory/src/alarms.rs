@@ -6,7 +6,7 @@ use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::{
-    Alarm, AlarmKind, NodeState, NodeStatus, ReplicaState, ShardStatus,
+    Alarm, AlarmKind, NodeRecord, NodeState, NodeStatus, ReplicaState, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     timeouts::DOWN_AFTER,
 };
@@ -103,18 +103,21 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
     let name = |node: NodeId| cluster.hosts[node].node.profile.name.as_str();
     let stalled = group.voters().find_map(|node| {
         let ReplicaState::Rejoining { waiting_for } = cluster.state(group, node)? else { return None };
-        let absent = cluster.hosts.iter().find(|host| waiting_for.contains(&host.id) && !host.is_up())?;
-        Some((node, absent.id))
+        let absent = cluster.hosts.iter().filter(|host| waiting_for.contains(&host.id) && !host.is_present());
+        let absent = Vec::from_iter(absent.map(|host| host.node));
+        (cluster.hosts[node].is_present() && !absent.is_empty()).then_some((node, absent))
     });
-    let serving = group.voters().filter(|&node| cluster.is_serving(group, node)).count();
-    let up = group.voters().filter(|&node| cluster.hosts[node].is_up()).count();
+    let present = || group.voters().filter(|&node| cluster.hosts[node].is_present());
+    let (up, serving) =
+        (present().count(), present().filter(|&node| cluster.is_serving(group, node)).count());
     let wanted = cluster.hosts.replication;
 
     if let Some((node, absent)) = stalled {
-        let (waiter, absent) = (name(node), name(absent));
         let trouble = format!(
-            "is waiting: {waiter} has restarted, and cannot prove its disk current without {absent}. Start \
-             {absent}; or, if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"
+            "is waiting: {} has restarted, and cannot prove its disk current without {}. {}",
+            name(node),
+            Vec::from_iter(absent.iter().map(|it| name(it.id))).join(", "),
+            rejoin_advice(name(node), &absent, false)
         );
         alarm(AlarmKind::RejoinStalled, Some(node), trouble)
     } else if group.leaderless && (group.report.is_some() || 2 * up <= wanted) {
@@ -127,5 +130,26 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
         alarm(AlarmKind::UnderReplicated, None, format!("has {serving} of {wanted} replicas serving"))
     } else {
         None
+    }
+}
+
+/// What to do about a node that cannot rejoin until it hears from the `awaited` ones.
+pub fn rejoin_advice(waiter: &str, awaited: &[&NodeRecord], has_torn_write: bool) -> String {
+    let names = |is_retired: bool| {
+        let nodes = awaited.iter().filter(|node| node.lifecycle.is_retired() == is_retired);
+        Vec::from_iter(nodes.map(|node| format!("{} (ID {})", node.profile.name, node.id))).join(", ")
+    };
+    let otherwise = match has_torn_write {
+        true => "see \"A torn write\" in the runbook".to_owned(),
+        false => format!("if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"),
+    };
+    match (names(false), names(true)) {
+        (startable, gone) if startable.is_empty() && !gone.is_empty() => {
+            format!(
+                "The disk of {gone} is gone for good, and a node that has taken its name cannot answer for it; {otherwise}"
+            )
+        }
+        (startable, _) if startable.is_empty() => format!("Bring those nodes back; or, {otherwise}"),
+        (startable, _) => format!("Start {startable} with the disk that it had; or, {otherwise}"),
     }
 }

@@ -214,6 +214,11 @@ impl ShardHost<'_> {
         self.heard.is_some()
     }
 
+    /// Whether an operator may count on it. The last report of a replaced disk stays fresh for some seconds.
+    pub fn is_present(&self) -> bool {
+        self.is_up() && !self.node.lifecycle.is_retired()
+    }
+
     pub fn memory(&self) -> MemoryUsage {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
     }

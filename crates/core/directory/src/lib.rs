@@ -31,6 +31,7 @@ mod view;
 mod vouch;
 
 pub use agent::{Agent, AgentEvent};
+pub use alarms::rejoin_advice;
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError};

@@ -84,7 +84,7 @@ fn nodes(
             api_address: profile.api_address,
             role: profile.role,
             state,
-            up: host.is_up(),
+            up: host.is_present(),
             silent_s: monitor.silence(now, host.id).as_secs(),
             clock_offset_s: offset_s(monitor.wall_clock(now, host.id), median_clock),
             replicas: held.replicas,

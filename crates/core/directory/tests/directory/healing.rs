@@ -186,3 +186,39 @@ fn nobody_is_slow_when_everybody_is() {
     model.sync_ms.extend((1..=12).map(|node| (NodeId(node), 20 + u64::from(node))));
     assert_eq!(model.run(60), WorkDone::default());
 }
+
+#[test]
+fn a_short_group_is_repaired_before_it_is_handed_over() {
+    let mut model = SimulatedCluster::new(12);
+    let shard = model.groups.values_mut().next().unwrap();
+    let (group, leader) = (shard.route.group, shard.route.leader.unwrap());
+    let members = &mut shard.route.membership;
+    members.members.remove(members.members.iter().position(|it| it.id.node != leader).unwrap());
+    members.version += 1;
+    model.command(DirectoryCommand::Drain(leader)).unwrap();
+    model.settle();
+    let voters = model.groups[&group].voters();
+    assert!(voters.len() == 3 && !voters.contains(&leader), "{voters:?}");
+    assert_eq!(model.work.short_handovers, 0);
+}
+
+#[test]
+fn a_replaced_disk_counts_as_gone_at_once() {
+    let mut model = SimulatedCluster::new(6);
+    model.stop(4);
+    model.join(profile(4, 0)).unwrap();
+    let status = model.status();
+    assert!(!status.nodes[3].up);
+    assert!(status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::UnderReplicated));
+}
+
+#[test]
+fn nobody_is_told_to_start_a_node_whose_disk_is_gone() {
+    let mut model = SimulatedCluster::new(6);
+    model.stop(4);
+    model.rejoining.insert(NodeId(5), NodeId(4));
+    model.run(6);
+    model.join(profile(4, 0)).unwrap();
+    let advice = model.status().alarms.remove(0).message;
+    assert!(advice.contains("tollgate vouch node-5") && !advice.contains("Start"), "{advice}");
+}

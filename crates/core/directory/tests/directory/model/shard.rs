@@ -21,6 +21,8 @@ pub struct WorkDone {
     pub copies: u32,
     pub drops: u32,
     pub handovers: u32,
+    /// Those of the handovers that were ordered while the group had fewer than three voters.
+    pub short_handovers: u32,
     pub splits: u32,
 }
 
@@ -82,6 +84,7 @@ impl SimulatedShard {
                 assert!(self.voters().contains(&node), "{order:?} names no voter");
                 self.elect(Some(node));
                 work.handovers += 1;
+                work.short_handovers += u32::from(self.voters().len() < 3);
             }
             ChangeKind::Split(at) => {
                 let (whole, (lower, upper)) =
