@@ -220,8 +220,8 @@ begins only after 2 s of silence, so seed 228 still got one `no_majority`. Now t
 The attack `guessed-members` failed in 100 seeds of 100 before either fix. Our first try at that attack, with payments to random lanes, passed without the fix, since the other lane
 then corrected the guess.
 
-**Still open.** The node in those two attacks holds no replica, and its search for the directory does not use its tombstone of the directory. So it
-goes on validating payments, but we saw it get no newer view.
+The node in those two attacks holds no replica, and its search for the directory did not use its tombstone of the directory. So it went on
+validating payments, but got no newer view. A lane now starts from the tombstone's members if they are newer (`departed-directory`).
 
 ### A snapshot made of two checkpoints
 

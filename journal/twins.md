@@ -73,9 +73,13 @@ the message means nothing to a later start. The directory's table of vouches is 
 Each node lists what its own replicas wait for at `/v1/node/alarms`. When the directory is silent, `status` asks all its endpoints, and the
 console asks its own node. We did not have one node gather them from all the others: during an outage that would be one more thing that waits.
 
+A later check found two more ways to a false vouch. Word of a twin voided the vouch only in the lane that heard it; the lanes now share a counter
+of such sightings, since a message between them could be late. And a replica's creation and its first vote could share one write. If that was cut off as
+torn, the node did not know that it had a group to catch up in (`torn-creation`). The first promise now waits for a second write, which costs a split
+one more sync. Waiting for the directory to list the node's groups was the other option, and its list can be late.
+
 ## What remains
 
 - A stand-in that is *vouched for* has not registered with the silent voter, who would still accept the first process. The vouch rule forbids
   vouching for a copied disk for that reason too.
 - A process that hung while it was still rejoining some groups can supersede its stand-in in those, so that both exit.
-- `status` waits 8 s for the directory before it asks the nodes.

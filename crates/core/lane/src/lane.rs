@@ -11,7 +11,7 @@ use tollgate_directory::{
 };
 use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState, Upload, UploadOutcome};
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
-use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded};
+use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, TwinSightings};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route, Timestamp};
@@ -39,6 +39,8 @@ pub struct LaneConfig {
     /// It may be wrong.
     pub wall_clock: Timestamp,
     pub tuning: LaneTuning,
+    /// New at every start, and shared by all of its lanes.
+    pub twin_sightings: TwinSightings,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -120,7 +122,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         disk: D,
         now: Now,
     ) -> Result<Self, Corrupt> {
-        let LaneConfig { origin, seed, wall_clock, tuning } = config;
+        let LaneConfig { origin, seed, wall_clock, tuning, twin_sightings } = config;
         let mut random = StdRng::seed_from_u64(seed);
         let sampling = tuning.ledger.sampling;
         let sealing = Sealing::new(disk.clone(), tuning.ledger.seal.max_ids);
@@ -148,7 +150,14 @@ impl<D: Disk + History + 'static> Lane<D> {
             MultiRaft::start(now, start, tuning.replica, random.next_u64(), disk, founding, new_machine)?;
         known.routes().for_each(|route| host.learn_membership(route.group, &route.membership));
         host.set_non_members(known.non_members(origin.node));
+        host.share_twin_sightings(twin_sightings);
         host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());
+
+        // A node that has left the directory may know of later members from its tombstone than from its saved view.
+        let (mut known, members) = (known.clone(), host.membership(GroupId::DIRECTORY));
+        if members.is_newer_than(&known.directory.membership) {
+            known.directory.membership = members;
+        }
 
         let me = Requester { node: origin.node, lane: origin.lane, validator: random.next_u64(), via: None };
         Ok(Self {
@@ -156,7 +165,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             lanes: origin.lanes,
             host,
             validator: Validator::new(now, wall_clock, me.validator, known.shards.clone(), tuning.validator),
-            agent: Agent::new(origin, known.clone(), now),
+            agent: Agent::new(origin, known, now),
             reporter: Reporter::default(),
             sealing,
             clocks: WallClocks::new(origin.node, wall_clock),

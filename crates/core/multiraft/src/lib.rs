@@ -55,3 +55,4 @@ pub use machine::StateMachine;
 pub use message::ReplicaMessage;
 pub use replica::{Phase, ReplicaStatus};
 pub use tuning::ReplicaTuning;
+pub use vouch::TwinSightings;

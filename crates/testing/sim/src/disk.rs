@@ -104,6 +104,12 @@ impl Drive {
         self.image.clone()
     }
 
+    /// The last index of the group that would survive a power cut, in its log or in its checkpoint.
+    pub fn durable_index(&self, group: GroupId) -> u64 {
+        let logged = self.image.logs.get(&group).and_then(|log| log.entries.keys().next_back().copied());
+        logged.max(self.image.checkpoints.get(&group).map(|it| it.header.position.index)).unwrap_or(0)
+    }
+
     pub fn is_writing_checkpoint(&self, group: GroupId) -> bool {
         self.unfinished.contains_key(&group)
     }

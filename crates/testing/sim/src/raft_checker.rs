@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_lane::{Lane, Phase, ShardAudit};
 use tollgate_multiraft::{ReplicaStatus, disk::Position};
-use tollgate_topology::{GroupId, IdRange, Membership, NodeId, ReplicaId, Route};
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, IdRange, Incarnation, Membership, NodeId, ReplicaId, Route};
 
-use crate::disk::SimDisk;
+use crate::disk::{Drive, SimDisk};
 
 /// Replicas are compared at every index that this divides. An audit is too slow to do at each.
 const AUDIT_EVERY: u64 = 16;
@@ -22,6 +23,8 @@ pub struct RaftChecker {
     pub twinned: BTreeSet<NodeId>,
     /// The nodes that have ever synced each entry, keyed by its group, index and term.
     synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
+    /// The latest start of each node, and the groups in which it has said that it is current.
+    starts: BTreeMap<NodeId, (Incarnation, BTreeSet<GroupId>)>,
 }
 
 /// A group as of the last entry that anybody has applied.
@@ -69,6 +72,35 @@ impl RaftChecker {
             let takes_part = matches!(phase, Phase::Following | Phase::Leading);
             if !group.stale.is_empty() && takes_part && !self.twinned.contains(&node) {
                 group.note_progress(route.membership.on(node).expect("it is a member").id, applied);
+            }
+        }
+    }
+
+    pub fn started(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.starts.insert(node, (incarnation, BTreeSet::new()));
+    }
+
+    /// Checks the line `this replica is current` at the moment that it is logged: the disk must hold every committed
+    /// entry that the node has ever synced, on any disk. A process cannot know what a twin is doing, so only a node's
+    /// latest start is held to that, and only while it runs alone.
+    pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
+        let Some((_, announced)) = self.starts.get_mut(&node).filter(|(latest, _)| *latest == start) else {
+            return;
+        };
+        for ReplicaStatus { group: id, route, .. } in lane.statuses().filter(|status| status.is_current) {
+            if !announced.insert(id) || route.is_none() || self.twinned.contains(&node) {
+                continue;
+            }
+            let (group, durable) = (&self.groups[&id], drive.durable_index(id));
+            if group.stale.keys().any(|replica| replica.node == node) {
+                reached("rejoin: an old disk said to be current");
+            }
+            let beyond = self.synced.range((id, durable + 1, 0)..);
+            for (&(_, index, _), nodes) in
+                beyond.take_while(|(entry, _)| (entry.0, entry.1) <= (id, group.applied))
+            {
+                let is_lost = nodes.contains(&node) && group.membership.has_quorum(|it| nodes.contains(&it));
+                assert!(!is_lost, "{node} says that it is current in {id}, but has lost entry {index}");
             }
         }
     }

@@ -3,7 +3,9 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeProfile, Origin, View};
-use tollgate_lane::{ArchiveAnswer, Lane, LaneConfig, LaneMessage, LaneOutput, SealOutcome, UploadOutcome};
+use tollgate_lane::{
+    ArchiveAnswer, Lane, LaneConfig, LaneMessage, LaneOutput, SealOutcome, TwinSightings, UploadOutcome,
+};
 use tollgate_ledger::{Op, Write};
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment};
@@ -129,11 +131,18 @@ impl World {
         };
         let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.max_lanes));
         tracing::info!(%node, lanes, "starting");
+        self.raft_checker.started(*node, incarnation);
         let clock = Clock::start(self.event_queue.now());
+        let twin_sightings = TwinSightings::default();
         let thread = |lane: usize| {
             let origin = Origin { node: *node, incarnation, lane: lane as u8, lanes: lanes as u8 };
-            let config =
-                LaneConfig { origin, seed: self.rng.bits(), wall_clock, tuning: self.mix.tuning.clone() };
+            let config = LaneConfig {
+                origin,
+                seed: self.rng.bits(),
+                wall_clock,
+                tuning: self.mix.tuning.clone(),
+                twin_sightings: twin_sightings.clone(),
+            };
             let disk = SimDisk { drive: drive.clone(), lane, lanes };
             let lane = Lane::start(config, view, &self.genesis, disk, clock.read(self.event_queue.now()));
             SimLane {
@@ -225,6 +234,7 @@ impl World {
 
     pub fn poll(&mut self, place: LaneAddress) {
         let (time, node) = (self.event_queue.now(), self.servers[place.server].node);
+        let drive = self.servers[place.server].drive.clone();
         let (is_twins_turn, wall_clock) = (self.is_twins_turn, self.read_wall_clock(place.server));
         let (Some(process), Some(node)) = (Self::process_at(&mut self.servers, place), node) else { return };
         let SimLane { lane, polls, .. } = &mut process.threads[place.lane];
@@ -241,6 +251,7 @@ impl World {
             return self.exit_superseded(place.server);
         }
         self.raft_checker.watch(node, lane);
+        self.raft_checker.check_current(node, place.incarnation, lane, &drive.borrow());
         self.horizon_checker.watch(lane);
         self.poll_within(place, rest);
         self.watch_disk(place.server);

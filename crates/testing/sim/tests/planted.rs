@@ -16,7 +16,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::VouchForTorn => Some("damaged-log"),
         Bug::TrustTwins => Some("twin"),
         Bug::WaitForSplit => Some("missed-split"),
-        Bug::SkipOpenSplit => Some("only-child"),
+        Bug::SkipOpenSplit => Some("only-copy"),
         Bug::FenceVouched => Some("stranded-tail"),
         Bug::CountUnheardVoter => Some("unheard-voter"),
         Bug::IgnoreMadeBy => Some("unannounced-removal"),

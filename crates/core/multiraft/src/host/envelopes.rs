@@ -191,6 +191,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         replica.skip_rejoin_if_new(&self.io);
         self.io.writes.push(LogWrite::Clear(group));
         replica.save(&mut self.io);
+        replica.note_creation();
         self.insert_replica(replica);
     }
 }

@@ -18,6 +18,7 @@ use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
 use crate::io::{HostContext, encode};
 use crate::message::{Envelope, Payload};
 use crate::replica::{NewGroup, Replica, SavedGroup, Tombstone};
+use crate::vouch::{TwinSightings, Vouches};
 use crate::{ReplicaMessage, ReplicaStatus, StateMachine};
 
 /// The replicas of one lane.
@@ -103,6 +104,11 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if let Some(replica) = self.replicas.get_mut(&group) {
             replica.learn_membership(&mut self.io, membership);
         }
+    }
+
+    /// Called once, at the start, with the same value in every lane of the process.
+    pub fn share_twin_sightings(&mut self, sightings: TwinSightings) {
+        self.io.vouches = Vouches::new(sightings);
     }
 
     /// Names the nodes that a starting replica asks whether its group has moved on.

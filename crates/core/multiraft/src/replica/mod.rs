@@ -61,6 +61,8 @@ pub(crate) struct Replica<M, D: Disk> {
     pub new_groups: Vec<NewGroup<M>>,
     /// The log job that first recorded this replica.
     created: u64,
+    /// True until the first write of a replica that this start has created is synced.
+    is_first_write: bool,
     unsynced: VecDeque<Unsynced>,
     sync_times: sync_times::SyncTimes,
     election_ticks: usize,
@@ -165,6 +167,8 @@ pub struct ReplicaStatus {
     pub lag: u64,
     /// It has rejoined, and has applied whatever an earlier start of its node can have acknowledged.
     pub has_caught_up: bool,
+    /// It has logged `this replica is current`, on which an operator may base a vouch.
+    pub is_current: bool,
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -188,6 +192,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             source: None,
             new_groups: Vec::new(),
             created: io.sequence,
+            is_first_write: false,
             unsynced: VecDeque::new(),
             sync_times: Default::default(),
             election_ticks: draw_election_ticks(io),
@@ -457,9 +462,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// Makes its first promise wait for a second write. The last write of a log may be cut off as torn. If that took
+    /// the replica's very existence with it, the node would not know that it has a group to catch up in.
+    pub fn note_creation(&mut self) {
+        self.is_first_write = true;
+    }
+
     /// Releases what waited for the log jobs that are now synced.
     pub fn logged(&mut self, io: &mut HostContext<D>) {
         self.sync_times.logged(io.now, io.logged);
+        if self.unsynced.front().is_some_and(|write| write.sequence <= io.logged)
+            && std::mem::take(&mut self.is_first_write)
+        {
+            self.save(io);
+            self.unsynced.iter_mut().for_each(|write| write.sequence = io.sequence);
+        }
         while let Some(write) = self.unsynced.pop_front_if(|write| write.sequence <= io.logged) {
             if !self.is_removed() {
                 self.raft.on_persist_ready(write.ready);
@@ -537,7 +554,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         let lag = known.saturating_sub(reached);
         let has_caught_up = self.recovery.has_caught_up(applied, last_index);
-        ReplicaStatus { group: self.group, route: self.route(), phase, applied, lag, has_caught_up }
+        let is_current = matches!(self.recovery, Recovery::Current { .. });
+        ReplicaStatus {
+            group: self.group,
+            route: self.route(),
+            phase,
+            applied,
+            lag,
+            has_caught_up,
+            is_current,
+        }
     }
 }
 

@@ -30,17 +30,17 @@ use crate::timeouts::OPTIONAL_REPLY_TIMEOUT;
 
 /// How far a replica has got in rejoining. It only moves down this list, and may skip states.
 ///
-/// No earlier start of this node saw an entry beyond the index `horizon` committed.
+/// No earlier start of this node saw an entry beyond `rejoin_index` committed.
 pub(super) enum Recovery {
     /// It takes no part in Raft until the round is complete.
     Rejoining(RecoveryRound),
     /// It follows, but does not campaign, or vote for a log that ends before `fence`. It runs another round if it has
     /// had no leader for a while.
-    Fenced { horizon: u64, fence: Position, round: Option<RecoveryRound> },
-    /// It is a full member, but may have yet to apply and sync the entries up to the horizon.
-    Joined { horizon: u64 },
+    Fenced { rejoin_index: u64, fence: Position, round: Option<RecoveryRound> },
+    /// It is a full member, but may have yet to apply and sync the entries up to the rejoin index.
+    Joined { rejoin_index: u64 },
     /// Its disk holds all that any earlier start promised, and it has logged a line to say so.
-    Current { horizon: u64 },
+    Current { rejoin_index: u64 },
 }
 
 /// One attempt to hear from every other voter.
@@ -71,7 +71,7 @@ impl MembershipQuery {
 }
 
 impl Recovery {
-    const TRUSTED: Self = Self::Joined { horizon: 0 };
+    const TRUSTED: Self = Self::Joined { rejoin_index: 0 };
 
     pub fn starting<D>(io: &mut HostContext<D>) -> Self {
         if planted(Bug::SkipRejoin) {
@@ -82,15 +82,15 @@ impl Recovery {
 
     /// Whether it joined through a recovery round, as a replica that an earlier start may have held.
     pub fn has_rejoined(&self) -> bool {
-        self.horizon().is_some_and(|horizon| horizon > 0)
+        self.rejoin_index().is_some_and(|rejoin_index| rejoin_index > 0)
     }
 
-    fn horizon(&self) -> Option<u64> {
+    fn rejoin_index(&self) -> Option<u64> {
         match *self {
             Self::Rejoining(_) => None,
-            Self::Fenced { horizon, .. } | Self::Joined { horizon } | Self::Current { horizon } => {
-                Some(horizon)
-            }
+            Self::Fenced { rejoin_index, .. }
+            | Self::Joined { rejoin_index }
+            | Self::Current { rejoin_index } => Some(rejoin_index),
         }
     }
 
@@ -115,16 +115,17 @@ impl Recovery {
     }
 
     pub fn has_joined(&self) -> bool {
-        self.horizon().is_some()
+        self.rejoin_index().is_some()
     }
 
     pub fn is_fenced(&self) -> bool {
         self.fence().is_some()
     }
 
-    /// The horizon may lie in a tail that was never committed, so a log that is past its fence can end before it.
+    /// The rejoin index may lie in a tail that was never committed, so a log that is past its fence can end before it.
     pub fn has_caught_up(&self, applied: u64, last_index: u64) -> bool {
-        !self.is_fenced() && self.horizon().is_some_and(|horizon| applied >= horizon.min(last_index))
+        !self.is_fenced()
+            && self.rejoin_index().is_some_and(|rejoin_index| applied >= rejoin_index.min(last_index))
     }
 
     /// Zero if there is no fence.
@@ -133,8 +134,8 @@ impl Recovery {
     }
 
     /// Whether the entry at `index` is one that no earlier start can have applied.
-    pub fn is_beyond_horizon(&self, index: u64) -> bool {
-        self.horizon().is_some_and(|horizon| index > horizon)
+    pub fn is_after_rejoin_index(&self, index: u64) -> bool {
+        self.rejoin_index().is_some_and(|rejoin_index| index > rejoin_index)
     }
 
     pub fn forbids(&self, message: &eraftpb::Message) -> bool {
@@ -317,7 +318,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
 
         let round = self.recovery.round().expect("it was waiting");
-        let (mut term, mut fence, mut horizon) = (0, own.last, own.last.index);
+        let (mut term, mut fence, mut rejoin_index) = (0, own.last, own.last.index);
         for (id, recovery_state) in round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
             // An uncommitted tail counts only if its replica can campaign, or we might never receive it. A learner
             // cannot, nor can a removed replica, nor one that waits for the same silent voter as we did. Ignoring those
@@ -326,8 +327,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let tail_counts = (!is_vouched || (planted(Bug::FenceVouched) && !self.recovery.has_joined()))
                 && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { recovery_state.last } else { recovery_state.committed };
-            (term, fence, horizon) =
-                (term.max(recovery_state.term), fence.max(position), horizon.max(position.index));
+            (term, fence, rejoin_index) =
+                (term.max(recovery_state.term), fence.max(position), rejoin_index.max(position.index));
         }
         if !self.recovery.has_joined() {
             self.raft.step_down(term);
@@ -339,33 +340,33 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
         }
         self.raft.cap_election_elapsed(io.tuning.election_ticks);
-        // Only the first round sets the horizon, since later ones also hear of what this start has acknowledged.
-        let horizon = self.recovery.horizon().unwrap_or(horizon);
+        // Only the first round sets the rejoin index, since later ones also hear of what this start has acknowledged.
+        let rejoin_index = self.recovery.rejoin_index().unwrap_or(rejoin_index);
         self.recovery = if fence > own.last {
-            Recovery::Fenced { horizon, fence, round: None }
+            Recovery::Fenced { rejoin_index, fence, round: None }
         } else {
-            Recovery::Joined { horizon }
+            Recovery::Joined { rejoin_index }
         };
     }
 
     /// Logs a line once this disk holds all that earlier starts promised. It tells an operator who has restored the
     /// disk which groups may be vouched for again.
     pub(super) fn announce_if_current(&mut self) {
-        let Recovery::Joined { horizon } = self.recovery else { return };
-        let is_synced =
-            self.raft.persisted_index() > horizon || (self.unsynced.is_empty() && !self.raft.has_ready());
+        let Recovery::Joined { rejoin_index } = self.recovery else { return };
+        let is_synced = self.raft.persisted_index() > rejoin_index
+            || (self.unsynced.is_empty() && !self.raft.has_ready());
         if is_synced && self.recovery.has_caught_up(self.raft.applied_index(), self.raft.last_index()) {
             tracing::info!(group = %self.group, "this replica is current");
-            self.recovery = Recovery::Current { horizon };
+            self.recovery = Recovery::Current { rejoin_index };
         }
     }
 
     pub(super) fn lift_fence(&mut self) {
-        if let Recovery::Fenced { horizon, fence, .. } = self.recovery
+        if let Recovery::Fenced { rejoin_index, fence, .. } = self.recovery
             && self.raft.last_position() >= fence
         {
             reached("rejoin: caught up with the fence");
-            self.recovery = Recovery::Joined { horizon };
+            self.recovery = Recovery::Joined { rejoin_index };
         }
     }
 }

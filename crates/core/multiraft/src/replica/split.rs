@@ -131,7 +131,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn note_unsplit_range(&self, io: &mut HostContext<D>) {
         if let Some(state) = self.state()
             && self.group != GroupId::DIRECTORY
-            && self.recovery.is_beyond_horizon(state.applied.index + 1)
+            && self.recovery.is_after_rejoin_index(state.applied.index + 1)
         {
             io.unsplit.entry(self.group).or_insert((state.range, self.own_start()));
         }

@@ -78,9 +78,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         reached("starts: a generation raised");
         // The node has run on another disk, which the operator who vouched for this one cannot have known.
-        if std::mem::take(&mut io.vouches).covers(self.group, io.now) {
+        if io.vouches.covers(self.group, io.now) {
             tracing::warn!(group = %self.group, "the vouch is void: this node has since run on another disk");
         }
+        io.vouches.void();
         self.claim_start(io, Some(start));
         self.restart_recovery_round(io);
         true

@@ -67,7 +67,8 @@ pub enum Attack {
     /// The longest log is on a disk that cannot be vouched for, and a voter is dead
     StrandedTail,
     /// Nobody restarts: a follower is cut off over a split, and then one disk is lost
-    LeaptChild,
+    #[value(alias = "leapt-child")]
+    LeaptSplit,
     /// A follower hears from the new shard before it has applied the split
     LateBirth,
     /// A follower that is needed for a majority needs a snapshot, while it slowly writes a checkpoint
@@ -81,7 +82,8 @@ pub enum Attack {
     /// A voter that stored the split starts the new shard uninitialized, and then the leader's disk is lost
     DiscardedBirth,
     /// The source shard goes on after a split, but the new shard reaches no follower, and then its only disk is lost
-    OnlyChild,
+    #[value(alias = "only-child")]
+    OnlyCopy,
     /// A node is cut off just after two splits, and then needs snapshots of both source shards and both new shards
     PinnedFetches,
     /// A node hangs, a replacement runs on a backup of its disk, and then the first process wakes
@@ -116,6 +118,10 @@ pub enum Attack {
     AwaitedCheckpoint,
     /// A node restarts with a view in which all other nodes are dead, and must find the directory
     OldView,
+    /// Like old-view, but the node has no replica left, and only a tombstone names a member of the directory
+    DepartedDirectory,
+    /// A vote is the first thing that a node writes for a new shard, and that write is then taken for torn
+    TornCreation,
     /// Like old-view, but the directory is down, and the node must find a shard that has left it
     DepartedShard,
     /// Like departed-shard, but the shard has split too, and one lane guesses the wrong members for the new shard
@@ -125,9 +131,10 @@ pub enum Attack {
 impl Attack {
     pub(crate) fn mix(self, rng: &mut SimRng) -> Mix {
         let (replication, founders) = match self {
-            Self::LeaptChild | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
+            Self::LeaptSplit | Self::LateBirth | Self::SlowCheckpoint | Self::SlowLog => (3, 6),
             Self::SecondVote | Self::StrandedTail | Self::UnheardVoter | Self::UnannouncedRemoval => (5, 5),
             Self::LostHellos | Self::DeposedLeader | Self::LateHeartbeats => (3, 3),
+            Self::DepartedDirectory | Self::TornCreation => (3, 3),
             Self::OldView | Self::DepartedShard | Self::GuessedMembers => (3, 3),
             Self::AwaitedCheckpoint => (3, 6),
             Self::TransferToNewcomer => (5, 6),
@@ -142,7 +149,7 @@ impl Attack {
             Self::Twin | Self::TwinAfterBlackout | Self::TwinAfterRollback | Self::VouchedTwin => (3, 3),
             Self::TwinAmongStrangers | Self::TwinAfterRemoval | Self::LingeringVouch => (3, 6),
             Self::TwinAfterSplit | Self::TwinHalfRejoined => (3, 3),
-            Self::DiscardedBirth | Self::OnlyChild | Self::PinnedFetches => (3, 6),
+            Self::DiscardedBirth | Self::OnlyCopy | Self::PinnedFetches => (3, 6),
             Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (3, 6),
             Self::HiddenPromotion | Self::Revival | Self::RevivalInTheDark | Self::MissedSplit => (3, 6),
         };
@@ -170,7 +177,7 @@ impl Attack {
         if matches!(self, Self::SlowLog) {
             drawn.tuning.ledger = resolver::impatient();
         }
-        if matches!(self, Self::PinnedFetches | Self::LeaptChild) {
+        if matches!(self, Self::PinnedFetches | Self::LeaptSplit) {
             drawn.max_lanes = 1;
             drawn.tuning.replica.min_checkpoint_log_bytes = 1_000;
         }
@@ -215,6 +222,8 @@ impl Attack {
             Self::DeposedLeader => elections::deposed_leader(&mut script),
             Self::LateHeartbeats => elections::late_heartbeats(&mut script),
             Self::AwaitedCheckpoint => snapshots::awaited_checkpoint(&mut script),
+            Self::DepartedDirectory => old_views::departed_directory(&mut script),
+            Self::TornCreation => splits::torn_creation(&mut script),
             Self::OldView => old_views::old_view(&mut script),
             Self::DepartedShard => old_views::departed_shard(&mut script),
             Self::GuessedMembers => old_views::guessed_members(&mut script),
@@ -236,14 +245,14 @@ impl Attack {
             Self::Revival => revival(&mut script),
             Self::RevivalInTheDark => revival_in_the_dark(&mut script),
             Self::StrandedTail => stranded_tail(&mut script),
-            Self::LeaptChild => splits::leapt_child(&mut script),
+            Self::LeaptSplit => splits::leapt_split(&mut script),
             Self::LateBirth => splits::late_birth(&mut script),
             Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut script),
             Self::SlowLog => resolver::slow_log(&mut script),
             Self::StuckRival => resolver::stuck_rival(&mut script),
             Self::MissedSplit => missed_split(&mut script),
             Self::DiscardedBirth => discarded_birth(&mut script),
-            Self::OnlyChild => only_child(&mut script),
+            Self::OnlyCopy => only_copy(&mut script),
             Self::PinnedFetches => pinned_fetches(&mut script),
         }
         script.clear();
@@ -440,7 +449,7 @@ fn discarded_birth(script: &mut AttackScript) {
 }
 
 /// Both followers would get past the split by a snapshot of the source shard, and so never have the new shard's state.
-fn only_child(script: &mut AttackScript) {
+fn only_copy(script: &mut AttackScript) {
     let [leader, holder, laggard] = script.members();
     script.silence_directory();
     script.link_only(&[(leader, holder)]);

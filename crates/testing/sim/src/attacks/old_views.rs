@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use tollgate_directory::DirectoryCommand;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
@@ -14,6 +15,19 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(10);
 /// The node still holds a replica of the shard, whose other members know where the directory is.
 pub fn old_view(script: &mut AttackScript) {
     let survivor = outlive_the_founders(script, false);
+    expect_newer_view(script, survivor);
+}
+
+/// The node holds no replica, but its tombstone of the directory names the node that took its place.
+pub fn departed_directory(script: &mut AttackScript) {
+    let survivor = outlive_the_founders(script, true);
+    // Otherwise the planner could give it a replica again, whose members would lead it to the directory.
+    script.world.command(0, DirectoryCommand::Drain(survivor));
+    script.wait(Duration::from_secs(1));
+    expect_newer_view(script, survivor);
+}
+
+fn expect_newer_view(script: &mut AttackScript, survivor: NodeId) {
     restart_with_first_view(script, survivor);
     let server = script.server(survivor);
     script.expect_within(SEARCH_LIMIT, "finding the directory", |script| {

@@ -10,7 +10,7 @@ use crate::network::Cut;
 
 /// The follower gets past the split by a snapshot of the source shard. No process restarts, so no data can have been
 /// lost, and the new shard must elect a leader without a vouch.
-pub fn leapt_child(script: &mut AttackScript) {
+pub fn leapt_split(script: &mut AttackScript) {
     let (members @ [leader, doomed, laggard], outsiders) = (script.members(), script.outsiders::<3>());
     for (from, to) in members.into_iter().zip(outsiders) {
         script
@@ -52,4 +52,35 @@ pub fn late_birth(script: &mut AttackScript) {
 fn applied_on(script: &AttackScript, node: NodeId, group: GroupId) -> Option<u64> {
     let replica = script.world.replicas().find(|(on, it)| *on == node && it.status.group == group);
     replica.map(|(_, it)| it.status.applied)
+}
+
+/// The node lifts the mark of a torn write once its replicas have caught up. A replica that vanished with that write
+/// would not be waited for, and could later rejoin under a vouch and vote a second time.
+pub fn torn_creation(script: &mut AttackScript) {
+    let [leader, holder, voter] = script.members();
+    script.world.clients.paused = true;
+    script.silence_directory();
+    script.link_only(&[(leader, holder)]);
+    let at = script.world.raft_checker.groups[&SHARD].range.last / 2;
+    let new_shard = SHARD.new_shard_at(at);
+    let on = |script: &AttackScript, node| {
+        let mut statuses = script.world.servers[script.server(node)].lanes().flat_map(|lane| lane.statuses());
+        statuses.find(|status| status.group == new_shard)
+    };
+    let route = |script: &AttackScript| on(script, leader).and_then(|status| status.route);
+    script.world.order(SHARD, ChangeKind::Split(at));
+    script.wait_for("the split", |script| route(script).is_some());
+    let term = route(script).expect("it has split").term;
+    script.wait_for("the pre-vote", |script| route(script).is_some_and(|it| it.term > term));
+
+    script.world.cuts.push(script.world.silence(SHARD));
+    script.link_only(&[(leader, voter)]);
+    script.wait_for("the vote", |script| route(script).is_some_and(|it| it.leader == Some(leader)));
+    script.link_only(&[]);
+    let server = script.server(voter);
+    assert!(script.world.raft_checker.try_to_lose_data(voter), "only one disk is harmed");
+    script.world.crash(server);
+    script.world.lose_synced_write(server, true);
+    script.world.start(server);
+    assert!(on(script, voter).is_some(), "a replica that has voted vanished with a torn write");
 }
