@@ -86,5 +86,6 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 
 - [placement.md](placement.md): teams of nodes, what a shard weighs, and when not to repair.
 - [operations.md](operations.md): the console's figures, and what following our own deployment guide found.
+- [restartable.md](restartable.md): why the lack of an alarm does not make a restart safe, and what does.
 - [console-charts.md](console-charts.md): why the node draws the console's charts.
 - [libraries.md](libraries.md): what we took from others, and how we chose it.

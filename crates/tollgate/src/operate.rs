@@ -21,13 +21,17 @@ ACKNOWLEDGED PAYMENTS CAN BE LOST AND THEIR COINS SPENT AGAIN. Bring the missing
 
 /// The first of the endpoints that answers at all.
 pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
-    let mut unreachable = None;
+    let (mut unreachable, mut starting) = (None, None);
     for endpoint in args.endpoints()? {
         let admin = Admin::new(endpoint)?;
         match admin.stats().await {
             Err(Error::Unreachable(error)) => unreachable = Some(error),
+            Err(Error::Refused { code, .. }) if code == "starting" => starting = Some(admin),
             Ok(_) | Err(Error::Refused { .. }) => return Ok(admin),
         }
+    }
+    if let Some(admin) = starting {
+        return Ok(admin);
     }
     Err(unreachable.context("there is no endpoint")?).context(
         "cannot reach the cluster; start one with `tollgate up`, or give --endpoints \

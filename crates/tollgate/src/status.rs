@@ -1,11 +1,13 @@
 //! `tollgate status`.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
-use tollgate_admin::{Admin, Alarm, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus};
+use tollgate_admin::{Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus};
 use tollgate_client::ConnectArgs;
 use tollgate_topology::NodeId;
 
@@ -13,6 +15,8 @@ use crate::operate::{connect, print_json};
 
 /// Beyond this many, shards are listed only on request.
 const FEW_SHARDS: usize = 32;
+/// A healthy directory answers at once, and one that is electing a leader nearly always within this time.
+const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Show the cluster: nodes, shards, leaders, balance, moves and alarms
 ///
@@ -22,6 +26,9 @@ pub struct Args {
     /// List every shard, however many there are
     #[arg(long)]
     shards: bool,
+    /// Only ask every node whether a zone may be restarted now, and fail if not
+    #[arg(long, conflicts_with_all = ["shards", "json"])]
+    restartable: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -30,9 +37,21 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status = match connect(&args.connect).await?.status().await {
-        Err(Error::Refused { code, message, .. }) if code == "directory_unavailable" => {
-            return show_without_directory(&args, message).await;
+    if args.restartable {
+        connect(&args.connect).await?.check_restartable().await.context("do not restart any node now")?;
+        println!("Every replica has caught up. One zone may be restarted.");
+        return Ok(());
+    }
+    let from_directory = async { anyhow::Ok(connect(&args.connect).await?.status().await) };
+    let status = tokio::select! {
+        status = from_directory => status?,
+        Some(stall) = find_stall(&args) => return show_without_directory(&args, stall),
+    };
+    let status = match status {
+        Err(Error::Refused { code, message, .. })
+            if code == "directory_unavailable" || code == "starting" =>
+        {
+            return show_without_directory(&args, ask_endpoints(&args, message).await?);
         }
         status => status?,
     };
@@ -66,30 +85,49 @@ pub async fn run(args: Args) -> Result<()> {
 struct PartialStatus {
     directory_unavailable: String,
     silent_endpoints: Vec<String>,
+    /// What each node that has yet to join is waiting for.
+    starting: Vec<String>,
     alarms: Vec<Alarm>,
 }
 
-async fn show_without_directory(args: &Args, directory_unavailable: String) -> Result<()> {
+/// Gives the directory a moment, and then asks the endpoints. If none of them is stuck, it is worth waiting longer.
+async fn find_stall(args: &Args) -> Option<PartialStatus> {
+    tokio::time::sleep(DIRECTORY_PATIENCE).await;
+    let silence = format!("the directory does not answer within {} s", DIRECTORY_PATIENCE.as_secs());
+    let status = ask_endpoints(args, silence).await.ok()?;
+    let is_stall = |alarm: &Alarm| matches!(alarm.kind, AlarmKind::RejoinStalled | AlarmKind::NoLeader);
+    status.alarms.iter().any(is_stall).then_some(status)
+}
+
+async fn ask_endpoints(args: &Args, directory_unavailable: String) -> Result<PartialStatus> {
     let mut asking = JoinSet::new();
     for endpoint in args.connect.endpoints()? {
         let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
-        asking.spawn(async move { admin.own_alarms().await.map_err(|_| url) });
+        asking.spawn(async move { admin.own_alarms().await.map_err(|error| (url, error)) });
     }
     let mut status = PartialStatus { directory_unavailable, ..Default::default() };
     for answer in asking.join_all().await {
         match answer {
             Ok(alarms) => status.alarms.extend(alarms),
-            Err(url) => status.silent_endpoints.push(url),
+            Err((_, Error::Refused { code, message, .. })) if code == "starting" => {
+                status.starting.push(message)
+            }
+            Err((url, _)) => status.silent_endpoints.push(url),
         }
     }
     status.silent_endpoints.sort();
     status.alarms.sort_by_key(|alarm| (alarm.kind, alarm.node));
+    Ok(status)
+}
+
+fn show_without_directory(args: &Args, status: PartialStatus) -> Result<()> {
     if args.json {
         return print_json(&status);
     }
     println!("ALARM directory_unavailable: {}", status.directory_unavailable);
     println!("\nThis is only what each of the endpoints says of itself.");
     status.silent_endpoints.iter().for_each(|url| println!("No answer from {url}"));
+    status.starting.iter().for_each(|reason| println!("{reason}"));
     print_alarms(&status.alarms);
     Ok(())
 }
@@ -107,11 +145,14 @@ fn print_summary(status: &ClusterStatus) {
     let coins: u64 = status.shards.iter().map(|shard| shard.coins).sum();
     let load: u64 = status.shards.iter().map(|shard| u64::from(shard.load)).sum();
     println!("nodes    {up} of {} up, in {} zones", status.nodes.len(), status.zones.len());
-    println!(
-        "shards   {led} of {} have a leader; {} replicas of each",
-        status.shards.len(),
-        status.replication
-    );
+    let is_up = |id: &&NodeId| status.nodes.iter().any(|node| node.id == **id && node.up);
+    let wanted = usize::from(status.replication);
+    let copies =
+        match status.shards.iter().filter(|it| it.voters.iter().filter(is_up).count() < wanted).count() {
+            0 => format!("{wanted} replicas of each"),
+            short => format!("{short} have fewer than {wanted} replicas up"),
+        };
+    println!("shards   {led} of {} have a leader; {copies}", status.shards.len());
     println!("ledger   {coins} coins; {load} requests/s");
     let TrafficStatus { accepted, rejected, deferred, p99_ms, .. } = status.traffic;
     let p99 = p99_ms.map(|ms| format!("; p99 about {ms:.0} ms")).unwrap_or_default();

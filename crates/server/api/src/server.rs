@@ -97,11 +97,12 @@ pub struct ApiServer {
     routes: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
+    serves_payments: bool,
 }
 
 impl ApiServer {
     pub fn new(service: Arc<dyn Service>) -> Self {
-        Self { service, routes: Router::new(), tls: None, limits: Limits::default() }
+        Self { service, routes: Router::new(), tls: None, limits: Limits::default(), serves_payments: true }
     }
 
     /// Serves these too. They are open to all, unless they [`require`](crate::require) a scope.
@@ -116,21 +117,29 @@ impl ApiServer {
         Self { tls: Some(Arc::new(config).into()), ..self }
     }
 
+    /// Serves only the [`routes`](Self::routes) that it is given, and asks the service only about credentials.
+    pub fn without_payments(self) -> Self {
+        Self { serves_payments: false, ..self }
+    }
+
     pub fn limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
 
     /// Serves until `stop`. Then it takes no new work, and returns once the work in flight is answered.
     pub async fn serve(self, listener: TcpListener, stop: impl Future<Output = ()>) {
-        let Self { service, routes, tls, limits } = self;
+        let Self { service, routes, tls, limits, serves_payments } = self;
         let stopping = CancellationToken::new();
         let _stop_if_dropped = stopping.drop_guard_ref();
-        let routes = routes
-            .merge(http::routes(service.clone(), limits))
-            .method_not_allowed_fallback(http::wrong_method)
-            .merge(grpc::routes(service.clone(), limits, stopping.clone()))
-            .fallback(http::no_such_route)
-            .layer(Extension(service.clone()));
+        let with_payments = |routes: Router| {
+            routes
+                .merge(http::routes(service.clone(), limits))
+                .method_not_allowed_fallback(http::wrong_method)
+                .merge(grpc::routes(service.clone(), limits, stopping.clone()))
+                .fallback(http::no_such_route)
+                .layer(Extension(service.clone()))
+        };
+        let routes = if serves_payments { with_payments(routes) } else { routes };
         let context = ConnectionContext {
             service,
             routes,

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_directory::{Alarm, AlarmKind, View};
+use tollgate_directory::{Alarm, AlarmKind, View, rejoin_advice};
 use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId};
 
@@ -22,16 +22,17 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
     }
     let (view, me) = (node.view.borrow().clone(), node.identity.certificate().name);
     let alarm = |((kind, nodes), groups): ((AlarmKind, BTreeSet<NodeId>), Vec<GroupId>)| {
+        let awaited = Vec::from_iter(nodes.iter().filter_map(|&id| view.node(id)));
         let (subject, nodes) = (describe(&groups), names(&view, nodes.into_iter()));
         let message = match kind {
-            AlarmKind::RejoinStalled if node.storage.has_torn_write() => format!(
-                "{me} has restarted after a torn write, and cannot rejoin {subject} until it hears from {nodes}. \
-                 Start {nodes}"
-            ),
-            AlarmKind::RejoinStalled => format!(
-                "{me} has restarted, and cannot rejoin {subject} until it hears from {nodes}. Start {nodes}; or, if \
-                 you are sure that the disk was not rolled back, run `tollgate vouch {me}`"
-            ),
+            AlarmKind::RejoinStalled => {
+                let is_torn = node.storage.has_torn_write();
+                let cause = if is_torn { " after a torn write" } else { "" };
+                format!(
+                    "{me} has restarted{cause}, and cannot rejoin {subject} until it hears from {nodes}. {}",
+                    rejoin_advice(&me, &awaited, is_torn)
+                )
+            }
             _ => format!(
                 "{me} knows of no leader for {subject}: a majority of {nodes} must be running and have rejoined"
             ),

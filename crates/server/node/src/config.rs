@@ -234,6 +234,12 @@ impl NodeConfig {
         self.api_address.clone().unwrap_or_else(|| self.at_host(self.api_listen()))
     }
 
+    /// The address from which it calls other nodes.
+    pub fn peer_ip(&self) -> std::net::IpAddr {
+        let unspecified = std::net::Ipv4Addr::UNSPECIFIED.into();
+        self.peer_listen().parse().map_or(unspecified, |it: std::net::SocketAddr| it.ip())
+    }
+
     pub fn peer_address(&self) -> String {
         self.peer_address.clone().unwrap_or_else(|| self.at_host(self.peer_listen()))
     }

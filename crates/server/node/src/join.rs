@@ -9,7 +9,7 @@ use tollgate_directory::{
 };
 use tollgate_pki::Identity;
 
-use crate::{lanes::Lanes, node::PeerCall};
+use crate::{lanes::Lanes, node::PeerCall, starting::Starting};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -22,6 +22,7 @@ pub async fn join(
     from: IpAddr,
     seeds: &[String],
     profile: NodeProfile,
+    starting: &Starting,
 ) -> Result<JoinInfo> {
     ensure!(
         !seeds.is_empty(),
@@ -30,12 +31,16 @@ pub async fn join(
     );
     let request = borsh::to_vec(&PeerCall::Join(profile, rand::random()))?;
     let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(LONGEST_PAUSE);
+    let explain =
+        |why| starting.explain(format!("has an empty data directory, and waits to join the cluster: {why}"));
+    explain("no seed has answered yet");
     for pause in backoff.without_max_times().build() {
         for seed in seeds {
             match ask(identity, from, seed, &request).await {
                 Ok(Ok(CommandReply::Joined(join_info))) => return Ok(*join_info),
                 Ok(Ok(reply)) => bail!("{seed} answered a request to join with {reply:?}"),
                 Ok(Err(CommandError::Unavailable)) => {
+                    explain("a seed answers, but the directory does not");
                     tracing::warn!(seed, "cannot join yet: the directory does not answer")
                 }
                 Ok(Err(refusal)) => bail!("the cluster refuses this node: {refusal}"),

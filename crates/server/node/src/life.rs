@@ -1,6 +1,6 @@
 //! A node's life: starting, catching up, serving and stopping.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -20,14 +20,14 @@ use tollgate_topology::Incarnation;
 use crate::archive::{self, NodeArchive};
 use crate::config::NodeConfig;
 use crate::node::{Node, NodeStage, PeerHandler};
-use crate::{DataDir, admission::Admission, join::join, meters::Meters};
+use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, traces, upkeep};
 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A replica that lags by fewer entries than this counts as caught up.
-const CLOSE_BEHIND: u64 = 64;
+pub const CLOSE_BEHIND: u64 = 64;
 /// If no replica has had a backlog for this long, the node serves clients even though it is not ready.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
@@ -67,7 +67,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
 
     let (node, api_listener) = tokio::select! {
-        started = start(config) => started?,
+        started = start(config, api_runtime) => started?,
         () = told_to_stop() => return Ok(()),
     };
     traces::start_export(&node, api_runtime.handle())?;
@@ -75,7 +75,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     // A socket is polled by the runtime that registers it, so the listener is moved to the API's runtime.
     let api_listener = {
         let _api_context = api_runtime.enter();
-        TcpListener::from_std(api_listener.into_std()?)?
+        TcpListener::from_std(api_listener)?
     };
     let api = api_runtime.spawn(server(&node).serve(api_listener, async { _ = api_closing.await }));
     let serve = async {
@@ -97,19 +97,21 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     Ok(())
 }
 
-async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
+async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, std::net::TcpListener)> {
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
     let identity = Identity::new(&credentials)?;
-    let api_listener = listen("api_listen", config.api_listen()).await?;
+    let api_listener = listen("api_listen", config.api_listen()).await?.into_std()?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
 
     let data_dir = DataDir(config.data_dir.clone());
     let (JoinInfo { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
         Some(opened) => opened,
         None => {
+            let starting = Starting::serve(&config, &identity, &api_listener, api_runtime.handle())?;
             let profile = config.profile(&identity.certificate().name);
-            let join_info = join(&identity, peer_listener.local_addr()?.ip(), &config.seeds, profile).await?;
+            let from = peer_listener.local_addr()?.ip();
+            let join_info = join(&identity, from, &config.seeds, profile, &starting).await?;
             data_dir.stamp(&join_info)?;
             (join_info, data_dir.open(&config)?)
         }
@@ -120,12 +122,14 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
     let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
     let mesh = tollgate_mesh::MeshConfig { ledger: ledger.id, node: id, address, tuning };
     let archive = NodeArchive::new(&config, &genesis).await?;
-    let handler = PeerHandler { lanes: lanes.clone(), archive: archive.clone() };
+    let handler =
+        Arc::new(PeerHandler { lanes: lanes.clone(), archive: archive.clone(), node: OnceLock::new() });
     upkeep::trust(&identity, &view);
     let node = Arc::new(Node {
         id,
         incarnation: Incarnation(rand::random()),
         ledger,
+        replication: genesis.replication,
         started: Instant::now(),
         memory_limit_bytes: config.memory_limit_bytes(),
         stage: RwLock::new(NodeStage::Loading),
@@ -134,8 +138,9 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, threads.lanes, meters.clone()),
         spent: RwLock::default(),
         spans: Default::default(),
+        twin_sightings: Default::default(),
         backpressure: RwLock::default(),
-        mesh: Mesh::start(mesh, peer_listener, identity.clone(), Arc::new(handler))?,
+        mesh: Mesh::start(mesh, peer_listener, identity.clone(), handler.clone())?,
         identity,
         lanes,
         storage,
@@ -143,6 +148,7 @@ async fn start(config: NodeConfig) -> Result<(Arc<Node>, TcpListener)> {
         meters,
         config,
     });
+    handler.node.get_or_init(|| node.clone());
     upkeep::start(&node, credentials)?;
     tracing::info!(name = node.identity.certificate().name, %id, ledger = %ledger.id, ?threads, "starting");
 
@@ -194,7 +200,7 @@ async fn catch_up(node: &Node) {
     let mut stats = node.lanes.stats().await;
     *node.stage.write() = NodeStage::CatchingUp;
     let mut last_busy = Instant::now();
-    while !stats.replicas.iter().all(is_back) {
+    while !stats.replicas.iter().all(is_back) || node.is_being_rebuilt() {
         if stats.replicas.iter().any(has_backlog) {
             last_busy = Instant::now();
         } else if last_busy.elapsed() >= WAITING_AFTER {

@@ -1,6 +1,7 @@
 //! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use tokio::sync::watch;
 use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_archive::Probe;
 use tollgate_directory::{NodeProfile, View};
-use tollgate_lane::LaneStats;
+use tollgate_lane::{LaneStats, TwinSightings};
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
 use tollgate_payment::{Ledger, PaymentId, PaymentRecord, Retry, RetryReason};
 use tollgate_pki::Identity;
@@ -20,6 +21,7 @@ use tollgate_topology::{Incarnation, NodeId};
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
 use crate::archive::NodeArchive;
+use crate::restartable::sound_replicas;
 use crate::traces::RecentSpans;
 use crate::{
     backpressure::Backpressure, config::NodeConfig, join, lanes::Lanes, meters::Meters, spent::SpentCoins,
@@ -30,6 +32,7 @@ pub struct Node {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub ledger: Ledger,
+    pub replication: u8,
     /// The zero of the lanes' clock.
     pub started: Instant,
     pub memory_limit_bytes: u64,
@@ -46,6 +49,7 @@ pub struct Node {
     pub archive: Arc<NodeArchive>,
     pub meters: Arc<Meters>,
     pub spans: RecentSpans,
+    pub twin_sightings: TwinSightings,
 }
 
 /// The stage of a node's life cycle. It only moves forward.
@@ -71,6 +75,17 @@ impl Node {
     /// Empty while the lanes are loading, since they could not respond.
     pub async fn lane_stats(&self) -> LaneStats {
         if self.stage() == NodeStage::Loading { LaneStats::default() } else { self.lanes.stats().await }
+    }
+
+    /// Whether it has joined in the place of a lost disk, and some group has yet to make up for that.
+    pub fn is_being_rebuilt(&self) -> bool {
+        let (view, name) = (self.view.borrow().clone(), self.identity.certificate().name);
+        let is_lost =
+            |id| view.node(id).is_some_and(|it| it.profile.name == name && it.lifecycle.is_retired());
+        let is_short =
+            |voters: Vec<NodeId>| voters.len() < self.replication.into() || voters.into_iter().any(is_lost);
+        view.nodes.iter().any(|it| is_lost(it.id))
+            && view.routes().any(|route| is_short(route.membership.voters().map(|it| it.node).collect()))
     }
 
     fn why_not_now(&self) -> Option<RetryReason> {
@@ -132,11 +147,14 @@ pub enum PeerCall {
     /// The number is the same in every repetition of the request.
     Join(NodeProfile, u64),
     CheckProbe(Probe),
+    SoundReplicas,
 }
 
 pub struct PeerHandler {
     pub lanes: Lanes,
     pub archive: Arc<NodeArchive>,
+    /// Set just after the mesh has started, since the node holds the mesh.
+    pub node: OnceLock<Arc<Node>>,
 }
 
 impl Handler for PeerHandler {
@@ -153,6 +171,12 @@ impl Handler for PeerHandler {
                 Ok(PeerCall::CheckProbe(probe)) => {
                     borsh::to_vec(&self.archive.sees(probe).await).expect("a vector takes any bytes")
                 }
+                Ok(PeerCall::SoundReplicas) => match self.node.get() {
+                    Some(node) => {
+                        borsh::to_vec(&sound_replicas(node).await).expect("a vector takes any bytes")
+                    }
+                    None => Vec::new(),
+                },
                 Err(_) => Vec::new(),
             }
         })

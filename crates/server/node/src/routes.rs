@@ -20,7 +20,7 @@ use tollgate_trace::Span;
 use crate::alarms::{names, own_alarms};
 use crate::metrics::Snapshot;
 use crate::node::{Node, NodeStage};
-use crate::{access, audit, coalesce, console};
+use crate::{access, audit, coalesce, console, restartable};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -44,8 +44,9 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/node/spans", post(spans))
         .route("/v1/node/vouch/{seconds}", put(vouch_here))
         .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
-    let for_monitoring =
-        coalesce::route("/v1/node", get(stats)).merge(coalesce::route("/metrics", get(metrics)));
+    let for_monitoring = coalesce::route("/v1/node", get(stats))
+        .merge(coalesce::route("/metrics", get(metrics)))
+        .merge(coalesce::route("/v1/restartable", get(may_restart)));
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     guarded.merge(for_all).with_state(node).merge(console::router())
@@ -57,11 +58,22 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
         NodeStage::Loading => "the node is reading its replicas from disk".into(),
         NodeStage::CatchingUp | NodeStage::Waiting => match awaited(&node).await {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
+            None if node.is_being_rebuilt() => {
+                "the replicas of the node's lost disk are being rebuilt".into()
+            }
             None => "some of the node's replicas have yet to catch up".into(),
         },
         NodeStage::Stopping => "the node is stopping".into(),
     };
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
+}
+
+async fn may_restart(node: ThisNode) -> Result<&'static str> {
+    let Json(status) = status(node.clone()).await?;
+    restartable::check(&node, &status).await.map_err(|why_not| {
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_restartable", why_not).retry_after(RETRY_AFTER)
+    })?;
+    Ok("one zone may be restarted\n")
 }
 
 async fn stats(State(node): ThisNode) -> Json<NodeStats> {

@@ -61,6 +61,39 @@ async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
 }
 
 #[tokio::test]
+async fn a_restart_is_not_allowed_from_the_moment_that_a_replica_is_gone() {
+    let mut cluster = TestCluster::start().await;
+    let admin = cluster.admin(0);
+    eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
+    cluster.local.node_mut(2).kill();
+    assert!(admin.check_restartable().await.is_err());
+
+    fs::remove_dir_all(cluster.local.node(2).data_dir()).unwrap();
+    cluster.local.node_mut(2).start().unwrap();
+    let replacement = cluster.admin(2);
+    let is_allowed =
+        async || (replacement.is_ready().await || admin.check_restartable().await.is_ok()).then_some(());
+    eventually("either of the two to say yes", is_allowed).await;
+    // If that was said too early, this node waits for the lost disk for ever.
+    cluster.local.node_mut(1).restart().unwrap();
+    eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
+    cluster.coins(30).await;
+}
+
+#[tokio::test]
+async fn a_node_that_waits_to_join_is_alive_and_says_why_it_is_not_ready() {
+    let mut cluster = TestCluster::start().await;
+    cluster.local.kill_all();
+    fs::remove_dir_all(cluster.local.node(2).data_dir()).unwrap();
+    cluster.local.node_mut(2).start().unwrap();
+    let joiner = cluster.admin(2);
+    let is_explained =
+        async || joiner.own_alarms().await.err()?.to_string().contains("waits to join").then_some(());
+    eventually("an explanation", is_explained).await;
+    assert!(joiner.is_alive().await && !joiner.is_ready().await);
+}
+
+#[tokio::test]
 async fn data_of_another_version_is_refused_and_left_alone() {
     let mut cluster = TestCluster::start_as(Spec::new(1)).await;
     let coins = cluster.coins(3).await;

@@ -41,8 +41,17 @@ impl Admin {
         Ok(Self { endpoint, http: http.no_proxy().build()? })
     }
 
+    pub async fn is_alive(&self) -> bool {
+        send(self.request(Method::GET, "/livez")).await.is_ok()
+    }
+
     pub async fn is_ready(&self) -> bool {
         send(self.request(Method::GET, "/readyz")).await.is_ok()
+    }
+
+    /// Succeeds only if every replica of every group has just said that it has caught up.
+    pub async fn check_restartable(&self) -> Result<(), Error> {
+        act(self.request(Method::GET, "/v1/restartable")).await
     }
 
     pub async fn stats(&self) -> Result<NodeStats, Error> {

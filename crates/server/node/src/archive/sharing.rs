@@ -4,7 +4,6 @@
 //! its own part of the payments. So before a node first writes to a location, it leaves a random number there, which a
 //! majority of a panel must see. Every node asks the same panel, so two nodes that pass have a witness in common.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -36,11 +35,7 @@ pub(super) async fn check(node: &Node, archive: &Archive) -> Result<(), Error> {
         borsh::to_vec(&PeerCall::CheckProbe(archive.leave_probe(node.id).await?)).expect("it is in memory");
     let view = node.view.borrow().clone();
     let panel = Vec::from_iter(view.nodes.iter().filter(|it| !it.lifecycle.is_retired()).take(PANEL));
-    let from = node
-        .config
-        .peer_listen()
-        .parse()
-        .map_or(IpAddr::from(Ipv4Addr::UNSPECIFIED), |it: SocketAddr| it.ip());
+    let from = node.config.peer_ip();
     let sees_probe = async |peer: &NodeRecord| -> Option<bool> {
         if peer.id == node.id {
             return Some(true);

@@ -61,6 +61,7 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
     let (lanes, count) = (node.lanes.clone(), node.lanes.count());
     let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([LaneInput::Disk(done)]));
     let config = LaneConfig {
+        twin_sightings: node.twin_sightings.clone(),
         origin: Origin {
             node: node.id,
             incarnation: node.incarnation,

@@ -1,0 +1,105 @@
+//! Whether a zone may be restarted now.
+//!
+//! A replica that restarts must hear from every other voter, so a restart is safe only while every group is whole. The
+//! directory's reports are seconds old, and cannot show that. So the directory only lists the groups and the nodes, and
+//! every node is then asked about its replicas. Whatever is unknown counts against the restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+use tollgate_directory::{ClusterStatus, NodeState};
+use tollgate_lane::{Phase, ReplicaStatus};
+use tollgate_topology::{GroupId, NodeId, Route};
+
+use crate::life::CLOSE_BEHIND;
+use crate::node::{Node, NodeStage, PeerCall};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const CALLS_AT_ONCE: usize = 128;
+
+/// What a node says of itself at the moment that it is asked.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SoundReplicas {
+    /// The process at a node's address may have joined under a new ID.
+    node: NodeId,
+    /// The replicas that have rejoined and caught up, each with whether it leads. None unless the node is ready.
+    replicas: Vec<(Route, bool)>,
+}
+
+pub async fn sound_replicas(node: &Node) -> SoundReplicas {
+    let sound = |status: ReplicaStatus| {
+        let takes_part = matches!(status.phase, Phase::Leading | Phase::Following);
+        let is_sound = takes_part && status.has_caught_up && status.lag < CLOSE_BEHIND;
+        Some((status.route.filter(|_| is_sound)?, status.phase == Phase::Leading))
+    };
+    let mut replicas = node.lane_stats().await.replicas;
+    replicas.retain(|_| node.stage() == NodeStage::Ready);
+    SoundReplicas {
+        node: node.id,
+        replicas: replicas.into_iter().filter_map(|it| sound(it.status)).collect(),
+    }
+}
+
+/// Returns the first reason not to restart, if there is one.
+pub async fn check(node: &Node, status: &ClusterStatus) -> Result<(), String> {
+    let request = borsh::to_vec(&PeerCall::SoundReplicas).expect("a vector takes any bytes");
+    let ask = async |address: String| -> Option<SoundReplicas> {
+        let call = tollgate_mesh::call(&node.identity, node.config.peer_ip(), &address, &request);
+        borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
+    };
+    let peers = status.nodes.iter().filter(|it| it.id != node.id && it.replicas > 0);
+    let calls = Vec::from_iter(peers.map(|peer| ask(peer.peer_address.clone())));
+    let answers: Vec<_> = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect().await;
+
+    let mut groups: BTreeMap<GroupId, BTreeMap<NodeId, (Route, bool)>> =
+        status.shards.iter().chain([&status.directory]).map(|it| (it.group, BTreeMap::new())).collect();
+    for answer in answers.into_iter().flatten().chain([sound_replicas(node).await]) {
+        for replica in answer.replicas {
+            groups.entry(replica.0.group).or_default().insert(answer.node, replica);
+        }
+    }
+    let known = BTreeSet::from_iter(groups.keys().map(|group| group.first()));
+    groups.iter().try_for_each(|(&group, replicas)| {
+        let subject =
+            if group == GroupId::DIRECTORY { "the directory".into() } else { format!("shard {group}") };
+        check_group(status, &known, replicas).map_err(|trouble| format!("{subject} {trouble}"))
+    })
+}
+
+/// `known` holds the first prefix of every shard that is being checked.
+fn check_group(
+    status: &ClusterStatus,
+    known: &BTreeSet<u32>,
+    replicas: &BTreeMap<NodeId, (Route, bool)>,
+) -> Result<(), String> {
+    let leaders = replicas.values().filter(|(_, leads)| *leads).map(|(route, _)| route);
+    let leader =
+        leaders.max_by_key(|route| route.term).ok_or("has no leader whose replicas have caught up")?;
+    let members = &leader.membership;
+    if leader.range.last.checked_add(1).is_some_and(|next| !known.contains(&next)) {
+        return Err("is being split".into());
+    }
+    if members.is_moving() {
+        return Err("is moving a replica".into());
+    }
+    for voter in members.voters() {
+        let record = status.nodes.iter().find(|it| it.id == voter.node);
+        let name = record.map_or(voter.node.to_string(), |it| it.name.clone());
+        if record.is_none_or(|it| matches!(it.state, NodeState::Replaced | NodeState::Removed)) {
+            return Err(format!("still counts on a disk that {name} no longer has"));
+        }
+        let agrees = |(own, _): &(Route, bool)| (own.term, &own.membership) == (leader.term, members);
+        if !replicas.get(&voter.node).is_some_and(agrees) {
+            return Err(format!("has a replica on {name} that is silent or has yet to catch up"));
+        }
+    }
+    match members.voters().count() {
+        count if count < status.replication.into() => {
+            Err(format!("has {count} of {} replicas", status.replication))
+        }
+        _ => Ok(()),
+    }
+}
