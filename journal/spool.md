@@ -59,7 +59,10 @@ A node refuses to start over a wrong archive only if it has never used that loca
 ## What we got wrong
 
 - The library checked that the archive was present before a write, and not after. If the directory is unmounted in between, the file lands in the empty mount point, and the spool is trimmed. We saw this while
-  writing `archive-outage`, which swaps an empty directory in. It now checks afterwards too. No test hits that window on purpose.
+  writing `archive-outage`, which swaps an empty directory in. We added a check afterwards, and no test.
+- That was not enough. A test that unmounts and mounts again at every pair of steps of a write lost a stream's origin and a sealed file, and had a spool trimmed to the end of a segment
+  that an earlier outage had left in the mount point. A write to a directory now ends by finding the manifest and then reading its own file's header back. To fool that, the directory
+  must go twice within one call.
 - Our test of a full disk filled the spool with mints, and waited in vain for the pages to be freed. The coins had raised the threshold for a checkpoint above the pages' size. That is as designed, so the test now uses transfers.
 
 ## Planted bugs

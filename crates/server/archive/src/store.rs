@@ -65,6 +65,10 @@ impl Store {
         Self { limit, ..self }
     }
 
+    pub(crate) fn is_directory(&self) -> bool {
+        self.directory.is_some()
+    }
+
     /// Returns false if the name is taken.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         if self.discards_tables && name.ends_with(".parquet") {

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::{
-    AcceptedId, BrokenRule, Coverage, Overlap, Record, Segment, Span, StreamCursor, expiry, names,
+    Accepted, AcceptedId, BrokenRule, Coverage, Overlap, Record, Segment, Span, StreamCursor, expiry, names,
 };
 use tollgate_topology::IdRange;
 
@@ -67,16 +67,30 @@ impl Archive {
         })
         .await?;
         let name = names::segment(&from);
-        if self.store.create(&name, file).await? {
-            // If the directory was unmounted just after the first check, the file lies in the empty mount point.
-            return self.check_present().await.map(|()| Appended::TrimTo(end));
+        let end = if self.store.create(&name, file).await? {
+            end
+        } else {
+            let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
+            match compute(move || stored.overlap(&from, &records)).await {
+                Overlap::Contained(end) => end,
+                Overlap::Longer { position } => return Ok(Appended::OfferUpTo { position }),
+                Overlap::Mismatch => return Err(Error::Mismatch { name }),
+            }
+        };
+        let is_stored = async {
+            Ok(self.read_index::<Accepted>(&name).await?.is_some_and(|index| index.header.end == end))
+        };
+        self.confirm(&name, is_stored).await.map(|()| Appended::TrimTo(end))
+    }
+
+    /// Ends every write that the caller will rely on. If a directory was unmounted for any part of it, the write used
+    /// the mount point instead. So the archive must be there now, and after that the file must be read back from it.
+    async fn confirm(&self, name: &str, is_stored: impl Future<Output = Result<bool>>) -> Result<()> {
+        self.check_present().await?;
+        if !self.store.is_directory() || is_stored.await? {
+            return Ok(());
         }
-        let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
-        match compute(move || stored.overlap(&from, &records)).await {
-            Overlap::Contained(end) => Ok(Appended::TrimTo(end)),
-            Overlap::Longer { position } => Ok(Appended::OfferUpTo { position }),
-            Overlap::Mismatch => Err(Error::Mismatch { name }),
-        }
+        Err(Error::unwritable(format!("the directory was replaced while {name} was written")))
     }
 
     async fn record_origin(&self, origin: StreamCursor) -> Result<()> {
@@ -84,12 +98,14 @@ impl Archive {
             return Err(BrokenRule("the cursor is not an origin in this ledger").into());
         }
         let name = names::origin(origin.epoch, origin.shard());
-        if self.store.create(&name, frame::encode(self.ledger(), &origin).into()).await? {
-            return Ok(());
+        if !self.store.create(&name, frame::encode(self.ledger(), &origin).into()).await? {
+            let stored: StreamCursor =
+                self.read_small(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
+            if stored != origin {
+                return Err(Error::Mismatch { name });
+            }
         }
-        let stored: StreamCursor =
-            self.read_small(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
-        if stored == origin { Ok(()) } else { Err(Error::Mismatch { name }) }
+        self.confirm(&name, async { Ok(self.read_small(&name).await? == Some(origin)) }).await
     }
 
     /// Declares that `ids`, in any order, are all the accepted IDs in `range` that expire in `expiries`.
@@ -116,9 +132,12 @@ impl Archive {
         .await?;
         self.check_present().await?;
         for span in spans {
-            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
+            let coverage = Coverage { epoch: self.epoch().number, range, span };
+            self.seal_span(coverage, ids.clone()).await?;
+            let name = names::sealed(&coverage);
+            self.confirm(&name, async { Ok(self.read_index::<AcceptedId>(&name).await?.is_some()) }).await?;
         }
-        self.check_present().await
+        Ok(())
     }
 
     async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {

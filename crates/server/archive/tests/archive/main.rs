@@ -6,3 +6,4 @@ mod ids;
 mod programs;
 mod streams;
 mod support;
+mod unmounts;

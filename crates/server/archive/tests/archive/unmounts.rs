@@ -1,0 +1,115 @@
+//! A directory that is unmounted in the middle of a write, and perhaps mounted again before its end.
+//!
+//! Whatever is written meanwhile lands in the empty mount point, where no other machine sees it. So a write may
+//! report success only if the real directory has it.
+
+use std::{cell::Cell, fs, path::Path, pin::pin, sync::mpsc, task::Poll};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+use tollgate_archive::*;
+use tollgate_topology::IdRange;
+
+use crate::support::*;
+
+/// More than any of these writes takes.
+const STEPS: usize = 40;
+
+/// Runs `test` for each step at which the directory may go, and each at which it may come back.
+fn for_each_outage(test: impl AsyncFn(&Outage)) {
+    // With one thread for files, a call can be held up after each of its operations on them.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
+    let runtime = runtime.unwrap();
+    for from in 0..STEPS {
+        for until in from + 1..=STEPS {
+            let outage =
+                Outage { from, until, mount_point: TempDir::new().unwrap(), last_step: Cell::new(0) };
+            runtime.block_on(test(&outage));
+            match outage.last_step.get() {
+                last if last < from => return,
+                last if last < until => break,
+                _ => {}
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Outage {
+    from: usize,
+    until: usize,
+    mount_point: TempDir,
+    /// The step at which the call ended.
+    last_step: Cell<usize>,
+}
+
+impl Outage {
+    fn exchange(&self, root: &Path) {
+        renameat_with(CWD, root, CWD, self.mount_point.path(), RenameFlags::EXCHANGE).unwrap();
+    }
+
+    /// The directory is back when this returns.
+    async fn during<T>(&self, root: &Path, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        for step in 0..STEPS {
+            if step == self.from || step == self.until {
+                self.exchange(root);
+            }
+            let (open, gate) = mpsc::channel::<()>();
+            spawn_blocking(move || gate.recv());
+            let polled = futures::poll!(&mut call);
+            drop(open);
+            spawn_blocking(|| ()).await.unwrap();
+            if let Poll::Ready(outcome) = polled {
+                if (self.from..self.until).contains(&step) {
+                    self.exchange(root);
+                }
+                self.last_step.set(step);
+                return outcome;
+            }
+        }
+        panic!("the call takes more than {STEPS} steps")
+    }
+}
+
+#[test]
+fn a_spool_is_trimmed_only_to_a_segment_in_the_real_directory() {
+    for_each_outage(async |outage| {
+        let site = Site::directory().await;
+        let archive = site.open().await;
+        let appended = outage.during(&site.root, archive.append(origin(), payments(1, 1..=2), 2)).await;
+        if let Ok(Appended::TrimTo(end)) = appended {
+            let stored = archive.segment_at(&origin()).await.unwrap();
+            assert_eq!(stored.map(|segment| segment.header.end), Some(end), "{outage:?}");
+            assert!(site.root.join(names::origin(0, 0)).exists(), "the origin is lost in {outage:?}");
+        }
+    });
+}
+
+#[test]
+fn a_segment_that_was_left_in_the_mount_point_is_not_taken_for_the_real_one() {
+    for_each_outage(async |outage| {
+        let (site, hidden) = (Site::directory().await, Site::directory().await);
+        let archive = site.open().await;
+        // An earlier outage caught an upload of two payments, and then another leader stored one.
+        upload(&hidden.open().await, origin(), &payments(1, 1..=2), 2).await;
+        fs::rename(hidden.root.join(names::EPOCHS), outage.mount_point.path().join(names::EPOCHS)).unwrap();
+        let real_end = upload(&archive, origin(), &payments(1, 1..=1), 1).await;
+
+        let appended = outage.during(&site.root, archive.append(origin(), payments(1, 1..=2), 2)).await;
+        assert!(appended.is_err() || appended.unwrap() == Appended::TrimTo(real_end), "{outage:?}");
+    });
+}
+
+#[test]
+fn ids_count_as_sealed_only_in_the_real_directory() {
+    for_each_outage(async |outage| {
+        let site = Site::directory().await;
+        let (archive, row) = (site.open().await, AcceptedId { id: id(1, 1, EXPIRY), serial: 1, outputs: 2 });
+        let sealing = archive.seal(IdRange::ALL, EXPIRY..EXPIRY + PERIOD, vec![row]);
+        if outage.during(&site.root, sealing).await.is_ok() {
+            assert_eq!(site.open().await.lookup(&row.id).await.unwrap(), Lookup::Accepted(row), "{outage:?}");
+        }
+    });
+}
