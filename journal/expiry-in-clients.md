@@ -59,6 +59,10 @@ No safety depends on a client's clock, but a payment that expires in a year is i
 only moves that risk to the node. So the client takes the earlier of the two clocks, and drops one when an `expired` shows it to be more than ten seconds slow.
 One wrong clock of the two then costs at most one expired payment. If both are far ahead, the payment is in doubt until its time.
 
+The first version assumed that the ledger's time runs on after an `expired`, and kept a node's reading for good. Neither holds after the cluster's clocks have jumped ahead and been
+set right. A client that had heard one `expired` during the jump went on signing a year ahead, and was answered `expiry_too_far` until it was restarted. Now a node's clock is read again
+every ten seconds while it is followed, and if both clocks are behind the ledger, the client assumes no more than the last expiry that it saw pass.
+
 ## The load
 
 An expired payment's outputs were already in the generator's purses, and each payment that took one would have expired in turn. So the generator skips them,

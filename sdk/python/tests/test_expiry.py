@@ -7,6 +7,7 @@ import pytest
 from conftest import Cluster
 
 from tollgate import Client, Expired, InDoubt, Output, Payment, SecretKey, Status, SweepExpired
+from tollgate._clock import Clock
 
 ALICE = SecretKey.generate()
 YEAR_S = 365 * 86_400
@@ -59,6 +60,22 @@ def test_a_wrong_clock_costs_at_most_one_expired_payment(
         with pytest.raises(Expired):
             mint()
     mint()
+
+
+@pytest.mark.parametrize(("lead_s", "node_error_s"), [(300, YEAR_S), (7200, 0)])
+def test_a_client_comes_back_from_a_ledger_time_that_was_ahead(
+    monkeypatch: pytest.MonkeyPatch, lead_s: int, node_error_s: int
+) -> None:
+    true_s = 1_900_000_000
+    monkeypatch.setattr(
+        "tollgate._clock.time", SimpleNamespace(time=lambda: true_s, monotonic=lambda: true_s)
+    )
+    clock = Clock(lambda: true_s + node_error_s)
+    clock.heard_expired(true_s + lead_s)
+    assert clock.now() >= true_s + lead_s
+
+    true_s, node_error_s = true_s + lead_s, 0
+    assert clock.now() == true_s
 
 
 def test_a_sweep_that_is_resumed_after_its_expiry_finds_its_true_head(cluster: Cluster) -> None:

@@ -3,6 +3,9 @@
 //! No answer depends on it, but the two ways of being wrong are not alike. An expiry that is too early costs one
 //! `expired`, which is final. One that is a year ahead leaves the payment in doubt for a year. So the client takes
 //! the earlier of its own clock and a node's, and passes over a clock only when the ledger has shown it to be slow.
+//!
+//! The ledger's time can itself be ahead, and then stands still until true time has caught up. A client follows it
+//! meanwhile, but must come back afterwards, or all its payments would expire too far ahead to be admitted.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,6 +14,8 @@ use tollgate_payment::Expiry;
 
 /// A clock counts as slow when it is this far behind the ledger. Good clocks differ by less.
 const TOLERANCE: Duration = Duration::from_secs(10);
+/// While a node's clock is followed in place of this machine's, it is read again this often, in case it has been set.
+const NODE_READING_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Clock(Mutex<Readings>);
@@ -18,7 +23,9 @@ pub(crate) struct Clock(Mutex<Readings>);
 #[derive(Debug, Default)]
 struct Readings {
     node: Option<Reading>,
-    /// The ledger's time is at least this, by the answers `expired`.
+    /// The latest expiry that the ledger is known to have passed.
+    passed: Expiry,
+    /// The ledger's time is at least this, by the answers `expired`, unless it has stood still since.
     floor: Option<Reading>,
 }
 
@@ -42,10 +49,18 @@ impl Reading {
 impl Clock {
     /// `None` if a node's clock must be read first.
     pub fn now(&self, own: SystemTime) -> Option<SystemTime> {
-        let readings = self.readings();
+        let mut readings = self.readings();
         let floor = readings.floor.map_or(SystemTime::UNIX_EPOCH, Reading::now);
-        let plausible = [own, readings.node?.now()].into_iter().filter(|time| *time + TOLERANCE >= floor);
-        Some(plausible.min().unwrap_or(floor).max(floor))
+        let is_plausible = |time: &SystemTime| *time + TOLERANCE >= floor;
+        let node =
+            readings.node.filter(|it| is_plausible(&own) || it.taken.elapsed() < NODE_READING_LIFE)?.now();
+        if let Some(earlier) = [own, node].into_iter().filter(is_plausible).min() {
+            return Some(earlier.max(floor));
+        }
+        // Both clocks are behind the floor, so the ledger's time may have stood still.
+        let passed = Reading::new(readings.passed.0.into());
+        readings.floor = Some(passed);
+        Some(own.min(node).max(passed.time))
     }
 
     pub fn heard_node(&self, unix_s: u32) {
@@ -56,7 +71,8 @@ impl Clock {
     pub fn heard_expired(&self, expiry: Expiry) {
         let mut readings = self.readings();
         let floors = readings.floor.into_iter().chain([Reading::new(expiry.0.into())]);
-        *readings = Readings { node: None, floor: floors.max_by_key(|floor| floor.now()) };
+        let (passed, floor) = (readings.passed.max(expiry), floors.max_by_key(|floor| floor.now()));
+        *readings = Readings { node: None, passed, floor };
     }
 
     fn readings(&self) -> std::sync::MutexGuard<'_, Readings> {
@@ -94,5 +110,50 @@ mod tests {
         assert_eq!(minutes_off(slow, TRUE, None), -i64::from(YEAR / 60));
         assert_eq!(minutes_off(slow, TRUE, Some(slow + 300)), 0);
         assert_eq!(minutes_off(TRUE, slow, Some(slow + 300)), 0);
+    }
+
+    /// Makes every reading older, as if the monotonic clock had run on.
+    fn pass(clock: &Clock, seconds: u32) {
+        let Readings { node, floor, .. } = &mut *clock.readings();
+        node.iter_mut().chain(floor).for_each(|it| it.taken -= Duration::from_secs(seconds.into()));
+    }
+
+    /// How far ahead the client counts from, given its own right clock and a node that is asked if need be.
+    fn minutes_ahead(clock: &Clock, true_time: u32, node: u32) -> i64 {
+        let own = Reading::new(true_time.into()).time;
+        let now = clock.now(own).or_else(|| {
+            clock.heard_node(node);
+            clock.now(own)
+        });
+        (i64::from(Expiry::at(now.unwrap()).0) - i64::from(true_time) + 30).div_euclid(60)
+    }
+
+    #[test]
+    fn a_fast_cluster_is_followed_only_until_its_clocks_are_set_right() {
+        let clock = Clock::default();
+        clock.heard_expired(Expiry(TRUE + 300));
+        assert_eq!(minutes_ahead(&clock, TRUE, TRUE + YEAR), i64::from(YEAR / 60));
+        pass(&clock, 60);
+        assert_eq!(minutes_ahead(&clock, TRUE + 60, TRUE + 60), 4);
+    }
+
+    #[test]
+    fn a_ledger_time_that_was_ahead_leaves_no_trace_once_true_time_has_caught_up() {
+        let (clock, lead) = (Clock::default(), 2 * 3600);
+        clock.heard_expired(Expiry(TRUE + lead));
+        assert_eq!(minutes_ahead(&clock, TRUE, TRUE), 120);
+        pass(&clock, lead);
+        assert_eq!(minutes_ahead(&clock, TRUE + lead, TRUE + lead), 0);
+        pass(&clock, 60);
+        clock.heard_node(TRUE + YEAR);
+        assert_eq!(minutes_ahead(&clock, TRUE + lead + 60, TRUE + YEAR), 0);
+    }
+
+    #[test]
+    fn a_slow_clock_stays_passed_over() {
+        let clock = Clock::default();
+        clock.heard_expired(Expiry(TRUE - YEAR + 300));
+        pass(&clock, 3600);
+        assert_eq!(minutes_ahead(&clock, TRUE - YEAR + 3600, TRUE + 3600), i64::from(YEAR / 60));
     }
 }

@@ -3,6 +3,9 @@
 An expiry that is too early costs one `expired`, which is final. One that is a year ahead leaves the payment in
 doubt for a year. So the client takes the earlier of its own clock and a node's, and passes over a clock only
 when the ledger has shown it to be slow.
+
+The ledger's time can itself be ahead, and then stands still until true time has caught up. A client follows it
+meanwhile, but must come back afterwards, or all its payments would expire too far ahead to be admitted.
 """
 
 import math
@@ -11,6 +14,8 @@ from collections.abc import Callable
 
 # A clock counts as slow when it is this far behind the ledger. Good clocks differ by less.
 _TOLERANCE_S = 10
+# While a node's clock is followed in place of this machine's, it is read again this often.
+_NODE_READING_LIFE_S = 10
 
 
 class Clock:
@@ -19,16 +24,25 @@ class Clock:
     def __init__(self, read_node: Callable[[], int]) -> None:
         self._read_node = read_node
         self._node: float | None = None
+        self._node_read_at = -math.inf
+        self._passed = 0
         self._floor = -math.inf
 
     def now(self) -> int:
-        if (node := self._node) is None:
+        is_own_slow = time.time() + _TOLERANCE_S < self._floor + time.monotonic()
+        is_node_old = time.monotonic() >= self._node_read_at + _NODE_READING_LIFE_S
+        if (node := self._node) is None or (is_own_slow and is_node_old):
             node = self._node = self._read_node() - time.monotonic()
-        floor = self._floor + time.monotonic()
-        plausible = [it for it in (time.time(), node + time.monotonic()) if it + _TOLERANCE_S >= floor]
-        return int(max(min(plausible, default=floor), floor))
+            self._node_read_at = time.monotonic()
+        floor, clocks = self._floor + time.monotonic(), (time.time(), node + time.monotonic())
+        if plausible := [it for it in clocks if it + _TOLERANCE_S >= floor]:
+            return int(max(min(plausible), floor))
+        # Both clocks are behind the floor, so the ledger's time may have stood still.
+        self._floor = self._passed - time.monotonic()
+        return int(max(min(clocks), self._passed))
 
     def heard_expired(self, expiry: int) -> None:
         """The ledger's time is past `expiry`. The node's clock is read again, in case this machine has slept."""
+        self._passed = max(self._passed, expiry)
         self._floor = max(self._floor, expiry - time.monotonic())
         self._node = None
