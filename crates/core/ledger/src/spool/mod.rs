@@ -167,9 +167,8 @@ impl Spool {
         let (mut pages, mut size_bytes) = (Vec::new(), 0);
         for (index, page) in (first..).zip(self.pages.range(first..)) {
             if size_bytes >= max_bytes.max(1) {
-                let rest = self.pages.range(index..).chain([&self.open.summary]);
-                let rest = rest.filter(|_| !planted(Bug::WatermarkAhead));
-                let watermark = rest.map(|page| page.watermark_before).fold(watermark, u64::min);
+                // A shard's timestamps ascend, so no later page can lower it further.
+                let watermark = if planted(Bug::WatermarkAhead) { watermark } else { page.watermark_before };
                 return Some(SpoolSlice { from, pages, end: page.start, watermark });
             }
             let bytes = index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone());
