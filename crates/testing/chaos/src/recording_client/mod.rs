@@ -162,7 +162,11 @@ impl RecordingClient {
 
     /// Tries one endpoint after another for up to a minute, until the reply is not [open](RecordedReply::is_open).
     pub async fn insist(&self, question: ClientRequest<Bytes>) -> RecordedReply {
-        let (began, mut endpoint) = (Instant::now(), self.next_endpoint());
+        self.insist_since(Instant::now(), question).await
+    }
+
+    async fn insist_since(&self, began: Instant, question: ClientRequest<Bytes>) -> RecordedReply {
+        let mut endpoint = self.next_endpoint();
         loop {
             let reply = self.ask(endpoint, question.clone()).await;
             if !reply.is_open() || began.elapsed() > PERSIST_FOR {
@@ -173,14 +177,15 @@ impl RecordingClient {
         }
     }
 
-    /// Like [`RecordingClient::insist`], for a payment that is signed again whenever it expires.
+    /// Like [`RecordingClient::insist`], for a payment that is signed again whenever it expires. The one minute
+    /// covers all its signings.
     pub async fn insist_on_new(&self, sign: impl Fn() -> SignedPayment) -> (SignedPayment, RecordedReply) {
-        let mut signings = 0;
+        let (began, mut signings) = (Instant::now(), 0);
         loop {
             let payment = sign();
-            let reply = self.insist(submit(&payment)).await;
+            let reply = self.insist_since(began, submit(&payment)).await;
             signings += 1;
-            if reply != RecordedReply::Expired || signings == MOST_SIGNINGS {
+            if reply != RecordedReply::Expired || signings == MOST_SIGNINGS || began.elapsed() > PERSIST_FOR {
                 return (payment, reply);
             }
         }
