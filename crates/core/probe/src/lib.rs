@@ -46,6 +46,8 @@ pub enum Bug {
     TimestampMovesTime,
     /// A validator says `expired` on the word of an input's shard.
     TrustExpiredClaim,
+    /// A validator answers `expiring` without asking the home, which may have a final answer.
+    SkipHomeWhenExpiring,
     /// A home says `expired` without looking for the payment's record.
     ExpireAccepted,
     /// A payment's timestamp ignores its parents on other shards.
@@ -120,6 +122,10 @@ pub enum Bug {
     AcceptOvertaken,
     /// A slow checkpoint finishes its current pause although somebody now waits for it.
     FinishPause,
+    /// A follower that needs a snapshot first finishes its own checkpoint.
+    FinishOwnCheckpoint,
+    /// A new shard's follower does not tell its leader that the split has initialized it.
+    InitializeSilently,
     /// A node looks for the directory only on the nodes in its saved view.
     AskViewOnly,
     /// A node ignores its tombstone when it is asked where a shard is.
@@ -127,7 +133,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 50] = [
+    pub const ALL: [(&str, Bug); 53] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -176,6 +182,9 @@ impl Bug {
         ("keep-deposed-leader", Bug::KeepDeposedLeader),
         ("accept-overtaken", Bug::AcceptOvertaken),
         ("finish-pause", Bug::FinishPause),
+        ("finish-own-checkpoint", Bug::FinishOwnCheckpoint),
+        ("initialize-silently", Bug::InitializeSilently),
+        ("skip-home-when-expiring", Bug::SkipHomeWhenExpiring),
         ("ask-view-only", Bug::AskViewOnly),
         ("route-from-map-only", Bug::RouteFromMapOnly),
     ];

@@ -346,6 +346,7 @@ impl Attempt {
             }
             Obstacle::ParentUnseen => retry(RetryReason::ParentUnseen),
             Obstacle::PastExpiry if planted(Bug::TrustExpiredClaim) => Next::Answer(Verdict::EXPIRED),
+            Obstacle::PastExpiry if planted(Bug::SkipHomeWhenExpiring) => retry(RetryReason::Expiring),
             Obstacle::PastExpiry => {
                 reached("attempt: expired at an input's shard");
                 Next::Confirm(deferred(RetryReason::Expiring))

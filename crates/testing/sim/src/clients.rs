@@ -34,6 +34,8 @@ pub struct OpenCall {
     asked: AcceptedCount,
     /// Some client had been told that the payment had expired, before this call began.
     was_expired: bool,
+    /// The submitted payment was accepted, or past its expiry at home, before this call began.
+    was_decided: bool,
 }
 
 impl World {
@@ -89,6 +91,8 @@ impl World {
         self.clients.busy += 1;
         let was_expired =
             matches!(client_request, ClientRequest::Status(id) if self.ledger_checker.expired.contains(&id));
+        let was_decided =
+            matches!(&client_request, ClientRequest::Submit(payment) if self.is_decided(payment));
         self.clients.calls.insert(
             tag,
             OpenCall {
@@ -96,6 +100,7 @@ impl World {
                 server,
                 asked: self.ledger_checker.moment(),
                 was_expired,
+                was_decided,
             },
         );
         self.feed(server, lane_key, SimInput::ClientRequest(tag, client_request));
@@ -103,7 +108,7 @@ impl World {
     }
 
     pub fn answered(&mut self, tag: u64, answer: ClientResponse) {
-        let OpenCall { client_request, asked, was_expired, .. } =
+        let OpenCall { client_request, asked, was_expired, was_decided, .. } =
             self.clients.calls.remove(&tag).expect("a request gets one response");
         self.clients.busy -= 1;
         tracing::debug!(tag, ?client_request, ?answer, "answered");
@@ -112,6 +117,12 @@ impl World {
             "{answer:?} is a wrong answer to {client_request:?}"
         );
         self.check_expiry(&client_request, answer, was_expired);
+        // A client may stop asking after `expiring`, so that answer must not stand in for a final one.
+        let is_expiring = answer.retry().is_some_and(|it| it.reason == RetryReason::Expiring);
+        assert!(
+            !(is_expiring && was_decided),
+            "{client_request:?} is `expiring`, though its home had decided"
+        );
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
         self.clients.told_no_majority +=
             u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
@@ -171,6 +182,11 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    fn is_decided(&self, payment: &Payment) -> bool {
+        let (id, ledger) = (payment.id(), &self.ledger_checker);
+        ledger.was_accepted(id, ledger.moment()) || self.time_checker.is_past_expiry(&id, &id)
     }
 
     fn is_too_far_ahead(&self, payment: &Payment) -> bool {

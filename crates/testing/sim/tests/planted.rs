@@ -24,6 +24,8 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::KeepDeposedLeader => Some("deposed-leader"),
         Bug::AcceptOvertaken => Some("late-heartbeats"),
         Bug::FinishPause => Some("awaited-checkpoint"),
+        Bug::FinishOwnCheckpoint => Some("slow-checkpoint"),
+        Bug::InitializeSilently => Some("late-birth"),
         Bug::AskViewOnly => Some("old-view"),
         Bug::RouteFromMapOnly => Some("departed-shard"),
         _ => None,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
@@ -89,7 +89,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let Some(machine) = may_fetch(header.range) else { return };
         // Our own checkpoint is of a state that the snapshot will replace, and may be paced to take minutes.
-        self.abandon_capture(io);
+        if !planted(Bug::FinishOwnCheckpoint) {
+            self.abandon_capture(io);
+        }
         if self.job.capture().is_some() {
             return;
         }

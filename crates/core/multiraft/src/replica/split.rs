@@ -72,7 +72,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.abandon_fetch(io);
         (self.source, self.created) = (new_group.source, io.sequence);
         self.reset_to(io, new_group.state, None);
-        if let Some(leader) = leader {
+        if let Some(leader) = leader.filter(|_| !planted(Bug::InitializeSilently)) {
             // Acknowledge the state as if it were a snapshot, or the leader would go on to prepare one.
             reached("split: initialized a replica that had a leader");
             let (from, term, msg_type) =

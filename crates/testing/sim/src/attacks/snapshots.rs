@@ -46,14 +46,16 @@ pub fn lengthen_pauses(mix: &mut Mix) {
     slow_down_checkpoints(mix);
     let tuning = &mut mix.tuning.replica;
     (tuning.piece_bytes, tuning.checkpoint_bytes_per_s) = (1 << 20, 20_800);
+    // A spool would be a piece of its own, with a shorter pause before the long one.
+    (mix.tuning.ledger.upload.interval, mix.archive_delay) = (Duration::from_millis(100), mix.bulk_delay);
 }
 
 /// The learner needs a checkpoint that names it, so the one in progress must be finished at full speed.
 pub fn awaited_checkpoint(script: &mut AttackScript) {
     let ([leader, _, leaving], [learner, ..]) = (script.members(), script.outsiders::<3>());
     script.silence_directory();
-    // About 13 kB by the next checkpoint: 10 s at the slowest rate, and well under one at the fastest.
-    (0..30).for_each(|_| _ = script.pay(leader));
+    // Enough coins that the next checkpoint takes over 10 s at the slowest rate, and a sixteenth of that at the fastest.
+    (0..40).for_each(|_| _ = script.pay(leader));
     finish_checkpoints(script, leader);
     // A checkpoint is slowest when the log grows slowly.
     script.wait(Duration::from_secs(5));
