@@ -24,7 +24,7 @@ use tollgate_pki::{ANY_NODE, Certificate, Identity};
 use tollgate_topology::NodeId;
 
 /// Covers the messages inside frames too: raise it whenever any of them changes.
-pub const WIRE_VERSION: u16 = 15;
+pub const WIRE_VERSION: u16 = 16;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
 const MAX_REPLY_BYTES: u32 = 64 << 20;
 /// Long enough for a resolver to give up on one server and ask the next.
@@ -69,10 +69,27 @@ pub struct TlsSession {
 /// certificate. It gives up after 30 s. `from` is the IP address of the caller's own listener, which may
 /// be unspecified.
 pub async fn call(identity: &Identity, from: IpAddr, address: &str, request: &[u8]) -> io::Result<Bytes> {
-    let mut session = TlsSession::dial(identity, from, address).await?;
-    match timeout(CALL_WITHIN, session.ask(HandshakeRequest::Call(Bytes::copy_from_slice(request)))).await?? {
-        HandshakeReply::Answer(answer) => Ok(answer),
-        reply => Err(reply.into_error()),
+    CallSession::open(identity, from, address).await?.call(request).await
+}
+
+/// A connection for one [`call`] after another. Drop it if one fails or is cancelled.
+pub struct CallSession(TlsSession);
+
+impl CallSession {
+    /// The other node closes it after this long without a call.
+    pub const KEPT_FOR: Duration = Duration::from_secs(5);
+
+    pub async fn open(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
+        TlsSession::dial(identity, from, address).await.map(Self)
+    }
+
+    pub async fn call(&mut self, request: &[u8]) -> io::Result<Bytes> {
+        match timeout(CALL_WITHIN, self.0.ask(HandshakeRequest::Call(Bytes::copy_from_slice(request))))
+            .await??
+        {
+            HandshakeReply::Answer(answer) => Ok(answer),
+            reply => Err(reply.into_error()),
+        }
     }
 }
 
@@ -123,6 +140,14 @@ impl TlsSession {
 
     pub async fn reply(&mut self, reply: HandshakeReply) -> io::Result<()> {
         timeout(CALL_WITHIN, write(&mut self.stream, &reply)).await?
+    }
+
+    /// The next request of a [`CallSession`], or `None` once the caller has finished.
+    pub async fn next_call(&mut self) -> Option<Bytes> {
+        match timeout(CallSession::KEPT_FOR, read(&mut self.stream, MAX_OPENING_BYTES)).await {
+            Ok(Ok(HandshakeRequest::Call(request))) => Some(request),
+            _ => None,
+        }
     }
 
     async fn ask(&mut self, opening: HandshakeRequest) -> io::Result<HandshakeReply> {

@@ -35,7 +35,7 @@ use bytes::Bytes;
 pub use config::{MeshConfig, MeshTuning, Routing};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
-pub use handshake::{WIRE_VERSION, call};
+pub use handshake::{CallSession, WIRE_VERSION, call};
 use hub::Hub;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;

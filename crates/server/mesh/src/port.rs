@@ -64,7 +64,7 @@ impl Port {
         self.hub.clone().spawn(async move {
             let served = match opening {
                 HandshakeRequest::Link(hello) => self.welcome(session, hello).await,
-                HandshakeRequest::Call(request) => self.answer(session, request).await,
+                HandshakeRequest::Call(request) => self.answer_calls(session, request).await,
             };
             served.unwrap_or_else(|error| self.report(source, error));
         });
@@ -87,7 +87,17 @@ impl Port {
         Ok(())
     }
 
-    async fn answer(&self, mut session: TlsSession, request: Bytes) -> io::Result<()> {
+    async fn answer_calls(&self, mut session: TlsSession, first: Bytes) -> io::Result<()> {
+        self.answer(&mut session, first).await?;
+        while let Some(request) = session.next_call().await {
+            // The certificate may have been revoked since the handshake.
+            self.hub.identity.admit(session.stream.get_ref().1).map_err(invalid)?;
+            self.answer(&mut session, request).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, session: &mut TlsSession, request: Bytes) -> io::Result<()> {
         let Ok(_permit) = self.calls.try_acquire() else {
             return session.reply(HandshakeReply::Refused("too many calls at once".into())).await;
         };
