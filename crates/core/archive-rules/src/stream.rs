@@ -33,7 +33,7 @@ pub struct Accepted {
     pub id: PaymentId,
     /// One more than that of the stream's previous payment.
     pub serial: u64,
-    /// Unix microseconds. It need not ascend with the serial.
+    /// Unix microseconds. A shard's ascend with the serial, on which only the feed relies.
     pub timestamp: u64,
     /// The submission, exactly as it was sent.
     pub signed: Bytes,

@@ -138,6 +138,11 @@ impl Archive {
         &self.lineage[0]
     }
 
+    /// This epoch, then its parent, and so on back to epoch 0.
+    pub fn lineage(&self) -> &[Epoch] {
+        &self.lineage
+    }
+
     /// Checks that the archive is still there and still ours. Every write does this first, or it would
     /// quietly fill an empty mount point.
     pub async fn check_present(&self) -> Result<()> {

@@ -11,8 +11,8 @@
 //! | every node | [`Archive::open`], [`Archive::leave_probe`], [`Archive::check_probe`] |
 //! | a shard's uploader | [`Archive::append`], [`Archive::seal`] |
 //! | a query | [`Archive::lookup`], [`Archive::fetch`] |
-//! | the feed | [`Archive::segment_at`], [`Archive::idle_mark`] |
-//! | export and audit | [`Archive::describe`], [`Archive::survey`], [`Archive::payments_until`] |
+//! | the feed | [`Archive::segment_holding`], [`Archive::read_records`], [`Archive::skip_until`] |
+//! | export and audit | [`Archive::describe`], [`Archive::survey`], [`Archive::segment_at`], [`Archive::payments_until`] |
 //! | restore and recovery | [`Archive::begin_epoch`] |
 //!
 //! Every call needs a Tokio runtime and may take seconds, so no lane may wait for one. This crate starts no
@@ -21,6 +21,7 @@
 mod archive;
 mod cache;
 mod error;
+mod follow;
 mod frame;
 mod lookup;
 mod rows;
@@ -31,6 +32,7 @@ mod upload;
 
 pub use archive::{Archive, ArchiveLimits, ArchiveManifest, Probe};
 pub use error::{Error, Result};
+pub use follow::OpenSegment;
 pub use lookup::Lookup;
 pub use scan::{Depth, StreamSurvey, Survey};
 pub use store::Store;

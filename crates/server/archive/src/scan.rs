@@ -65,7 +65,7 @@ impl Archive {
 
     /// A stream's last watermark while idle. It counts only for a reader that has reached its cursor.
     pub async fn idle_mark(&self, shard: u32) -> Result<Option<IdleMark>> {
-        self.read_small(&names::idle_mark(self.epoch().number, shard)).await
+        self.idle_mark_in(self.epoch().number, shard).await
     }
 
     /// All of one sealed file, fully checked.

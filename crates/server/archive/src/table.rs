@@ -68,6 +68,13 @@ impl<H> Index<H> {
     pub fn group_for(&self, key: &Key) -> Option<&Group> {
         self.groups[..self.groups.partition_point(|group| group.first_key <= *key)].last()
     }
+
+    /// The numbers of that group and of those that follow it, until they have `max_bytes`.
+    pub fn groups_from(&self, key: &Key, max_bytes: u64) -> Range<usize> {
+        let first = self.groups.partition_point(|group| group.first_key <= *key).saturating_sub(1);
+        let limit = self.groups.get(first).map_or(0, |group| group.offset + max_bytes.max(1));
+        first..self.groups.partition_point(|group| group.offset < limit)
+    }
 }
 
 impl Group {

@@ -2,6 +2,7 @@
 
 mod duckdb;
 mod faults;
+mod follow;
 mod ids;
 mod programs;
 mod streams;

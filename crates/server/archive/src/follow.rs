@@ -1,0 +1,132 @@
+//! Reading a stream from any record, a few row groups at a time, as the feed does.
+//!
+//! Rows are checked against their checksums, but the hash chain is not recomputed, since that takes whole segments.
+
+use std::sync::Arc;
+
+use tollgate_archive_rules::{Accepted, MAX_SEGMENT_PAYMENTS, Record, SegmentHeader, StreamCursor, names};
+
+use crate::{Archive, Error, IdleMark, Result, archive::compute, rows::serial_key, table::Index};
+
+/// A segment whose index has been read.
+#[derive(Clone)]
+pub struct OpenSegment(Arc<Index<SegmentHeader>>);
+
+impl OpenSegment {
+    pub fn header(&self) -> &SegmentHeader {
+        &self.0.header
+    }
+
+    pub fn holds(&self, position: u64) -> bool {
+        (self.header().start.position..self.header().end.position).contains(&position)
+    }
+}
+
+impl Archive {
+    /// The segment with the record at `position`, which follows the payment `serial`. `None` if there is none yet.
+    pub async fn segment_holding(
+        &self,
+        epoch: u32,
+        shard: u32,
+        position: u64,
+        serial: u64,
+    ) -> Result<Option<OpenSegment>> {
+        match self.last_segment_from(epoch, shard, position, serial).await? {
+            Some(segment) if segment.holds(position) => Ok(Some(segment)),
+            _ => self.check_present().await.map(|()| None),
+        }
+    }
+
+    /// About `max_bytes` of the segment's records from `position` on, and the watermark after them, which may be zero.
+    pub async fn read_records(
+        &self,
+        segment: &OpenSegment,
+        position: u64,
+        max_bytes: u64,
+    ) -> Result<(Vec<Record>, u64)> {
+        assert!(segment.holds(position));
+        let (OpenSegment(index), header) = (segment.clone(), *segment.header());
+        let (name, first) =
+            (names::segment(&header.start), header.start.serial + (position - header.start.position) + 1);
+        let mut records = Vec::new();
+        let groups = index.groups_from(&serial_key(first), max_bytes);
+        let is_last = groups.end == index.groups.len();
+        if first <= header.end.serial && !groups.is_empty() {
+            let range = index.groups[groups.start].range().start..index.groups[groups.end - 1].range().end;
+            let bytes =
+                self.store.get_range(&name, range.clone()).await?.ok_or_else(|| Error::missing(&name))?;
+            records = compute(move || {
+                let (mut records, mut rest) = (Vec::new(), bytes);
+                for group in &index.groups[groups] {
+                    let length = (group.range().end - group.range().start) as usize;
+                    let rows = group.decode::<Accepted>(&name, rest.split_to(length.min(rest.len())))?;
+                    records.extend(rows.into_iter().filter(|row| row.serial >= first).map(Record::Payment));
+                }
+                Ok::<_, Error>(records)
+            })
+            .await?;
+        }
+        records.extend(header.split.filter(|_| is_last).map(Record::Split));
+        Ok((records, if is_last { header.watermark } else { 0 }))
+    }
+
+    /// Finds how far a reader that has reached `from` may skip, if it wants only timestamps above `time`. The number of
+    /// requests grows with the logarithm of the stream's length.
+    ///
+    /// Returns the start of a later segment, and then the origins of the streams that split off before it, in the order
+    /// of their ranges. `None` means that the reader must go on from where it is.
+    pub async fn skip_until(&self, from: &StreamCursor, time: u64) -> Result<Option<Vec<StreamCursor>>> {
+        let (mut serial, mut step, mut is_growing) = (from.serial, MAX_SEGMENT_PAYMENTS as u64 / 2, true);
+        let mut best = *from;
+        while step > 0 {
+            let found = self.last_segment_from(from.epoch, from.shard(), u64::MAX, serial + step).await?;
+            match found.map(|segment| *segment.header()).filter(|header| header.earliest <= time) {
+                Some(header) => {
+                    (serial, best) = (serial + step, header.start);
+                    if header.end.serial <= serial {
+                        break;
+                    }
+                }
+                None => is_growing = false,
+            }
+            step = if is_growing { step * 2 } else { step / 2 };
+        }
+        let mut cursors = vec![best];
+        while let Some(next) = cursors.last().map(|it| it.range.last).filter(|last| *last < from.range.last) {
+            // A new shard stores its origin with its first upload.
+            let name = names::origin(from.epoch, next + 1);
+            let Some(origin) = self.read_small::<StreamCursor>(&name).await? else { return Ok(None) };
+            if origin.shard() != next + 1 || origin.range.last < origin.range.first {
+                return Err(Error::damaged(&name, "it describes another stream"));
+            }
+            cursors.push(origin);
+        }
+        Ok((best.position > from.position).then_some(cursors))
+    }
+
+    /// As [`Archive::idle_mark`], in any epoch.
+    pub async fn idle_mark_in(&self, epoch: u32, shard: u32) -> Result<Option<IdleMark>> {
+        self.read_small(&names::idle_mark(epoch, shard)).await
+    }
+
+    /// The last segment that starts at or before this position and serial, unless it is too early to reach them.
+    async fn last_segment_from(
+        &self,
+        epoch: u32,
+        shard: u32,
+        position: u64,
+        serial: u64,
+    ) -> Result<Option<OpenSegment>> {
+        for folder in names::segment_folders(epoch, shard, serial + 1) {
+            let listed = self.store.list(&folder).await?;
+            let starts = listed.iter().filter_map(|name| Some((names::parse_segment(name)?, name)));
+            if let Some((_, name)) =
+                starts.filter(|(start, _)| start.0 <= position && start.1 <= serial).max()
+            {
+                let index = self.read_index::<Accepted>(name).await?.ok_or_else(|| Error::missing(name))?;
+                return Ok(Some(OpenSegment(index.into())));
+            }
+        }
+        Ok(None)
+    }
+}
