@@ -9,6 +9,7 @@ use tollgate_admin::{CredentialInfo, Scope};
 use tollgate_client::ConnectArgs;
 use tollgate_directory::Credential;
 use tollgate_node::check_name;
+use tollgate_payment::Address;
 
 use crate::operate::{connect, print_json};
 use crate::status::print_table;
@@ -22,10 +23,13 @@ pub enum CredentialCommand {
     Issue {
         /// Who it is for
         name: String,
-        /// What it may do, separated by commas: `pay` submits and looks up, `metrics` reads a node's metrics, and
-        /// `admin` does everything
+        /// What it may do, separated by commas: `pay` submits and looks up, `feed` reads accepted payments,
+        /// `metrics` reads a node's metrics, and `admin` does everything
         #[arg(long, value_delimiter = ',', default_value = "pay")]
         scope: Vec<Scope>,
+        /// Let the feed show it only the payments of these addresses or keys, separated by commas
+        #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = Address::parse_or_key)]
+        owner: Vec<Address>,
         /// How long it lasts, such as 90days [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         valid_for: Option<Duration>,
@@ -61,13 +65,14 @@ pub enum CredentialCommand {
 
 pub async fn run(command: CredentialCommand) -> Result<()> {
     match command {
-        CredentialCommand::Issue { name, scope, valid_for, rate_limit, no_rate_limit, json, to } => {
+        CredentialCommand::Issue { name, scope, owner, valid_for, rate_limit, no_rate_limit, json, to } => {
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires_unix_s = valid_for.map(|life| now.saturating_add(life).as_secs());
             let scopes = BTreeSet::from_iter(scope);
             let rate_limit =
                 rate_limit.or(Credential::default_rate_limit(&scopes)).filter(|_| !no_rate_limit);
-            let wanted = CredentialInfo { name, scopes, expires_unix_s, rate_limit };
+            let owners = owner.into_iter().map(|address| address.0).collect();
+            let wanted = CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners };
             let issued = connect(&to).await?.issue(&wanted).await?;
             if json {
                 return print_json(&issued);
@@ -85,13 +90,16 @@ pub async fn run(command: CredentialCommand) -> Result<()> {
             if json {
                 return print_json(&credentials);
             }
-            print_table(["NAME", "SCOPES", "EXPIRES", "RATE LIMIT"], credentials.into_iter().map(row));
+            print_table(
+                ["NAME", "SCOPES", "EXPIRES", "RATE LIMIT", "OWNERS"],
+                credentials.into_iter().map(row),
+            );
         }
     }
     Ok(())
 }
 
-fn row(credential: CredentialInfo) -> [String; 4] {
+fn row(credential: CredentialInfo) -> [String; 5] {
     /// The end of the year 9999, beyond which no date can be written.
     const LAST_S: u64 = 253_402_300_799;
     let date = |s: u64| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(s));
@@ -100,5 +108,6 @@ fn row(credential: CredentialInfo) -> [String; 4] {
         Vec::from_iter(credential.scopes.iter().map(Scope::to_string)).join(","),
         credential.expires_unix_s.map_or("never".into(), |s| date(s.min(LAST_S)).to_string()),
         credential.rate_limit.map_or("none".into(), |limit| format!("{limit}/s")),
+        if credential.owners.is_empty() { "any".into() } else { credential.owners.len().to_string() },
     ]
 }

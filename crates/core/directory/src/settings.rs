@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tollgate_payment::PublicKey;
 use tollgate_topology::Scope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -75,6 +76,9 @@ pub struct Credential {
     pub expires_unix_s: Option<u64>,
     /// The cost of the requests that it may send in a second, at each node.
     pub rate_limit: Option<NonZeroU32>,
+    /// If there are any, the feed shows it only their payments.
+    #[serde(default)]
+    pub owners: BTreeSet<PublicKey>,
 }
 
 impl Credential {
@@ -90,6 +94,7 @@ impl Credential {
             expires_unix_s: None,
             rate_limit: Self::default_rate_limit(&scopes),
             scopes,
+            owners: BTreeSet::new(),
         }
     }
 

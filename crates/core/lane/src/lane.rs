@@ -9,7 +9,10 @@ use tollgate_directory::{
     Agent, AgentEvent, Alarm, CommandOutcome, Directory, DirectoryCommand, Genesis, LaneReport, MemoryUsage,
     Origin, Traffic, View,
 };
-use tollgate_ledger::{Requester, Shard, ShardReply, ShardRequest, ShardState, Upload, UploadOutcome};
+use tollgate_ledger::{
+    Requester, Shard, ShardReply, ShardRequest, ShardState, SpoolPlace, SpoolSlice, SpoolStart, Upload,
+    UploadOutcome,
+};
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, TwinSightings};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
@@ -75,6 +78,16 @@ pub struct LaneOutput {
     pub view_changed: bool,
     /// Another process has taken this node's place, and this one must end.
     pub superseded: Option<Superseded>,
+}
+
+/// What a replica has of its shard's stream, from some position on.
+#[derive(Debug)]
+pub struct SpoolTail {
+    /// `None` if the position has been trimmed.
+    pub slice: Option<SpoolSlice>,
+    /// The end of the whole spool.
+    pub end: SpoolPlace,
+    pub is_leader: bool,
 }
 
 pub struct Lane<D: Disk + History> {
@@ -626,6 +639,13 @@ impl<D: Disk + History + 'static> Lane<D> {
     pub fn state(&self, group: GroupId) -> Option<&ShardState<D>> {
         let GroupMachine::Shard(shard) = self.host.machine(group)? else { return None };
         Some(shard.state())
+    }
+
+    /// For the feed: about `max_bytes` of the spool of this lane's replica, from `position` on.
+    pub fn spool_tail(&self, group: GroupId, position: u64, max_bytes: u64) -> Option<SpoolTail> {
+        let state = self.state(group)?;
+        let slice = state.read_spool(SpoolStart::Position(position), max_bytes);
+        Some(SpoolTail { slice, end: state.spool().end(), is_leader: self.host.leads(group) })
     }
 
     pub fn view(&self) -> &View {

@@ -13,7 +13,7 @@ mod report;
 mod sealing;
 mod tracer;
 
-pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning};
+pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning, SpoolTail};
 pub use locating::{LocateCaller, RecordPlace, SpoolRead};
 pub use message::{Inspection, LaneMessage};
 pub use report::{LaneStats, ReplicaStats};

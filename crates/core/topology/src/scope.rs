@@ -28,6 +28,8 @@ pub enum Scope {
     Pay,
     /// Read a node's metrics and statistics.
     Metrics,
+    /// Read the feed of accepted payments: all of them, or those of the credential's owners.
+    Feed,
 }
 
 /// A set of scopes that is cheap to copy.
@@ -35,6 +37,11 @@ pub enum Scope {
 pub struct Scopes(u32);
 
 impl Scopes {
+    /// Whether they are a client's, as opposed to a monitor's.
+    pub fn is_client(self) -> bool {
+        self.allows(Scope::Pay) || self.allows(Scope::Feed)
+    }
+
     pub fn allows(self, scope: Scope) -> bool {
         self.0 & Self::from_iter([scope, Scope::Admin]).0 != 0
     }

@@ -29,6 +29,7 @@ pub use keys::{Ledger, SecretKey, Signature};
 pub use packing::{Packer, Unpacker};
 pub use payment::{
     Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
+    owners_in,
 };
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

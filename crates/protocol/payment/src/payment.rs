@@ -299,6 +299,17 @@ impl Header {
     }
 }
 
+/// The owners of a submission's inputs and then of its outputs, or none if it is misshapen. Unlike decoding, this
+/// hashes nothing.
+pub fn owners_in(bytes: &[u8]) -> impl Iterator<Item = PublicKey> {
+    let (inputs, outputs) = Header::read(bytes).map_or((0, 0), |it| (it.inputs.into(), it.outputs.into()));
+    let input_ends = (1..=inputs).map(|count: usize| HEADER_BYTES + count * INPUT_BYTES);
+    let output_ends =
+        (1..=outputs).map(move |count: usize| HEADER_BYTES + inputs * INPUT_BYTES + count * OUTPUT_BYTES);
+    // An input ends with the output that it spends.
+    input_ends.chain(output_ends).map(|end| PublicKey(field(bytes, end - OUTPUT_BYTES)))
+}
+
 /// Checks the header at the front of `bytes`, and that the body which it announces is all there.
 fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
     let header: &[u8; HEADER_BYTES] = bytes.first_chunk().ok_or(InvalidPayment::Truncated)?;

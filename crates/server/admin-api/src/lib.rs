@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use tollgate_directory::Credential;
+use tollgate_payment::PublicKey;
 use tollgate_topology::Scope;
 
 /// One node's figures. Counts run from the start of its process.
@@ -95,6 +96,9 @@ pub struct CredentialInfo {
     /// The cost of the requests that it may send in a second, at each node. Only `null` means no limit.
     #[serde(default = "default_rate_limit")]
     pub rate_limit: Option<NonZeroU32>,
+    /// If there are any, the feed shows it only their payments.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub owners: BTreeSet<PublicKey>,
 }
 
 fn default_rate_limit() -> Option<NonZeroU32> {

@@ -9,7 +9,7 @@ use axum::body::HttpBody;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use tollgate_topology::{ClientId, Scope};
+use tollgate_topology::ClientId;
 
 use crate::quota::{Quota, Share, keep_until_sent};
 use crate::{ApiError, Limits, Service, anonymous::Allowance};
@@ -31,7 +31,7 @@ pub(crate) struct Account<'a> {
     owner: Mutex<Option<Owner>>,
 }
 
-/// The first client to show a token with the `pay` scope on the connection.
+/// The first client to show a token with the `pay` or `feed` scope on the connection.
 struct Owner {
     client: ClientId,
     last_token: Option<String>,
@@ -70,7 +70,7 @@ impl<'a> Account<'a> {
     /// Counts a request that came with this token.
     pub fn admit(&self, token: Option<&str>) -> Result<Admitted, Refused> {
         let (caller, mut owner) = (self.service.authenticate(token).ok(), self.owner.lock());
-        let payer = caller.filter(|caller| caller.scopes.allows(Scope::Pay));
+        let payer = caller.filter(|caller| caller.scopes.is_client());
         if let (Some(payer), None) = (payer, &*owner)
             && let Some(share) = self.quotas.connections.take(payer.client, 1)
         {
@@ -99,8 +99,7 @@ impl<'a> Account<'a> {
     /// Returns once the owner's token is no longer valid. The connection must then close, since it is exempt
     /// from the limits on anonymous ones.
     pub async fn until_lapsed(&self) {
-        let is_valid =
-            |owner: &Owner| self.service.authorize(owner.last_token.as_deref(), Scope::Pay).is_ok();
+        let is_valid = |owner: &Owner| self.service.authenticate(owner.last_token.as_deref()).is_ok();
         while self.owner.lock().as_ref().is_none_or(is_valid) {
             sleep(CREDENTIAL_CHECK_PERIOD).await;
         }

@@ -1,4 +1,4 @@
-//! The gRPC services: ours, health and reflection.
+//! The gRPC services: ours, the feed, health and reflection.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -8,6 +8,7 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
+use tollgate_proto::v1::feed_server::FeedServer;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin, coin_id, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
@@ -15,11 +16,14 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
 
+use crate::feed::FeedService;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
 /// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
+/// Enough for the most owners, and a cursor of 20,000 shards.
+const MAX_FEED_REQUEST_BYTES: usize = 1 << 20;
 /// Health checks and reflection need no credential, so their messages must be small.
 const MAX_OPEN_MESSAGE_BYTES: usize = 4096;
 
@@ -48,18 +52,31 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let current = reflection().build_v1().expect("the descriptors were compiled in");
     let alpha = reflection().build_v1alpha().expect("the descriptors were compiled in");
 
+    let feed = FeedServer::new(FeedService::new(service.clone(), limits, stopping.clone()));
     let streams = Quota::new(limits.streams_per_client);
     let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
     let counted =
         from_fn_with_state((service.clone(), Quota::new(limits.body_bytes_per_client)), count_bytes);
     // This is an interceptor, so that a caller without a credential is refused before any message is read.
-    let authenticate = move |mut request: Request<()>| {
-        let caller = service.authorize(bearer_token(request.metadata().as_ref()), Scope::Pay)?;
-        request.extensions_mut().insert(caller);
-        Ok(request)
+    let authenticate = |scope, or_else| {
+        let service = service.clone();
+        move |mut request: Request<()>| {
+            let token = bearer_token(request.metadata().as_ref());
+            let caller = service.authorize(token, or_else).or_else(|_| service.authorize(token, scope))?;
+            request.extensions_mut().insert(caller);
+            Ok(request)
+        }
     };
-    let taking =
-        |bytes| InterceptedService::new(ours.clone().max_decoding_message_size(bytes), authenticate.clone());
+    let open_to = |scope, bytes| {
+        InterceptedService::new(
+            ours.clone().max_decoding_message_size(bytes),
+            authenticate(Scope::Pay, scope),
+        )
+    };
+    let taking = |bytes| open_to(Scope::Pay, bytes);
+    let method = |name| path(&ours).replace("{method}", name);
+    let feed = feed.max_decoding_message_size(MAX_FEED_REQUEST_BYTES);
+    let feed = InterceptedService::new(feed, authenticate(Scope::Feed, Scope::Feed));
 
     let rationed = |limit| from_fn_with_state(Quota::new(limit), ration);
     let health = Router::new()
@@ -71,8 +88,11 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_layer(rationed(limits.reflections_per_address));
     Router::new()
         .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
+        .route_service(&method("GetLedger"), open_to(Scope::Feed, MAX_UNARY_BYTES))
+        .route_service(&method("GetLeaders"), open_to(Scope::Feed, MAX_UNARY_BYTES))
+        .route_service(&path(&feed), feed)
         .route_layer(counted)
-        .route_service(&path(&ours).replace("{method}", "Ask"), taking(MAX_BATCH_BYTES))
+        .route_service(&method("Ask"), taking(MAX_BATCH_BYTES))
         .merge(health)
         .merge(reflection)
 }

@@ -8,6 +8,7 @@ mod account;
 mod anonymous;
 mod auth;
 mod error;
+mod feed;
 mod grpc;
 mod http;
 mod linger;

@@ -37,9 +37,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Limits {
     pub connections: usize,
     pub connections_per_address: usize,
-    /// A connection counts against the first credential with the `pay` scope that it shows.
+    /// A connection counts against the first credential with the `pay` or `feed` scope that it shows.
     pub connections_per_client: usize,
-    /// The most connections that have not yet shown a credential with the `pay` scope. Beyond this, they
+    /// The most connections that have not yet shown such a credential. Beyond this, they
     /// displace each other.
     pub anonymous_connections: usize,
     /// For this long, an anonymous connection gives way only to one from a less crowded address.
@@ -52,6 +52,9 @@ pub struct Limits {
     /// responses have been sent.
     pub requests_per_client: usize,
     pub streams_per_client: usize,
+    /// Calls that read the feed. Each may hold a few megabytes.
+    pub feeds: usize,
+    pub feeds_per_client: usize,
     /// A stream is not read while this many of its requests are unanswered.
     pub stream_requests: usize,
     /// A stream is also not read while the node holds this many bytes of its payments.
@@ -81,6 +84,8 @@ impl Default for Limits {
             reflections_per_address: 8,
             requests_per_client: 16_384,
             streams_per_client: 256,
+            feeds: 128,
+            feeds_per_client: 32,
             stream_requests: 1 << 17,
             stream_bytes: 64 << 20,
             body_bytes_per_client: 64 << 20,

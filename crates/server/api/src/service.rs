@@ -1,14 +1,19 @@
 //! What the API needs from a node.
 
 use std::{
+    collections::BTreeSet,
     hash::{Hash, Hasher},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use tokio::sync::mpsc;
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, Retry, RetryReason};
+use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
+};
 use tollgate_proto::Tag;
 
 use crate::{Caller, Denied};
@@ -24,6 +29,16 @@ pub trait Service: Send + Sync + 'static {
 
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
+
+    /// The owners whose payments the feed may show to this token. None means all.
+    fn visible_owners(&self, _bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
+        Ok(BTreeSet::new())
+    }
+
+    /// The batches that follow the request's cursor. They must be made no faster than they are taken.
+    fn feed(self: Arc<Self>, _request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        Box::pin(futures::stream::iter([Err(FeedError::Unavailable("this server has no feed".into()))]))
+    }
 
     /// Each request must get exactly one answer, within seconds, even if that is "retry". Tags are the
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.

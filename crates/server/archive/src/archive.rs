@@ -138,7 +138,7 @@ impl Archive {
         &self.lineage[0]
     }
 
-    /// This epoch, then its parent, and so on back to epoch 0.
+    /// This epoch, then its predecessor, and so on back to epoch 0.
     pub fn lineage(&self) -> &[Epoch] {
         &self.lineage
     }

@@ -43,6 +43,11 @@ impl Keyring {
     }
 
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
+        let credential = self.credential(token)?;
+        Ok(Caller { client: client_id(credential), scopes: credential.scopes.iter().copied().collect() })
+    }
+
+    pub fn credential(&self, token: Option<&str>) -> Result<&Credential, Denied> {
         let hash = Credential::hash(token.ok_or(Denied::Missing)?);
         let Some(credential) = self.by_token.get(&hash) else {
             return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
@@ -50,7 +55,7 @@ impl Keyring {
         if credential.has_expired(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()) {
             return Err(Denied::Expired);
         }
-        Ok(Caller { client: client_id(credential), scopes: credential.scopes.iter().copied().collect() })
+        Ok(credential)
     }
 
     pub fn rate_limit(&self, client: ClientId) -> Option<&RateLimit> {

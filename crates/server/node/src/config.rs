@@ -64,6 +64,8 @@ pub struct NodeConfig {
     pub otlp_traces_url: Option<String>,
     /// How many bytes a second a lane may send to replicas that are moving or catching up.
     pub snapshot_rate: Option<ByteSize>,
+    /// How many bytes of payments a second the node may read for all readers of the feed together.
+    pub feed_rate: ByteSize,
     /// How many bytes of checkpoints a second a lane may write.
     pub checkpoint_rate: Option<ByteSize>,
     /// A shard's log grows by at least this much between checkpoints.
@@ -123,6 +125,7 @@ impl Default for NodeConfig {
             memory_limit: None,
             log_format: LogFormat::Text,
             log_level: "info".into(),
+            feed_rate: ByteSize::mib(64),
             trace_one_in: Sampling::USUAL_ONE_IN,
             otlp_traces_url: None,
             snapshot_rate: None,

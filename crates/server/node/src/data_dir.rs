@@ -12,7 +12,7 @@ use crate::{config::NodeConfig, process};
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const IDENTITY: &str = "identity";
 const VIEW: &str = "view";
 

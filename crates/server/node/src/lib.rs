@@ -25,6 +25,7 @@ mod coalesce;
 pub mod config;
 mod console;
 mod data_dir;
+mod feed;
 mod footprint;
 mod join;
 mod lanes;

@@ -19,6 +19,7 @@ use tollgate_topology::Incarnation;
 
 use crate::archive::{self, NodeArchive};
 use crate::config::NodeConfig;
+use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, traces, upkeep};
@@ -145,6 +146,7 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         lanes,
         storage,
         archive,
+        feed: NodeFeed::new(genesis.epoch, config.feed_rate.as_u64()),
         meters,
         config,
     });
@@ -181,6 +183,7 @@ fn server(node: &Arc<Node>) -> ApiServer {
         connections_per_client: usual.connections,
         requests_per_client: usize::MAX,
         streams_per_client: usual.connections,
+        feeds_per_client: usual.feeds,
         ..usual
     })
 }

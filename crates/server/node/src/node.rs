@@ -1,19 +1,21 @@
 //! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_archive::Probe;
 use tollgate_directory::{NodeProfile, View};
+use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{LaneStats, TwinSightings};
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
-use tollgate_payment::{Ledger, PaymentId, PaymentRecord, Retry, RetryReason};
+use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
 use tollgate_pki::Identity;
 use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
@@ -21,6 +23,7 @@ use tollgate_topology::{Incarnation, NodeId};
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
 use crate::archive::NodeArchive;
+use crate::feed::{self, NodeFeed, SpoolQuery};
 use crate::restartable::sound_replicas;
 use crate::traces::RecentSpans;
 use crate::{
@@ -47,6 +50,7 @@ pub struct Node {
     pub mesh: Mesh,
     pub storage: Storage,
     pub archive: Arc<NodeArchive>,
+    pub feed: NodeFeed,
     pub meters: Arc<Meters>,
     pub spans: RecentSpans,
     pub twin_sightings: TwinSightings,
@@ -127,6 +131,17 @@ impl Service for Node {
         Box::pin(crate::archive::find_record(self, payment))
     }
 
+    fn visible_owners(&self, bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
+        match self.config.secure {
+            true => self.keyring.read().credential(bearer_token).map(|credential| credential.owners.clone()),
+            false => Ok(BTreeSet::new()),
+        }
+    }
+
+    fn feed(self: Arc<Self>, request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        feed::start_call(self, request)
+    }
+
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
         if let Some(reason) = self.why_not_now() {
             return self.admission.refuse(requests, Retry { reason, after_ms: 50 }, &replier);
@@ -148,6 +163,7 @@ pub enum PeerCall {
     Join(NodeProfile, u64),
     CheckProbe(Probe),
     SoundReplicas,
+    ReadSpool(SpoolQuery),
 }
 
 pub struct PeerHandler {
@@ -175,6 +191,10 @@ impl Handler for PeerHandler {
                     Some(node) => {
                         borsh::to_vec(&sound_replicas(node).await).expect("a vector takes any bytes")
                     }
+                    None => Vec::new(),
+                },
+                Ok(PeerCall::ReadSpool(query)) => match self.node.get() {
+                    Some(node) => feed::answer_peer(node.clone(), query).await,
                     None => Vec::new(),
                 },
                 Err(_) => Vec::new(),

@@ -12,6 +12,7 @@ use tollgate_api::{ApiError, Scope, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
 };
+use tollgate_feed::MAX_OWNERS;
 use tollgate_lane::Phase;
 use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
@@ -182,7 +183,8 @@ fn refuse_if_torn(node: &Node) -> Result<()> {
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
-    let describe = |Credential { name, scopes, expires_unix_s, rate_limit, .. }| CredentialInfo {
+    let describe = |Credential { name, scopes, expires_unix_s, rate_limit, owners, .. }| CredentialInfo {
+        owners,
         name,
         scopes,
         expires_unix_s,
@@ -192,13 +194,22 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
 }
 
 async fn issue(node: ThisNode, wanted: JsonParam<CredentialInfo>) -> Result<Json<Issued>> {
-    let CredentialInfo { name, scopes, expires_unix_s, rate_limit } = read(wanted)?;
+    let CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners } = read(wanted)?;
     access::check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
     if scopes.is_empty() {
         return Err(ApiError::bad_request("a credential needs at least one scope").at_field("scopes"));
     }
+    if !owners.is_empty() && (scopes.contains(&Scope::Admin) || !scopes.contains(&Scope::Feed)) {
+        return Err(
+            ApiError::bad_request("owners limit only the `feed` scope, and no admin").at_field("owners")
+        );
+    }
+    if owners.len() > MAX_OWNERS {
+        return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));
+    }
     let token = access::new_token();
-    let credential = Credential { expires_unix_s, rate_limit, ..Credential::new(&name, scopes, &token) };
+    let credential =
+        Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
     order(&node, DirectoryCommand::Issue(credential)).await?;
     Ok(Json(Issued { name, token }))
 }

@@ -39,8 +39,13 @@ async fn issue(
     expires_unix_s: Option<u64>,
     rate_limit: Option<NonZeroU32>,
 ) -> String {
-    let wanted =
-        CredentialInfo { name: name.into(), scopes: [Scope::Pay].into(), expires_unix_s, rate_limit };
+    let wanted = CredentialInfo {
+        name: name.into(),
+        scopes: [Scope::Pay].into(),
+        expires_unix_s,
+        rate_limit,
+        owners: [].into(),
+    };
     let token = cluster.admin(0).issue(&wanted).await.unwrap().token;
     let is_known = async || cluster.admin(1).credentials().await.ok()?.contains(&wanted).then_some(());
     eventually("the credential to spread", is_known).await;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
+use tollgate_feed::FeedRequest;
 use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentLookup};
-use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
+use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
 use tollgate_proto::{MAX_BATCH_BYTES, Tag};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
@@ -28,6 +29,7 @@ const QUEUED_BATCHES: usize = 64;
 #[derive(Debug, Clone)]
 pub struct Connection {
     grpc: TollgateClient<Channel>,
+    feed: FeedClient<Channel>,
     authorization: Option<AsciiMetadataValue>,
 }
 
@@ -40,6 +42,7 @@ impl Connection {
             value
         });
         Ok(Self {
+            feed: FeedClient::new(channel.clone()),
             grpc: TollgateClient::new(channel).max_decoding_message_size(4 * MAX_BATCH_BYTES),
             authorization,
         })
@@ -65,6 +68,13 @@ impl Connection {
     pub async fn payment(&self, id: PaymentId) -> Result<PaymentLookup, ConnectionError> {
         let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into() });
         Ok(self.grpc.clone().get_payment(request).await?.into_inner().try_into()?)
+    }
+
+    pub(crate) async fn feed(
+        &self,
+        request: &FeedRequest,
+    ) -> Result<Streaming<v1::FeedBatch>, tonic::Status> {
+        Ok(self.feed.clone().read(self.request(v1::FeedRequest::from(request))).await?.into_inner())
     }
 
     /// Opens a stream. Keep reading its answers, or the node stops taking its questions.

@@ -30,9 +30,13 @@ impl Leaders {
     }
 
     pub(crate) fn of(&self, id: PaymentId) -> Option<usize> {
+        self.of_prefix(id.prefix())
+    }
+
+    pub(crate) fn of_prefix(&self, prefix: u32) -> Option<usize> {
         self.was_used.store(true, Relaxed);
         let ranges = self.ranges.read();
-        ranges[..ranges.partition_point(|&(first, _)| first <= id.prefix())].last()?.1
+        ranges[..ranges.partition_point(|&(first, _)| first <= prefix)].last()?.1
     }
 }
 

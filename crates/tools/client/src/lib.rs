@@ -3,6 +3,7 @@
 //! - A [`Connection`] streams batches of tagged questions to one node, and never retries.
 //! - A [`Client`] has plain calls. It batches them, retries with the same bytes, fails over between
 //!   endpoints, and gives up at a deadline. [`Client::sweep`] runs a chain of payments at full speed.
+//! - A [`feed::FeedReader`] follows the accepted payments from a cursor, through any fault.
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod client;
@@ -10,6 +11,7 @@ mod clock;
 mod connection;
 mod endpoint;
 mod error;
+pub mod feed;
 mod leaders;
 mod link;
 mod lookup;

@@ -163,6 +163,9 @@ impl Spool {
         if from.is_before(self.front.place()) {
             return None;
         }
+        if !from.is_before(self.end()) {
+            return Some(SpoolSlice { from, pages: Vec::new(), end: self.end(), watermark });
+        }
         let first = self.pages.partition_point(|page| !from.is_before(page.end));
         let (mut pages, mut size_bytes) = (Vec::new(), 0);
         for (index, page) in (first..).zip(self.pages.range(first..)) {

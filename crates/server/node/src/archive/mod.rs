@@ -31,7 +31,7 @@ use self::reads::ReadRation;
 pub use self::reads::start_query;
 pub use self::records::{find_record, start_spool_read};
 pub use self::seal::start_seal;
-pub use self::upload::start_upload;
+pub use self::upload::{load_records, start_upload};
 use crate::{config::NodeConfig, node::Node, process};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.

@@ -12,7 +12,8 @@ use tokio::sync::oneshot;
 use tollgate_api::Tag;
 use tollgate_directory::{Alarm, CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, SealOutcome, UploadOutcome,
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, SealOutcome, SpoolTail,
+    UploadOutcome,
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
@@ -47,6 +48,12 @@ enum LaneInput {
     Disk(DiskDone),
     Command(Box<DirectoryCommand>, oneshot::Sender<CommandOutcome>),
     Inspect(NodeId, GroupId, oneshot::Sender<Option<Inspection>>),
+    ReadSpool {
+        group: GroupId,
+        position: u64,
+        max_bytes: u64,
+        reply: oneshot::Sender<Option<SpoolTail>>,
+    },
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
     Traffic(Box<Traffic>),
@@ -114,6 +121,12 @@ impl Lanes {
     /// needs a timeout.
     pub async fn inspect(&self, node: NodeId, group: GroupId) -> Option<Inspection> {
         self.call(0, |reply| LaneInput::Inspect(node, group, reply)).await.ok().flatten()
+    }
+
+    /// `None` if this node has no replica of the shard, or only an uninitialized one.
+    pub async fn read_spool(&self, group: GroupId, position: u64, max_bytes: u64) -> Option<SpoolTail> {
+        let input = |reply| LaneInput::ReadSpool { group, position, max_bytes, reply };
+        self.call(self.index_of(group.lane_key()), input).await.ok().flatten()
     }
 
     /// The statistics of all lanes together.

@@ -97,6 +97,9 @@ impl LaneThread<'_> {
                 self.inspections.insert(self.last_tag, reply);
                 self.lane.inspect(self.last_tag, node, group);
             }
+            LaneInput::ReadSpool { group, position, max_bytes, reply } => {
+                _ = reply.send(self.lane.spool_tail(group, position, max_bytes));
+            }
             LaneInput::Stats(reply) => _ = reply.send(self.lane.stats()),
             LaneInput::Memory(memory) => self.lane.set_memory(memory),
             LaneInput::Traffic(traffic) => self.lane.set_traffic(*traffic),

@@ -1,0 +1,154 @@
+//! How far a reader has come in all the shards that it reads.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::{Accepted, Epoch};
+use tollgate_payment::LedgerId;
+use tollgate_topology::IdRange;
+
+use crate::{FeedError, FeedPlace};
+
+/// Invariants:
+/// 1. The places are of one epoch and do not overlap, and each overlaps the cursor's range.
+/// 2. They cover the range, unless the cursor is new or is a [part](Self::part) of another.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FeedCursor {
+    pub(crate) ledger: Option<LedgerId>,
+    pub(crate) range: IdRange,
+    pub(crate) since: u64,
+    /// By shard.
+    pub(crate) places: BTreeMap<u32, FeedPlace>,
+}
+
+/// One step of a cursor.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FeedBatch {
+    /// An epoch begins with these shards.
+    Epoch { ledger: LedgerId, places: Vec<FeedPlace> },
+    /// One shard moves on, past these payments and any that were filtered out. A split leaves several places.
+    Stream { before: FeedPlace, payments: Vec<Accepted>, after: Vec<FeedPlace> },
+}
+
+impl FeedBatch {
+    /// The places that it adds to the cursor.
+    pub fn places(&self) -> &[FeedPlace] {
+        match self {
+            Self::Epoch { places, .. } | Self::Stream { after: places, .. } => places,
+        }
+    }
+
+    pub fn into_payments(self) -> Vec<Accepted> {
+        match self {
+            Self::Epoch { .. } => Vec::new(),
+            Self::Stream { payments, .. } => payments,
+        }
+    }
+}
+
+/// Every payment, from the beginning of the ledger.
+impl Default for FeedCursor {
+    fn default() -> Self {
+        Self::new(IdRange::ALL, 0)
+    }
+}
+
+impl FeedCursor {
+    /// For the payments whose IDs lie in `range`, and whose timestamps are above `since`, in Unix microseconds.
+    pub fn new(range: IdRange, since: u64) -> Self {
+        Self { ledger: None, range, since, places: BTreeMap::new() }
+    }
+
+    /// `None` until the first batch.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.ledger
+    }
+
+    pub fn range(&self) -> IdRange {
+        self.range
+    }
+
+    pub fn since(&self) -> u64 {
+        self.since
+    }
+
+    /// `None` until the first batch.
+    pub fn epoch(&self) -> Option<u32> {
+        self.places().next().map(|place| place.epoch)
+    }
+
+    /// In the order of their ranges.
+    pub fn places(&self) -> impl Iterator<Item = &FeedPlace> {
+        self.places.values()
+    }
+
+    /// Every wanted payment with a timestamp at or below this has been read. It never falls.
+    pub fn complete_until(&self) -> u64 {
+        self.places().map(|place| place.watermark).min().unwrap_or(0)
+    }
+
+    /// Whether the cursor has passed this payment, so that meeting it again, after going back to an older cursor, is a copy.
+    pub fn has_passed(&self, payment: &Accepted) -> bool {
+        let place = self.places.range(..=payment.id.prefix()).next_back();
+        place.is_some_and(|(_, place)| {
+            place.range.contains(&payment.id) && payment.timestamp <= place.watermark
+        })
+    }
+
+    /// Some of the places, to be read from another node than the rest. Apply their batches to the whole cursor.
+    pub fn part(&self, places: impl IntoIterator<Item = FeedPlace>) -> Self {
+        let places = places.into_iter().map(|place| (place.shard(), place)).collect();
+        Self { places, ..*self }
+    }
+
+    /// Whether the next batch must begin an epoch: the cursor is new, or has reached the end of every stream.
+    pub fn awaits_epoch(&self) -> bool {
+        self.places.is_empty()
+            || (self.places().all(|place| place.is_ended) && covers(self.places(), self.range))
+    }
+
+    /// The batch that takes a cursor which [awaits an epoch](Self::awaits_epoch) into the next one.
+    pub fn begin_epoch(&self, ledger: LedgerId, epoch: &Epoch) -> FeedBatch {
+        let roots = epoch.roots.iter().filter(|root| root.range.overlaps(&self.range));
+        let watermark = self.complete_until();
+        let places = roots.map(|root| FeedPlace::origin(epoch.number, root.range, root.serial, watermark));
+        FeedBatch::Epoch { ledger, places: places.collect() }
+    }
+
+    /// Moves past the batch. One that does not follow on exactly would leave a gap or a copy, so it changes nothing.
+    pub fn apply(&mut self, batch: &FeedBatch) -> Result<(), FeedError> {
+        let places = batch.places();
+        let (follows, replaced) = match batch {
+            FeedBatch::Epoch { ledger, .. } => {
+                let is_later = places.iter().all(|place| Some(place.epoch) > self.epoch());
+                (self.awaits_epoch() && is_later && self.ledger.is_none_or(|own| own == *ledger), self.range)
+            }
+            FeedBatch::Stream { before, .. } => {
+                let descends = places.iter().all(|place| place.descends_from(before));
+                (self.places.get(&before.shard()) == Some(before) && descends, before.range)
+            }
+        };
+        let wanted =
+            IdRange { first: replaced.first.max(self.range.first), last: replaced.last.min(self.range.last) };
+        if !follows || !covers(places.iter(), wanted) {
+            return Err(FeedError::Unavailable("a batch does not follow on from the cursor".into()));
+        }
+        match batch {
+            FeedBatch::Epoch { ledger, .. } => (self.ledger, self.places) = (Some(*ledger), BTreeMap::new()),
+            FeedBatch::Stream { before, .. } => _ = self.places.remove(&before.shard()),
+        }
+        self.places.extend(places.iter().map(|place| (place.shard(), *place)));
+        Ok(())
+    }
+}
+
+/// Whether the places adjoin in order, and are just those that it takes to cover `range`.
+fn covers<'a>(mut places: impl Iterator<Item = &'a FeedPlace>, range: IdRange) -> bool {
+    let Some(first) = places.next().filter(|place| place.range.contains_prefix(range.first)) else {
+        return false;
+    };
+    let last = places.try_fold(first.range.last, |last, place| {
+        (last < range.last && place.range.first == last + 1).then_some(place.range.last)
+    });
+    last.is_some_and(|last| last >= range.last)
+}

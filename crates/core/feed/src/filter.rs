@@ -1,0 +1,78 @@
+//! Which payments a reader wants, and which it may see.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::Accepted;
+use tollgate_payment::{PublicKey, owners_in};
+use tollgate_topology::IdRange;
+
+use crate::{FeedError, FeedRequest};
+
+/// The most owners that a request or a credential may list.
+pub const MAX_OWNERS: usize = 1024;
+
+/// A payment passes if the owner of one of its inputs or outputs meets both conditions.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerFilter {
+    /// Empty for any owner.
+    pub keys: BTreeSet<PublicKey>,
+    /// Of the first four bytes of the key, big-endian.
+    pub range: IdRange,
+}
+
+/// Any owner.
+impl Default for OwnerFilter {
+    fn default() -> Self {
+        Self::of([])
+    }
+}
+
+impl OwnerFilter {
+    pub fn of(keys: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self { keys: keys.into_iter().collect(), range: IdRange::ALL }
+    }
+
+    pub fn has(&self, owner: &PublicKey) -> bool {
+        let [a, b, c, d, ..] = owner.0;
+        self.range.contains_prefix(u32::from_be_bytes([a, b, c, d]))
+            && (self.keys.is_empty() || self.keys.contains(owner))
+    }
+
+    /// Narrows it to the owners of a credential, which may see everything if it lists none.
+    pub fn limit_to(&mut self, permitted: BTreeSet<PublicKey>) -> Result<(), FeedError> {
+        if self.keys.is_empty() {
+            self.keys = permitted;
+        } else if !permitted.is_empty() && !self.keys.is_subset(&permitted) {
+            return Err(FeedError::Denied("the credential may not see all of these owners".into()));
+        }
+        Ok(())
+    }
+}
+
+/// All the conditions of one request. It is applied where the records are, so that no others cross the network.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedFilter {
+    pub(crate) range: IdRange,
+    since: u64,
+    owners: OwnerFilter,
+}
+
+impl FeedRequest {
+    pub fn filter(&self) -> FeedFilter {
+        FeedFilter { range: self.cursor.range, since: self.cursor.since, owners: self.owners.clone() }
+    }
+}
+
+impl FeedFilter {
+    pub fn since(&self) -> u64 {
+        self.since
+    }
+
+    pub fn wants(&self, payment: &Accepted) -> bool {
+        let wants_any_owner = self.owners.keys.is_empty() && self.owners.range == IdRange::ALL;
+        payment.timestamp > self.since
+            && self.range.contains(&payment.id)
+            && (wants_any_owner || owners_in(&payment.signed).any(|owner| self.owners.has(&owner)))
+    }
+}

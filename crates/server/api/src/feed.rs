@@ -1,0 +1,65 @@
+//! The gRPC service of the feed. It checks the credential, bounds the calls, and passes on the node's batches as fast as
+//! the reader takes them.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::BoxStream};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tollgate_feed::FeedRequest;
+use tollgate_proto::v1::{self, feed_server::Feed};
+use tollgate_topology::{ClientId, Scope};
+use tonic::{Request, Response, Status};
+
+use crate::{Limits, Service, auth::bearer_token, quota::Quota};
+
+/// The longest silence, by which a reader tells an idle ledger from a node that hangs.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct FeedService {
+    service: Arc<dyn Service>,
+    calls: Quota<()>,
+    calls_of_client: Quota<ClientId>,
+    stopping: CancellationToken,
+}
+
+impl FeedService {
+    pub fn new(service: Arc<dyn Service>, limits: Limits, stopping: CancellationToken) -> Self {
+        let (calls, calls_of_client) = (Quota::new(limits.feeds), Quota::new(limits.feeds_per_client));
+        Self { service, calls, calls_of_client, stopping }
+    }
+}
+
+#[tonic::async_trait]
+impl Feed for FeedService {
+    type ReadStream = BoxStream<'static, Result<v1::FeedBatch, Status>>;
+
+    async fn read(&self, request: Request<v1::FeedRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        let token = bearer_token(request.metadata().as_ref()).map(String::from);
+        let caller = self.service.authorize(token.as_deref(), Scope::Feed)?;
+        let mut request = FeedRequest::try_from(request.into_inner())?;
+        request.owners.limit_to(self.service.visible_owners(token.as_deref())?)?;
+        let shares = self.calls.take((), 1).zip(self.calls_of_client.take(caller.client, 1));
+        let shares =
+            shares.ok_or_else(|| Status::resource_exhausted("this node has too many readers of the feed"))?;
+
+        let (service, stopping) = (self.service.clone(), self.stopping.clone());
+        let call = (service.clone().feed(request), service, stopping, token, shares);
+        let batches = futures::stream::try_unfold(call, |mut call| async {
+            let (batches, service, stopping, token, _) = &mut call;
+            let next = stopping.run_until_cancelled(timeout(SIGN_OF_LIFE_EVERY, batches.next())).await;
+            // Checked after the wait, so that a revoked credential is sent nothing more.
+            service.authorize(token.as_deref(), Scope::Feed)?;
+            Ok(
+                match next
+                    .ok_or_else(|| Status::unavailable("this node is stopping; use another endpoint"))?
+                {
+                    Ok(Some(batch)) => Some((batch?.into(), call)),
+                    Ok(None) => None,
+                    Err(_) => Some((v1::FeedBatch::default(), call)),
+                },
+            )
+        });
+        Ok(Response::new(batches.boxed()))
+    }
+}

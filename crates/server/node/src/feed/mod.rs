@@ -1,0 +1,153 @@
+//! Serving the feed: the archive, followed by the spools. `tollgate-feed` has the rules, and docs/feed.md the protocol.
+//!
+//! Each call is one task on the archive's runtime, which follows every place of its cursor. It only ever pulls: a lane
+//! picks some pages of a spool when it is asked, and keeps nothing for any reader. So a slow reader merely falls behind,
+//! and is then served from the archive.
+
+mod peers;
+mod spool;
+mod stream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{BoxStream, FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until};
+use tollgate_archive::{Archive, Epoch, EpochCut, Record};
+use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedFilter, FeedRequest};
+
+use self::peers::PeerSessions;
+pub use self::spool::{SpoolQuery, answer_peer};
+use self::stream::StreamReader;
+use crate::node::Node;
+
+/// One read takes about this much of a spool or a segment, and at most a page or a row group more.
+const READ_BYTES: u64 = 512 << 10;
+/// The reads that one call has under way, which bounds its memory.
+const READS_AT_ONCE: usize = 8;
+
+/// What all calls share.
+pub struct NodeFeed {
+    epoch: u32,
+    bytes_per_s: u64,
+    /// When the bytes that have been read so far are paid for.
+    paid_at: Mutex<Instant>,
+    peers: PeerSessions,
+}
+
+impl NodeFeed {
+    pub fn new(epoch: u32, bytes_per_s: u64) -> Self {
+        Self { epoch, bytes_per_s, paid_at: Mutex::new(Instant::now()), peers: PeerSessions::default() }
+    }
+
+    /// Holds all readers together to the node's rate, so that one which catches up leaves the processors to payments.
+    async fn pace(&self, bytes: usize) {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(1) as f64);
+        let turn = {
+            let mut paid_at = self.paid_at.lock();
+            let turn = Instant::now().max(*paid_at);
+            *paid_at = turn + cost;
+            turn
+        };
+        if bytes > 0 && turn > Instant::now() {
+            sleep_until(turn).await;
+        }
+    }
+}
+
+fn size_of_records(records: &[Record]) -> usize {
+    records
+        .iter()
+        .map(|record| if let Record::Payment(payment) = record { payment.signed.len() } else { 0 })
+        .sum()
+}
+
+/// What the streams of one call share, in one epoch.
+struct FeedCall<'a> {
+    node: &'a Node,
+    filter: &'a FeedFilter,
+    /// Set if the epoch is over, and so is all in the archive.
+    cut: Option<&'a EpochCut>,
+    reads: Semaphore,
+}
+
+/// The task ends when the stream is dropped.
+pub fn start_call(node: Arc<Node>, request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    node.archive.clone().spawn(async move {
+        tokio::select! {
+            () = sender.closed() => {}
+            ending = serve(&node, request, &sender) => if let Err(error) = ending {
+                _ = sender.send(Err(error)).await;
+            }
+        }
+    });
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+}
+
+/// Returns `Ok` only if the cursor is a part of the reader's, and has reached the end of a past epoch.
+async fn serve(
+    node: &Node,
+    request: FeedRequest,
+    sender: &mpsc::Sender<Result<FeedBatch, FeedError>>,
+) -> Result<(), FeedError> {
+    let (filter, mut cursor) = (request.filter(), request.cursor);
+    if cursor.ledger().is_some_and(|ledger| ledger != node.ledger.id) {
+        return Err(FeedError::Invalid("the cursor is another ledger's".into()));
+    }
+    loop {
+        let next_epoch = next_epoch(node, &cursor)?;
+        let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
+        if let Some(cut) = cut {
+            cursor.places().try_for_each(|place| place.check_kept(cut))?;
+        }
+        let call = FeedCall { node, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
+        let open = cursor.places().filter(|place| !place.is_ended);
+        let mut streams: FuturesUnordered<_> =
+            open.map(|place| StreamReader::new(&call, *place).next()).collect();
+        while let Some(read) = streams.next().await {
+            let (reader, batch) = read?;
+            cursor.apply(&batch)?;
+            streams.extend(reader.successors(&batch).into_iter().map(StreamReader::next));
+            _ = sender.send(Ok(batch)).await;
+        }
+        let batch = match next_epoch {
+            Some(epoch) if cursor.awaits_epoch() => cursor.begin_epoch(node.ledger.id, epoch),
+            Some(_) => return Ok(()),
+            None => {
+                return Err(FeedError::Unavailable(
+                    "the cursor has ended an epoch that this node is still in".into(),
+                ));
+            }
+        };
+        cursor.apply(&batch)?;
+        _ = sender.send(Ok(batch)).await;
+    }
+}
+
+/// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.
+fn next_epoch<'a>(node: &'a Node, cursor: &FeedCursor) -> Result<Option<&'a Epoch>, FeedError> {
+    match cursor.epoch() {
+        Some(epoch) if epoch == node.feed.epoch => Ok(None),
+        // Perhaps this node has outlived its cluster, and another endpoint will do.
+        Some(epoch) if epoch > node.feed.epoch => Err(FeedError::Unavailable(format!(
+            "this node is in epoch {}, before the cursor's",
+            node.feed.epoch
+        ))),
+        epoch => {
+            let follows =
+                |next: &&Epoch| next.predecessor.as_ref().map(|predecessor| predecessor.epoch) == epoch;
+            let next = archive(node)?.lineage().iter().find(follows);
+            next.map(Some)
+                .ok_or_else(|| FeedError::RolledBack("a restore has gone back to before its epoch".into()))
+        }
+    }
+}
+
+fn archive(node: &Node) -> Result<&Archive, FeedError> {
+    let unavailable = || FeedError::Unavailable("this node has not reached the archive yet".into());
+    node.archive.get().map(|archive| &**archive).ok_or_else(unavailable)
+}

@@ -1,0 +1,69 @@
+//! Reading the feed from a replica on this node, for a reader here or at another node.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
+use tollgate_lane::SpoolTail;
+
+use super::{READ_BYTES, size_of_records};
+use crate::archive::load_records;
+use crate::node::{Node, NodeStage};
+
+/// What one node asks of another that has a replica.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SpoolQuery {
+    pub(super) place: FeedPlace,
+    pub(super) filter: FeedFilter,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum SpoolAnswer {
+    NoReplica,
+    /// The place has left the spool, and so is in the archive.
+    Trimmed,
+    /// The replica has other records after the place than the reader expects.
+    Diverged(String),
+    /// The batch may have no records, or even change nothing.
+    Read {
+        batch: FeedBatch,
+        has_records: bool,
+        has_more: bool,
+        is_leader: bool,
+    },
+}
+
+/// Any replica will do, however far behind, since what it has applied is committed.
+pub(super) async fn read_here(node: &Node, place: FeedPlace, filter: &FeedFilter) -> SpoolAnswer {
+    if node.stage() == NodeStage::Loading || place.epoch != node.feed.epoch {
+        return SpoolAnswer::NoReplica;
+    }
+    // A split keeps the lane, so this names the shard even if the view has yet to learn of it.
+    let group = node.view.borrow().shards.route(place.shard()).group.new_shard_at(place.shard());
+    let Some(SpoolTail { slice, end, is_leader }) =
+        node.lanes.read_spool(group, place.position, READ_BYTES).await
+    else {
+        return SpoolAnswer::NoReplica;
+    };
+    let Some(slice) = slice else { return SpoolAnswer::Trimmed };
+    let (watermark, has_more) = (slice.watermark, slice.end != end);
+    let records = match end.position > place.position {
+        true => load_records(node, group, slice).await,
+        false => Some(Vec::new()),
+    };
+    // A page that is gone from the disk has just been trimmed, or its replica removed. The next read will say which.
+    let Some(records) = records else { return SpoolAnswer::NoReplica };
+    node.feed.pace(size_of_records(&records)).await;
+    let has_records = !records.is_empty();
+    match place.advance(records, watermark, None, filter) {
+        Ok(batch) => SpoolAnswer::Read { batch, has_records, has_more, is_leader },
+        Err(error) => SpoolAnswer::Diverged(error.to_string()),
+    }
+}
+
+pub async fn answer_peer(node: Arc<Node>, query: SpoolQuery) -> Vec<u8> {
+    let answering = node.archive.clone().spawn(async move {
+        borsh::to_vec(&read_here(&node, query.place, &query.filter).await).expect("a vector takes any bytes")
+    });
+    answering.await.unwrap_or_default()
+}

@@ -1,0 +1,195 @@
+//! Following one shard's stream, from whichever is nearest: a replica here, one on another node, or the archive.
+//!
+//! Records move only from the spools to the archive, so looking in that order cannot miss one.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tollgate_archive::{EpochCut, OpenSegment, StreamCursor};
+use tollgate_feed::{FeedBatch, FeedError, FeedPlace};
+use tollgate_topology::NodeId;
+
+use super::spool::{SpoolAnswer, SpoolQuery, read_here};
+use super::{FeedCall, READ_BYTES, archive, peers, size_of_records};
+
+/// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// A follower cannot tell an idle shard from a leader that has stopped sending to it. So once the one here has had
+/// nothing new for this long, the leader is asked.
+const TRUST_FOLLOWER_FOR: Duration = Duration::from_millis(400);
+/// A stream that has had no source for this long, and for a few tries, ends the call, so that the reader tries another
+/// node. It is longer than an election.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+const LEAST_TRIES: u32 = 4;
+/// A stream that is less than this far before the first wanted timestamp is read without a search.
+const SKIP_BEYOND_US: u64 = 30_000_000;
+
+pub(super) struct StreamReader<'a> {
+    call: &'a FeedCall<'a>,
+    place: FeedPlace,
+    segment: Option<OpenSegment>,
+    has_searched: bool,
+    /// The last read found no more, so the next one waits.
+    is_at_end: bool,
+    trust_follower_until: Instant,
+    /// Which of the shard's other nodes to ask. It moves on when one is of no use.
+    peer_turn: usize,
+}
+
+impl<'a> StreamReader<'a> {
+    pub fn new(call: &'a FeedCall<'a>, place: FeedPlace) -> Self {
+        let trust_follower_until = Instant::now();
+        Self {
+            call,
+            place,
+            segment: None,
+            has_searched: false,
+            is_at_end: false,
+            trust_follower_until,
+            peer_turn: 0,
+        }
+    }
+
+    /// The readers of the places that this one's batch leads to.
+    pub fn successors(self, batch: &FeedBatch) -> Vec<Self> {
+        let open = batch.places().iter().filter(|place| !place.is_ended);
+        let reader = |&place: &FeedPlace| match place.range == self.place.range {
+            true => Self { place, segment: self.segment.clone(), ..self },
+            false => Self::new(self.call, place),
+        };
+        open.map(reader).collect()
+    }
+
+    /// Waits for a batch that moves the place.
+    pub async fn next(mut self) -> Result<(Self, FeedBatch), FeedError> {
+        let mut failing: Option<(Instant, u32)> = None;
+        loop {
+            if std::mem::replace(&mut self.is_at_end, true) {
+                // All streams wake together, so that a lane takes their reads in one turn.
+                let into_period = self.call.node.started.elapsed().as_micros() % POLL_EVERY.as_micros();
+                sleep(POLL_EVERY - Duration::from_micros(into_period as u64)).await;
+            }
+            let _permit = self.call.reads.acquire().await.expect("it is never closed");
+            match self.read().await {
+                Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
+                Ok(_) => failing = None,
+                Err(FeedError::Unavailable(why)) => {
+                    let (since, tries) = failing.get_or_insert((Instant::now(), 0));
+                    *tries += 1;
+                    if *tries >= LEAST_TRIES && since.elapsed() >= GIVE_UP_AFTER {
+                        return Err(FeedError::Unavailable(format!(
+                            "shard {:08x}: {why}",
+                            self.place.shard()
+                        )));
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<FeedBatch, FeedError> {
+        if let Some(batch) = self.skip_unwanted().await {
+            self.is_at_end = false;
+            return Ok(batch);
+        }
+        self.segment.take_if(|segment| !segment.holds(self.place.position));
+        let mut why_not = "the archive lacks its next record";
+        if self.call.cut.is_none() && self.segment.is_none() {
+            match self.read_spools().await {
+                SpoolAnswer::Read { batch, has_more, .. } => {
+                    self.is_at_end = !has_more;
+                    return Ok(batch);
+                }
+                SpoolAnswer::Diverged(why) => return Err(FeedError::RolledBack(why)),
+                SpoolAnswer::NoReplica => why_not = "this node cannot reach its leader",
+                SpoolAnswer::Trimmed => {}
+            }
+        }
+        let batch = self.read_archive().await?.ok_or_else(|| FeedError::Unavailable(why_not.into()))?;
+        self.is_at_end = false;
+        Ok(batch)
+    }
+
+    /// An answer with no records counts only from a leader, or from a follower that is still trusted.
+    async fn read_spools(&mut self) -> SpoolAnswer {
+        let FeedCall { node, filter, .. } = *self.call;
+        let here = read_here(node, self.place, filter).await;
+        match here {
+            SpoolAnswer::Read { has_records: false, is_leader: false, .. } => {
+                if Instant::now() < self.trust_follower_until {
+                    return here;
+                }
+            }
+            SpoolAnswer::NoReplica => {}
+            _ => {
+                self.trust_follower_until = Instant::now() + TRUST_FOLLOWER_FOR;
+                return here;
+            }
+        }
+        let Some(peer) = self.peer() else { return SpoolAnswer::NoReplica };
+        match peers::read_at(node, peer, SpoolQuery { place: self.place, filter: filter.clone() }).await {
+            None
+            | Some(SpoolAnswer::NoReplica | SpoolAnswer::Read { has_records: false, is_leader: false, .. }) =>
+            {
+                self.peer_turn += 1;
+                SpoolAnswer::NoReplica
+            }
+            Some(answer) => {
+                if matches!(answer, SpoolAnswer::Read { has_records: false, .. }) {
+                    self.trust_follower_until = Instant::now() + TRUST_FOLLOWER_FOR;
+                }
+                answer
+            }
+        }
+    }
+
+    /// The leader that the view names comes first, but it may be out of date.
+    fn peer(&self) -> Option<NodeId> {
+        let (view, me) = (self.call.node.view.borrow(), self.call.node.id);
+        let route = view.shards.route(self.place.shard());
+        let mut peers = Vec::from_iter(route.membership.nodes().filter(|node| *node != me));
+        peers.sort_by_key(|node| Some(*node) != route.leader);
+        peers.get(self.peer_turn % peers.len().max(1)).copied()
+    }
+
+    /// `None` if the archive does not have the next record.
+    async fn read_archive(&mut self) -> Result<Option<FeedBatch>, FeedError> {
+        let FeedCall { node, filter, cut, .. } = *self.call;
+        let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (archive(node)?, self.place);
+        let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
+        if self.segment.is_none() {
+            self.segment =
+                archive.segment_holding(epoch, place.shard(), position, serial).await.map_err(unavailable)?;
+        }
+        let Some(segment) = &self.segment else {
+            let Some(cut) = cut else { return Ok(None) };
+            let mark = archive.idle_mark_in(epoch, place.shard()).await.map_err(unavailable)?;
+            return Ok(place.end(
+                mark.filter(|mark| mark.at.position == position).map_or(0, |mark| mark.watermark),
+                cut,
+            ));
+        };
+        let (records, watermark) =
+            archive.read_records(segment, position, READ_BYTES).await.map_err(unavailable)?;
+        node.feed.pace(size_of_records(&records)).await;
+        place.advance(records, watermark, cut, filter).map(Some)
+    }
+
+    /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer.
+    async fn skip_unwanted(&mut self) -> Option<FeedBatch> {
+        let FeedCall { node, filter, cut, .. } = *self.call;
+        let time = match cut {
+            None => filter.since(),
+            Some(EpochCut::Time(time)) => filter.since().min(*time),
+            Some(EpochCut::Serials(_)) => return None,
+        };
+        let FeedPlace { epoch, range, position, serial, watermark, .. } = self.place;
+        if std::mem::replace(&mut self.has_searched, true) || time.saturating_sub(watermark) < SKIP_BEYOND_US
+        {
+            return None;
+        }
+        let from = StreamCursor { position, ..StreamCursor::origin(node.ledger.id, epoch, range, serial) };
+        Some(self.place.skip_to(&archive(node).ok()?.skip_until(&from, time).await.ok()??, filter))
+    }
+}

@@ -1,0 +1,188 @@
+//! Reading the feed of accepted payments. docs/feed.md describes the protocol.
+//!
+//! A reader has at most one call open at each endpoint, and reads each shard from its leader if that is among them, so
+//! that a payment crosses the network only once. Any node can serve any shard, so a wrong guess costs only a hop.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
+pub use tollgate_feed::{Accepted, FeedCursor, FeedError, IdRange, OwnerFilter};
+use tollgate_feed::{FeedBatch, FeedPlace, FeedRequest};
+
+use crate::{ConfigError, Connection, ConnectionError, Endpoint, Leaders, Router};
+
+/// A node sends something every second, even on an idle ledger.
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// How often the shards are matched with their leaders again.
+const PLAN_EVERY: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// An endpoint that has failed is given no shards for this long, unless all the others have failed since.
+const AVOID_FOR: Duration = Duration::from_secs(10);
+
+/// Gives each wanted payment once, in its shard's order, and reconnects for as long as it takes.
+///
+/// Store [`Self::cursor`] together with whatever you make of the payments. A reader that starts from that cursor then
+/// goes on with no gap and no copy.
+pub struct FeedReader {
+    sources: Vec<FeedSource>,
+    leaders: Option<Arc<Leaders>>,
+    cursor: FeedCursor,
+    owners: OwnerFilter,
+    plan_at: Instant,
+    /// The source that is polled first, so that a busy one starves no other.
+    turn: usize,
+    trouble: Option<(Instant, String)>,
+}
+
+struct FeedSource {
+    endpoint: Endpoint,
+    failed_at: Option<Instant>,
+    call: Option<OpenCall>,
+}
+
+struct OpenCall {
+    /// The ranges of the places that it began with, which contain all that split from those.
+    ranges: Vec<IdRange>,
+    batches: BoxStream<'static, Result<Option<FeedBatch>, FeedError>>,
+}
+
+impl FeedReader {
+    /// Call it inside a Tokio runtime. Keep the same `owners` for the life of a cursor, or earlier payments of a new owner
+    /// are missed.
+    pub fn new(
+        endpoints: impl IntoIterator<Item = Endpoint>,
+        cursor: FeedCursor,
+        owners: OwnerFilter,
+    ) -> Result<Self, ConfigError> {
+        let given = Vec::from_iter(endpoints);
+        if given.is_empty() {
+            return Err(ConfigError::NoEndpoints);
+        }
+        let endpoints =
+            Vec::from_iter(Router::random_order(given.len()).into_iter().map(|it| given[it].clone()));
+        let leaders = (endpoints.len() > 1).then(|| Leaders::follow(&endpoints));
+        let source = |endpoint| FeedSource { endpoint, failed_at: None, call: None };
+        let sources = endpoints.into_iter().map(source).collect();
+        Ok(Self { sources, leaders, cursor, owners, plan_at: Instant::now(), turn: 0, trouble: None })
+    }
+
+    /// It has passed exactly the payments that [`Self::next`] has returned.
+    pub fn cursor(&self) -> &FeedCursor {
+        &self.cursor
+    }
+
+    /// Every wanted payment with a timestamp at or below this, in Unix microseconds, has been returned.
+    pub fn complete_until(&self) -> u64 {
+        self.cursor.complete_until()
+    }
+
+    /// Why a call has failed in the last few seconds, if one has. The reader is trying again by itself.
+    pub fn trouble(&self) -> Option<&str> {
+        self.trouble.as_ref().filter(|(at, _)| at.elapsed() < AVOID_FOR).map(|(_, why)| why.as_str())
+    }
+
+    /// The next payments of one shard. It returns at least once a second, with none if only a watermark has moved or
+    /// nothing has. An error is never [`FeedError::Unavailable`], so trying again will not help. It is safe to cancel.
+    pub async fn next(&mut self) -> Result<Vec<Accepted>, FeedError> {
+        if Instant::now() >= self.plan_at {
+            self.plan_at = Instant::now() + PLAN_EVERY;
+            self.plan();
+        }
+        let Ok((index, event)) = timeout_at(self.plan_at, self.next_event()).await else {
+            return Ok(Vec::new());
+        };
+        let error = match event {
+            Some(Ok(None)) => return Ok(Vec::new()),
+            Some(Ok(Some(batch))) => match self.cursor.apply(&batch) {
+                Ok(()) => return Ok(batch.into_payments()),
+                Err(error) => Some(error),
+            },
+            Some(Err(error)) => Some(error),
+            // Its shards have reached the end of an epoch.
+            None => None,
+        };
+        let (source, now) = (&mut self.sources[index], Instant::now());
+        (source.call, self.plan_at) = (None, self.plan_at.min(now + PAUSE_AFTER_FAILURE));
+        match error {
+            Some(FeedError::Unavailable(why)) => {
+                (source.failed_at, self.trouble) =
+                    (Some(now), Some((now, format!("{}: {why}", source.endpoint))));
+            }
+            Some(error) => return Err(error),
+            None => {}
+        }
+        Ok(Vec::new())
+    }
+
+    async fn next_event(&mut self) -> (usize, Option<Result<Option<FeedBatch>, FeedError>>) {
+        std::future::poll_fn(|context| {
+            for _ in 0..self.sources.len() {
+                self.turn = (self.turn + 1) % self.sources.len();
+                if let Some(call) = &mut self.sources[self.turn].call
+                    && let Poll::Ready(event) = call.batches.poll_next_unpin(context)
+                {
+                    return Poll::Ready((self.turn, event));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Gives each open place to one endpoint, and starts anew every call whose places have changed.
+    fn plan(&mut self) {
+        let avoided = |source: &FeedSource| source.failed_at.filter(|at| at.elapsed() < AVOID_FOR);
+        let fallback =
+            (0..self.sources.len()).min_by_key(|&it| avoided(&self.sources[it])).expect("there is one");
+        if self.cursor.awaits_epoch() {
+            let is_opening = |call: &OpenCall| call.ranges == [IdRange::ALL];
+            self.sources.iter_mut().for_each(|source| _ = source.call.take_if(|call| !is_opening(call)));
+            if self.sources.iter().all(|source| source.call.is_none()) {
+                self.open(fallback, self.cursor.clone(), vec![IdRange::ALL]);
+            }
+            return;
+        }
+        let mut wanted: Vec<Vec<FeedPlace>> = vec![Vec::new(); self.sources.len()];
+        let mut has_changed = vec![false; self.sources.len()];
+        for place in self.cursor.places().filter(|place| !place.is_ended) {
+            let prefix = place.shard().max(self.cursor.range().first);
+            let reads_it = |call: &OpenCall| call.ranges.iter().any(|range| range.contains_prefix(prefix));
+            let present = self.sources.iter().position(|source| source.call.as_ref().is_some_and(reads_it));
+            let leader = self.leaders.as_ref().and_then(|leaders| leaders.of_prefix(prefix));
+            let chosen =
+                leader.filter(|&it| avoided(&self.sources[it]).is_none()).or(present).unwrap_or(fallback);
+            wanted[chosen].push(*place);
+            if present != Some(chosen) {
+                present.into_iter().chain([chosen]).for_each(|index| has_changed[index] = true);
+            }
+        }
+        for (index, places) in wanted.into_iter().enumerate().filter(|(index, _)| has_changed[*index]) {
+            self.sources[index].call = None;
+            if !places.is_empty() {
+                let ranges = places.iter().map(|place| place.range).collect();
+                self.open(index, self.cursor.part(places), ranges);
+            }
+        }
+    }
+
+    fn open(&mut self, index: usize, cursor: FeedCursor, ranges: Vec<IdRange>) {
+        let request = FeedRequest { cursor, owners: self.owners.clone() };
+        let endpoint = self.sources[index].endpoint.clone();
+        let silent = |_| FeedError::Unavailable(ConnectionError::silent().to_string());
+        let call = async move {
+            let connection =
+                Connection::open(&endpoint).await.map_err(|it| FeedError::Unavailable(it.to_string()))?;
+            let messages = timeout(SILENCE_LIMIT, connection.feed(&request)).await.map_err(silent)??;
+            Ok::<_, FeedError>(stream::try_unfold(messages, move |mut messages| async move {
+                let message = timeout(SILENCE_LIMIT, messages.message()).await.map_err(silent)??;
+                message.map(|message| Ok((FeedBatch::from_message(message)?, messages))).transpose()
+            }))
+        };
+        self.sources[index].call =
+            Some(OpenCall { ranges, batches: stream::once(call).try_flatten().boxed() });
+    }
+}
