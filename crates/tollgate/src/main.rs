@@ -1,6 +1,7 @@
 //! The `tollgate` command.
 
 mod credential;
+mod feed;
 mod folders;
 mod init;
 mod node;
@@ -25,6 +26,7 @@ enum Command {
     Up(up::Args),
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
+    Feed(feed::Args),
     Init(init::Args),
     Node(Box<node::Args>),
     Status(status::Args),
@@ -58,6 +60,7 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(args) => block_on(tollgate_bench::demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
+        Command::Feed(args) => block_on(feed::run(args)),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(*args),
         Command::Status(args) => block_on(status::run(args)),

@@ -8,6 +8,7 @@ mod crashes;
 mod damaged_log;
 #[cfg(target_os = "linux")]
 mod failed_sync;
+mod feed;
 mod guide;
 mod late_clients;
 mod node_life;

@@ -1,0 +1,163 @@
+//! `tollgate feed`: prints accepted payments as they happen.
+
+use std::io::{BufWriter, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tollgate_client::ConnectArgs;
+use tollgate_client::feed::{Accepted, FeedCursor, FeedReader, IdRange, OwnerFilter};
+use tollgate_payment::{Address, Output, SignedPayment};
+
+/// How often the cursor is saved, and progress reported.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// Print accepted payments, from the beginning of the ledger and then as they happen
+///
+/// It needs a credential with the `feed` scope. Payments come in the order of their shard, and shards are interleaved.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tollgate feed --since now --owner ADDRESS       watch one owner's payments
+  tollgate feed --cursor feed.cursor --json       go on from where the last run stopped
+  tollgate feed --since 1h --until now --json     the last hour, and then exit")]
+pub struct Args {
+    /// Only payments from or to these addresses or keys, separated by commas
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = Address::parse_or_key)]
+    owner: Vec<Address>,
+    /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
+    range: Option<IdRange>,
+    /// Only payments after this time: `now`, a time ago such as 10min, or one in UTC such as 2030-01-31T09:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u64>,
+    /// Only payments up to this time. Exit once they have all been printed
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "cursor")]
+    until: Option<u64>,
+    /// Keep the cursor in this file, and resume from it if it exists. It then decides the range and the first time. After a
+    /// crash, the last second's payments are printed again
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Print one JSON object on each line: a payment, or `complete_until`
+    #[arg(long)]
+    json: bool,
+    /// Print only how many payments came in each second, and how old they were
+    #[arg(long, conflicts_with = "json")]
+    count: bool,
+    #[command(flatten)]
+    to: ConnectArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let saved = args.cursor.as_deref().map(load_cursor).transpose()?.flatten();
+    let cursor =
+        saved.unwrap_or(FeedCursor::new(args.range.unwrap_or(IdRange::ALL), args.since.unwrap_or(0)));
+    let owners = OwnerFilter::of(args.owner.iter().map(|address| address.0));
+    let mut reader = FeedReader::new(args.to.endpoints()?, cursor, owners)?;
+    let (mut out, until) = (BufWriter::new(std::io::stdout()), args.until.unwrap_or(u64::MAX));
+    let (mut reported_at, mut reported_time, mut last_trouble) = (Instant::now(), 0, None);
+    let mut ages_us = Vec::new();
+    loop {
+        let (payments, now) = (reader.next().await?, unix_us(SystemTime::now()));
+        for payment in payments.iter().filter(|payment| payment.timestamp <= until) {
+            match args.count {
+                true => ages_us.push(now.saturating_sub(payment.timestamp)),
+                false => writeln!(out, "{}", describe(payment, args.json)?)?,
+            }
+        }
+        let (complete_until, is_due) = (reader.complete_until(), reported_at.elapsed() >= REPORT_EVERY);
+        let is_done = complete_until >= until;
+        if is_due || is_done {
+            if args.count {
+                writeln!(out, "{}", summary(std::mem::take(&mut ages_us), reported_at.elapsed()))?;
+            } else if args.json && complete_until > reported_time {
+                writeln!(out, "{}", json!({"complete_until": complete_until.min(until)}))?;
+            }
+            (reported_at, reported_time) = (Instant::now(), complete_until);
+        }
+        out.flush()?;
+        if is_done {
+            return Ok(());
+        }
+        if is_due {
+            args.cursor.iter().try_for_each(|path| save_cursor(path, reader.cursor()))?;
+            if let Some(trouble) =
+                reader.trouble().filter(|trouble| Some(*trouble) != last_trouble.as_deref())
+            {
+                eprintln!("warning: trying again after {trouble}");
+            }
+            last_trouble = reader.trouble().map(String::from);
+        }
+    }
+}
+
+fn describe(accepted: &Accepted, as_json: bool) -> Result<String> {
+    let signed = SignedPayment::decode(accepted.signed.clone())?;
+    let (payment, Accepted { id, serial, timestamp, .. }) = (signed.payment(), accepted);
+    let kind = format!("{:?}", payment.kind()).to_lowercase();
+    if !as_json {
+        let time =
+            humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(*timestamp));
+        let outputs =
+            payment.outputs().map(|Output { owner, amount }| format!("{amount} to {}", Address(owner)));
+        return Ok(format!("{time}  {id}  {kind:8}  {}", Vec::from_iter(outputs).join(", ")));
+    }
+    // Amounts are strings, as in the HTTP API, since many JSON readers round large numbers.
+    let inputs = payment
+        .inputs()
+        .map(|it| json!({"coin": it.coin, "owner": it.owner, "amount": it.amount.to_string()}));
+    let outputs = payment.outputs().map(|it| json!({"owner": it.owner, "amount": it.amount.to_string()}));
+    let line = json!({
+        "id": id, "serial": serial, "timestamp": timestamp, "kind": kind,
+        "inputs": Vec::from_iter(inputs), "outputs": Vec::from_iter(outputs),
+        "reference": hex::encode(payment.reference()), "signed": hex::encode(signed.bytes()),
+    });
+    Ok(line.to_string())
+}
+
+fn summary(mut ages_us: Vec<u64>, elapsed: Duration) -> String {
+    ages_us.sort_unstable();
+    let age_ms = |percent| ages_us.get(ages_us.len() * percent / 100).map_or(0, |age| age / 1000);
+    let (count, seconds) = (ages_us.len(), elapsed.as_secs_f64());
+    format!("{count} payments in {seconds:.1} s, aged {} ms at p50 and {} ms at p99", age_ms(50), age_ms(99))
+}
+
+fn load_cursor(path: &Path) -> Result<Option<FeedCursor>> {
+    let context = || format!("cannot read the cursor in {}", path.display());
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => FeedCursor::from_bytes(&bytes.with_context(context)?).map(Some).with_context(context),
+    }
+}
+
+/// A crash leaves the old cursor or the new one.
+fn save_cursor(path: &Path, cursor: &FeedCursor) -> Result<()> {
+    let save = || {
+        let pending = path.with_added_extension("new");
+        let mut file = std::fs::File::create(&pending)?;
+        file.write_all(&cursor.to_bytes())?;
+        file.sync_all()?;
+        std::fs::rename(pending, path)
+    };
+    save().with_context(|| format!("cannot save the cursor in {}", path.display()))
+}
+
+fn unix_us(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn parse_time(text: &str) -> Result<u64> {
+    let ago = if text == "now" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
+    match ago {
+        Some(ago) => Ok(SystemTime::now().checked_sub(ago).map_or(0, unix_us)),
+        None => Ok(unix_us(humantime::parse_rfc3339_weak(text)?)),
+    }
+}
+
+fn parse_range(text: &str) -> Result<IdRange> {
+    let (first, last) = text.split_once('-').context("expected two prefixes with a dash between them")?;
+    ensure!(first.len() == 8 && last.len() == 8, "a prefix is 8 hex digits");
+    let range = IdRange { first: u32::from_str_radix(first, 16)?, last: u32::from_str_radix(last, 16)? };
+    ensure!(range.first <= range.last, "the range is empty");
+    Ok(range)
+}
