@@ -63,6 +63,10 @@ pub enum RecordEntry {
     Archived(ShortId),
     /// The whole archive has been read, after the closing questions and with every spool empty.
     ArchiveRead,
+    /// A reader of the feed has stored this payment.
+    Fed(ShortId),
+    /// That reader's watermark has passed the end of the closing questions.
+    FeedRead,
 }
 
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.

@@ -1,36 +1,37 @@
-//! Compares the archive with the answers: it must hold each accepted payment once, and no other.
+//! Compares the archive, or the feed, with the answers: it must have each accepted payment once, and no other.
 
 use hashbrown::HashSet;
 
 use super::{Judgement, Promise, facts::Facts};
-use crate::record::{RecordEntry, ShortId};
+use crate::record::ShortId;
 
-#[derive(Default)]
-pub struct ArchiveContents {
+pub struct PaymentList {
+    promise: Promise,
+    /// What being on the list is called.
+    listed: &'static str,
     payments: HashSet<ShortId>,
-    /// A run against an outside cluster does not read the archive.
-    is_complete: bool,
+    /// A run against an outside cluster does not read the archive, and most scenarios do not read the feed.
+    pub is_complete: bool,
 }
 
-impl ArchiveContents {
-    pub fn learn(&mut self, facts: &Facts, entry: &RecordEntry, judgement: &mut Judgement) {
-        let mut violation = |what| judgement.violation(Promise::EveryPaymentKept, what);
-        match entry {
-            RecordEntry::Archived(id) if !self.payments.insert(*id) => {
-                violation(format!("{id:?} is archived twice"))
-            }
-            RecordEntry::Archived(id) if !facts.is_accepted(id) => {
-                violation(format!("{id:?} is archived, but no answer called it accepted"))
-            }
-            RecordEntry::ArchiveRead => self.is_complete = true,
-            _ => {}
+impl PaymentList {
+    pub fn new(promise: Promise, listed: &'static str) -> Self {
+        Self { promise, listed, payments: HashSet::new(), is_complete: false }
+    }
+
+    pub fn add(&mut self, facts: &Facts, id: &ShortId, judgement: &mut Judgement) {
+        let Self { promise, listed, .. } = *self;
+        if !self.payments.insert(*id) {
+            judgement.violation(promise, format_args!("{id:?} is {listed} twice"));
+        } else if !facts.is_accepted(id) {
+            judgement
+                .violation(promise, format_args!("{id:?} is {listed}, but no answer called it accepted"));
         }
     }
 
     pub fn judge(&self, facts: &Facts, judgement: &mut Judgement) {
         for id in facts.accepted().filter(|id| self.is_complete && !self.payments.contains(*id)) {
-            judgement
-                .violation(Promise::EveryPaymentKept, format_args!("{id:?} is accepted, but not archived"));
+            judgement.violation(self.promise, format_args!("{id:?} is accepted, but not {}", self.listed));
         }
     }
 }

@@ -75,7 +75,10 @@ impl Facts {
             RecordEntry::End => part.ended = true,
             RecordEntry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
             RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
-            RecordEntry::Archived(_) | RecordEntry::ArchiveRead => {}
+            RecordEntry::Archived(_)
+            | RecordEntry::ArchiveRead
+            | RecordEntry::Fed(_)
+            | RecordEntry::FeedRead => {}
         }
     }
 

@@ -22,7 +22,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use self::{archive::ArchiveContents, claims::Claims, facts::Facts};
+use self::{archive::PaymentList, claims::Claims, facts::Facts};
 use crate::record::{self, RecordEntry};
 
 /// How many violations of each promise are described. All are counted.
@@ -76,6 +76,8 @@ pub enum Promise {
     Scenario,
     /// The archive holds exactly the accepted payments, as they were sent.
     EveryPaymentKept,
+    /// The feed gives exactly the accepted payments, and none at or below a watermark that it has given.
+    EveryPaymentFed,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -123,7 +125,8 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
     for (part, path) in records.iter().enumerate() {
         record::read(path, |entry| facts.learn_spends(part, entry, &mut judgement))?;
     }
-    let mut archive = ArchiveContents::default();
+    let mut archive = PaymentList::new(Promise::EveryPaymentKept, "archived");
+    let mut feed = PaymentList::new(Promise::EveryPaymentFed, "fed");
     for (part, path) in records.iter().enumerate() {
         let mut claims = Claims::new(&facts.parts[part]);
         record::read(path, |entry| match entry {
@@ -135,7 +138,11 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
                 claims.judge_watched(*from..*until, *needs, &mut judgement)
             }
             RecordEntry::Failure(promise, description) => judgement.violation(*promise, description),
-            _ => archive.learn(&facts, entry, &mut judgement),
+            RecordEntry::Archived(id) => archive.add(&facts, id, &mut judgement),
+            RecordEntry::ArchiveRead => archive.is_complete = true,
+            RecordEntry::Fed(id) => feed.add(&facts, id, &mut judgement),
+            RecordEntry::FeedRead => feed.is_complete = true,
+            _ => {}
         })?;
         claims.judge_refusals(&mut judgement);
         if !facts.parts[part].ended {
@@ -143,6 +150,7 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
         }
     }
     archive.judge(&facts, &mut judgement);
+    feed.judge(&facts, &mut judgement);
     facts.judge_doubts(&mut judgement);
     Ok(judgement)
 }

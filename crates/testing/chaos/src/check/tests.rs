@@ -284,3 +284,20 @@ fn the_archive_must_hold_each_accepted_payment_once_and_no_other() {
     assert_breaks(&with_archive(&[MINT, 1, 1]), &[EveryPaymentKept]);
     assert_breaks(&with_archive(&[MINT, 1, 2]), &[EveryPaymentKept]);
 }
+
+#[test]
+fn so_must_the_feed() {
+    let with_feed = |names: &[u8]| {
+        let fed = names.iter().map(|&name| RecordEntry::Fed(tag(name)));
+        Vec::from_iter(
+            [RecordEntry::Minted(tag(1)), RecordEntry::Fed(tag(MINT))]
+                .into_iter()
+                .chain(fed)
+                .chain([RecordEntry::FeedRead]),
+        )
+    };
+    assert_breaks(&with_feed(&[1]), &[]);
+    for wrong in [&[][..], &[1, 1], &[1, 2]] {
+        assert_breaks(&with_feed(wrong), &[EveryPaymentFed]);
+    }
+}

@@ -4,6 +4,7 @@
 //! [`Harness::wait`], which also notices nodes that stop by themselves.
 
 mod archive;
+mod feed;
 mod harm;
 mod watch;
 
@@ -20,6 +21,7 @@ use tollgate_client::Timeouts;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_topology::IdRange;
 
+use self::feed::CrashingReader;
 use self::watch::ClaimWatch;
 use crate::Args;
 use crate::check::{self, Promise};
@@ -51,6 +53,7 @@ pub struct Harness {
     pub may_stop: BTreeSet<usize>,
     network: Network,
     claims: ClaimWatch,
+    feed: Option<CrashingReader>,
     /// Nodes that were killed or paused and should come back.
     absent: BTreeSet<usize>,
     last_round_starts: Instant,
@@ -121,6 +124,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
         hot_rate: args.heat.hot_rate,
         seconds,
+        feed: None,
         may_stop: BTreeSet::new(),
         absent: BTreeSet::new(),
         last_round_starts: Instant::now(),
@@ -222,6 +226,9 @@ impl Harness {
         self.audit().await;
         if let Err(error) = self.read_archive().await {
             self.fail(Promise::EveryPaymentKept, format_args!("{error:#}"));
+        }
+        if let Err(error) = self.finish_feed().await {
+            self.fail(Promise::EveryPaymentFed, format_args!("{error:#}"));
         }
         self.wait(0.0).await;
         recovered.map(drop)

@@ -7,6 +7,7 @@
 mod archive_outage;
 mod clock_jump;
 mod corrupt_disk;
+mod feed;
 mod full_disk;
 mod heal;
 mod hot;
@@ -61,6 +62,7 @@ pub const ALL: &[Scenario] = &[
     scale_in::SCENARIO,
     heal::SCENARIO,
     reshard_faults::SCENARIO,
+    feed::SCENARIO,
     thousand::SCENARIO,
     hot::storm::SCENARIO,
     hot::sweeps::RIVALS,
