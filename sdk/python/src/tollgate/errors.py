@@ -62,5 +62,9 @@ class RequestError(TollgateError):
     """A node could not understand the request. An earlier try may have got through, so a payment is in doubt."""
 
 
+class RolledBack(TollgateError):
+    """A cursor of the feed has passed something that the ledger no longer has, as after a restore."""
+
+
 class InsufficientFunds(TollgateError):
     """The coins do not cover the amount, or it would take more of them than a payment can hold."""

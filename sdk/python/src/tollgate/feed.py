@@ -1,0 +1,153 @@
+"""Reading the feed of accepted payments. It needs gRPC: `pip install './sdk/python[feed]'`.
+
+docs/feed.md describes the protocol. This reader uses one endpoint at a time.
+"""
+
+import itertools
+import os
+import random
+import time
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import grpc
+
+from .errors import Denied, RequestError, RolledBack, TollgateError
+from .payment import SignedPayment
+from .v1 import feed_pb2
+
+# A node sends something every second, even on an idle ledger.
+_SILENCE_LIMIT_S = 3.0
+_PAUSE_AFTER_FAILURE_S = 0.2
+_FINAL_ERRORS: dict[grpc.StatusCode, type[TollgateError]] = {
+    grpc.StatusCode.UNAUTHENTICATED: Denied,
+    grpc.StatusCode.PERMISSION_DENIED: Denied,
+    grpc.StatusCode.INVALID_ARGUMENT: RequestError,
+    grpc.StatusCode.FAILED_PRECONDITION: RolledBack,
+}
+
+
+@dataclass(frozen=True)
+class Accepted:
+    """An accepted payment. `timestamp` is in Unix microseconds."""
+
+    id: str
+    serial: int
+    timestamp: int
+    encoded: bytes
+
+    @cached_property
+    def signed(self) -> SignedPayment:
+        return SignedPayment.decode(self.encoded)
+
+
+class _Interrupted(Exception):
+    """The call is of no more use, and another endpoint should be tried."""
+
+
+class FeedReader:
+    """Gives each wanted payment once, in its shard's order, and reconnects for as long as it takes.
+
+    Iterating gives lists of payments, for ever. A list comes every second or so even if it is empty. Store
+    `cursor` together with whatever you make of them: a reader that starts from it has no gap and no copy.
+
+    `since` (a timestamp) and `id_range` (the first and last four-byte prefix) are kept in the cursor, and are
+    ignored if one is given. `owners` are keys in hex, and must be the same for the life of a cursor.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        cursor: bytes | None = None,
+        owners: Iterable[str] = (),
+        since: int = 0,
+        id_range: tuple[int, int] = (0, 0xFFFF_FFFF),
+    ) -> None:
+        urls = [endpoint.strip().rstrip("/") for endpoint in endpoints]
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"expected endpoints like https://host:port, not {endpoints}")
+        self._endpoints = random.sample(urls, len(urls))
+        self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
+        self._ca = Path(ca).read_bytes() if ca else None
+        self._owners = [bytes.fromhex(owner) for owner in owners]
+        wanted = feed_pb2.PrefixRange(first=id_range[0], last=id_range[1])
+        self._start = feed_pb2.FeedCursor(range=wanted, since=since)
+        if cursor is not None:
+            self._start = feed_pb2.FeedCursor.FromString(cursor)
+        self._places = {place.range.first: place for place in self._start.places}
+        self.trouble: str | None = None
+        """Why the last call failed, until another succeeds. The reader is trying again by itself."""
+
+    @property
+    def cursor(self) -> bytes:
+        """It has passed exactly the payments that have been given. The Rust SDK reads the same bytes."""
+        return self._cursor().SerializeToString()
+
+    @property
+    def complete_until(self) -> int:
+        """Every wanted payment with a timestamp at or below this has been given."""
+        return min((place.watermark for place in self._places.values()), default=0)
+
+    def __iter__(self) -> Iterator[list[Accepted]]:
+        for endpoint in itertools.cycle(self._endpoints):
+            try:
+                with closing(self._call(endpoint)) as batches:
+                    for batch in batches:
+                        self._apply(batch)
+                        self.trouble = None
+                        yield [Accepted(p.id.hex(), p.serial, p.timestamp, p.signed) for p in batch.payments]
+            except _Interrupted as interruption:
+                self.trouble = f"{endpoint}: {interruption}"
+            yield []
+            time.sleep(_PAUSE_AFTER_FAILURE_S)
+
+    def _cursor(self) -> feed_pb2.FeedCursor:
+        cursor = feed_pb2.FeedCursor()
+        cursor.CopyFrom(self._start)
+        del cursor.places[:]
+        cursor.places.extend(self._places.values())
+        return cursor
+
+    def _apply(self, batch: feed_pb2.FeedBatch) -> None:
+        if batch.HasField("before"):
+            if self._places.get(batch.before.range.first) != batch.before:
+                raise _Interrupted("a batch does not follow on from the cursor")
+            del self._places[batch.before.range.first]
+        elif batch.after:
+            self._start.ledger = batch.ledger
+            self._places.clear()
+        for place in batch.after:
+            # A copy, or the cursor would keep the whole batch in memory.
+            self._places[place.range.first] = feed_pb2.FeedPlace.FromString(place.SerializeToString())
+
+    def _call(self, endpoint: str) -> Generator[feed_pb2.FeedBatch, None, None]:
+        scheme, address = endpoint.split("://")
+        options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+        if scheme == "https":
+            channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(self._ca), options)
+        else:
+            channel = grpc.insecure_channel(address, options)
+        # gRPC has no time limit for one message, so a thread waits for it. Closing the channel ends that wait.
+        with ThreadPoolExecutor(1) as waiter, channel:
+            read = channel.unary_stream(
+                "/tollgate.v1.Feed/Read",
+                feed_pb2.FeedRequest.SerializeToString,
+                feed_pb2.FeedBatch.FromString,
+            )
+            call = read(
+                feed_pb2.FeedRequest(cursor=self._cursor(), owners=self._owners), metadata=self._metadata
+            )
+            try:
+                while (batch := waiter.submit(lambda: next(call, None)).result(_SILENCE_LIMIT_S)) is not None:
+                    yield batch
+            except TimeoutError:
+                raise _Interrupted("no answer in time") from None
+            except grpc.RpcError as error:
+                raise _FINAL_ERRORS.get(error.code(), _Interrupted)(error.details()) from None

@@ -1,0 +1,1 @@
+"""Messages that `sdk/python/check` generates from the gRPC definition."""
