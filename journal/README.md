@@ -77,6 +77,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [history-store.md](history-store.md): why sorted runs of our own replaced a library.
 - [archive-format.md](archive-format.md): the format of the archive of accepted payments.
 - [spool.md](spool.md): holding accepted payments until they are archived, through checkpoints and outages.
+- [feed.md](feed.md): streaming accepted payments from any past point, with no state in the nodes.
 - [horizon.md](horizon.md): forgetting expired payments safely, so that nodes do not grow with the ledger's age.
 - [flush-policy.md](flush-policy.md): a budget of packets, and when to send through relays.
 - [node-certificates.md](node-certificates.md): binding a certificate to a node ID, and a separate key for the public API.
