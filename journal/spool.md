@@ -63,6 +63,8 @@ A node refuses to start over a wrong archive only if it has never used that loca
 - That was not enough. A test that unmounts and mounts again at every pair of steps of a write lost a stream's origin and a sealed file, and had a spool trimmed to the end of a segment
   that an earlier outage had left in the mount point. A write to a directory now ends by finding the manifest and then reading its own file's header back. To fool that, the directory
   must go twice within one call.
+- After an outage every upload offered 16 MiB, and a request has 30 s. On a link slower than that, no upload would ever have finished. A failure now halves the offer, down to
+  one page, and a success doubles it again.
 - Our test of a full disk filled the spool with mints, and waited in vain for the pages to be freed. The coins had raised the threshold for a checkpoint above the pages' size. That is as designed, so the test now uses transfers.
 
 ## Planted bugs

@@ -14,6 +14,11 @@ use tollgate_topology::Now;
 use super::{Spool, SpoolFront, SpoolSlice, SpoolStart};
 use crate::ShardState;
 
+/// Twice the largest segment is enough to match any, even with the spool's own overhead.
+const LARGEST_OFFER_BYTES: u64 = 2 * MAX_SEGMENT_BYTES as u64;
+/// Failures shrink an offer to no less than this fraction of the usual.
+const LEAST_OFFER_DIVISOR: u64 = 32;
+
 #[derive(Debug, Clone, Copy)]
 pub struct UploadTuning {
     /// The time between uploads. It bounds what is lost if every node is, and sets how many files there are.
@@ -67,7 +72,9 @@ pub(crate) struct Uploader {
     awaited_trim: Option<u64>,
     /// Where the last upload ended. Records before it that are still in the spool are overdue.
     offered: u64,
-    must_offer_more: bool,
+    /// The size of the next offer, once an upload has ended. It is halved by a failure, or a backlog would never
+    /// drain through a link on which a full upload runs out of time.
+    offer_bytes: Option<u64>,
     /// A position that the spool had reached at this time, and that was not archived at the last look.
     unarchived: (u64, Now),
 }
@@ -96,8 +103,7 @@ impl Uploader {
         if self.is_under_way || is_paused || !is_due {
             return None;
         }
-        // Twice the largest segment is enough to match any, even with the spool's own overhead.
-        let max_bytes = if self.must_offer_more { 2 * MAX_SEGMENT_BYTES as u64 } else { tuning.max_bytes };
+        let max_bytes = self.offer_bytes.unwrap_or(tuning.max_bytes);
         let slice = state.read_spool(SpoolStart::Position(position), max_bytes).expect("that is its front");
         (self.is_under_way, self.began, self.offered) = (true, now, spool.end().position);
         Some(Upload { from: spool.front(), slice })
@@ -111,15 +117,20 @@ impl Uploader {
         tuning: &UploadTuning,
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until, self.awaited_trim) = (false, now + tuning.retry_after, None);
+        let offer_bytes = self.offer_bytes.unwrap_or(tuning.max_bytes);
+        self.offer_bytes = Some(match outcome {
+            UploadOutcome::TrimTo(_) | UploadOutcome::Idle => (2 * offer_bytes).min(tuning.max_bytes),
+            UploadOutcome::OfferMore => (2 * offer_bytes).min(LARGEST_OFFER_BYTES),
+            UploadOutcome::Failed => (offer_bytes / 2).max(tuning.max_bytes.div_ceil(LEAST_OFFER_DIVISOR)),
+        });
         match outcome {
             UploadOutcome::TrimTo(cursor) => {
                 (self.succeeded, self.awaited_trim) = (Some(self.began), Some(cursor.position));
-                self.must_offer_more = false;
                 return Some(cursor);
             }
             UploadOutcome::OfferMore => {
                 reached("spool: another leader had stored more");
-                (self.succeeded, self.must_offer_more) = (None, true);
+                self.succeeded = None;
             }
             UploadOutcome::Idle => (self.succeeded, self.pause_until) = (Some(self.began), now),
             UploadOutcome::Failed => self.succeeded = None,

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tollgate_archive_rules::{Record, Segment};
-use tollgate_ledger::{LedgerTuning, Shard, ShardReply, SpoolLimits, SpoolSlice, SpoolStart, UploadOutcome};
+use tollgate_ledger::{
+    LedgerTuning, Shard, ShardReply, SpoolLimits, SpoolSlice, SpoolStart, UploadOutcome, UploadTuning,
+};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{LedgerId, Payment, RetryReason};
 use tollgate_topology::IdRange;
@@ -87,4 +89,41 @@ fn a_full_disk_refuses_new_payments_and_still_ends_claims() {
     assert!(matches!(leader.call(abort(&holder, 5)), Some(ShardReply::Dead { .. })));
     leader.call(release(coins[0], 5));
     assert_eq!(leader.shard.state().claim_count(), 0);
+}
+
+/// Uploads a backlog of 200 records, 100 or so of which make a full offer. `store` is given the position of an offer
+/// and its length, and says how many of its records end up stored.
+fn drain(store: impl Fn(u64, usize) -> Result<usize, UploadOutcome>) {
+    let upload = UploadTuning { max_bytes: 10_000, ..UploadTuning::default() };
+    let spool = SpoolLimits { page_bytes: 500, ..SpoolLimits::default() };
+    let mut leader = TestLeader::with(LedgerTuning { spool, upload, ..LedgerTuning::default() });
+    (0..200).for_each(|nonce| _ = leader.mint(nonce));
+    for now in (0..100).map(Duration::from_secs) {
+        let Some(upload) = leader.shard.tick_spool(now, false) else { continue };
+        let (from, offered) = (upload.from.cursor(LedgerId([0; 16]), 0), upload.slice.records().unwrap());
+        let outcome = match store(from.position, offered.len()) {
+            Ok(0) => UploadOutcome::Idle,
+            Ok(stored) => {
+                UploadOutcome::TrimTo(Segment::cut(from, &offered[..stored], 0).unwrap().header.end)
+            }
+            Err(outcome) => outcome,
+        };
+        leader.shard.finish_upload(now, outcome);
+        leader.round();
+    }
+    assert_eq!(leader.shard.stats().spool.records, 0);
+}
+
+#[test]
+fn a_backlog_drains_through_a_link_too_slow_for_a_full_upload() {
+    drain(|_, offered| if offered <= 20 { Ok(offered) } else { Err(UploadOutcome::Failed) });
+}
+
+#[test]
+fn an_offer_grows_until_it_matches_another_leaders_segment() {
+    drain(|position, offered| match position {
+        0 if offered < 190 => Err(UploadOutcome::OfferMore),
+        0 => Ok(190),
+        _ => Ok(offered),
+    });
 }
