@@ -189,16 +189,21 @@ fn nobody_is_slow_when_everybody_is() {
 
 #[test]
 fn a_short_group_is_repaired_before_it_is_handed_over() {
-    let mut model = SimulatedCluster::new(12);
-    let shard = model.groups.values_mut().next().unwrap();
-    let (group, leader) = (shard.route.group, shard.route.leader.unwrap());
-    let members = &mut shard.route.membership;
-    members.members.remove(members.members.iter().position(|it| it.id.node != leader).unwrap());
-    members.version += 1;
+    // Two of the zones have one node each, so the voters there stay, and could take over at once.
+    let mut model = SimulatedCluster::new(4);
+    model.run(10);
+    let leader = NodeId(4);
     model.command(DirectoryCommand::Drain(leader)).unwrap();
+    // Its shards each lose a voter before the planner's first orders arrive, which voids those orders.
+    let led = Vec::from_iter(model.groups.values_mut().filter(|it| it.route.leader == Some(leader)));
+    assert!(!led.is_empty());
+    for shard in led {
+        let members = &mut shard.route.membership;
+        members.members.retain(|it| it.id.node != NodeId(2));
+        members.version += 1;
+    }
     model.settle();
-    let voters = model.groups[&group].voters();
-    assert!(voters.len() == 3 && !voters.contains(&leader), "{voters:?}");
+    assert!(model.shards().all(|it| it.voters().len() == 3 && !it.voters().contains(&leader)));
     assert_eq!(model.work.short_handovers, 0);
 }
 
