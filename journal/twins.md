@@ -78,6 +78,14 @@ of such sightings, since a message between them could be late. And a replica's c
 torn, the node did not know that it had a group to catch up in (`torn-creation`). The first promise now waits for a second write, which costs a split
 one more sync. Waiting for the directory to list the node's groups was the other option, and its list can be late.
 
+## Teaching the random mix
+
+The three fixes above can now be taken out (`forget-heard-removal`, `trust-unsplit`, `adopt-own-generation`), and their scripted attacks then fail in
+10, 10 and 4 seeds of 10. A new random fault wakes a twin when it can reach only a peer that is behind, with a move or a split in between, and
+`tollgate-sim --twins` draws mostly that fault. **It has found none of the three,** in about 300 seeds each, although twins woke that way nearly twice
+a run. Nor has it found a fourth. It did show that an order to move a replica which had already left added a fourth voter for good. The planner
+gives no such order, and a leader now ignores one.
+
 ## What remains
 
 - A stand-in that is *vouched for* has not registered with the silent voter, who would still accept the first process. The vouch rule forbids

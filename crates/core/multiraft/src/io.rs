@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 
 use crate::disk::LogWrite;
@@ -98,7 +99,8 @@ impl<D> HostContext<D> {
             let is_inside =
                 |group: GroupId| group != GroupId::DIRECTORY && range.split(group.first()).is_some();
             is_inside(group)
-                && !self.other_starts.iter().any(|(&shard, &other)| other > own && is_inside(shard))
+                && (planted(Bug::TrustUnsplit)
+                    || !self.other_starts.iter().any(|(&shard, &other)| other > own && is_inside(shard)))
         };
         self.unsplit.values().find(proves_new).map(|&(_, start)| start)
     }

@@ -104,6 +104,12 @@ pub enum Bug {
     VouchForTorn,
     /// Any incarnation that answers a hello counts, even if a later one has rejoined.
     TrustTwins,
+    /// A replica forgets a member's starts on hearing of its removal, before it has applied that.
+    ForgetHeardRemoval,
+    /// A range proves a shard new, even after that shard has named a later start of this node.
+    TrustUnsplit,
+    /// A replica that has rejoined takes over a higher generation of its own process.
+    AdoptOwnGeneration,
     /// A node creates no replica of a new shard before it has applied the split.
     WaitForSplit,
     /// A follower installs a snapshot over an open split that it has stored and not applied.
@@ -133,7 +139,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 53] = [
+    pub const ALL: [(&str, Bug); 56] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -173,6 +179,9 @@ impl Bug {
         ("no-bystanders", Bug::NoBystanders),
         ("vouch-for-torn", Bug::VouchForTorn),
         ("trust-twins", Bug::TrustTwins),
+        ("forget-heard-removal", Bug::ForgetHeardRemoval),
+        ("trust-unsplit", Bug::TrustUnsplit),
+        ("adopt-own-generation", Bug::AdoptOwnGeneration),
         ("wait-for-split", Bug::WaitForSplit),
         ("skip-open-split", Bug::SkipOpenSplit),
         ("fence-vouched", Bug::FenceVouched),

@@ -76,8 +76,9 @@ fn check_group(
     replicas: &BTreeMap<NodeId, (Route, bool)>,
 ) -> Result<(), String> {
     let leaders = replicas.values().filter(|(_, leads)| *leads).map(|(route, _)| route);
-    let leader =
-        leaders.max_by_key(|route| route.term).ok_or("has no leader whose replicas have caught up")?;
+    let leader = leaders
+        .max_by_key(|route| route.term)
+        .ok_or("has no leader, or one that is not ready or whose followers lag")?;
     let members = &leader.membership;
     if leader.range.last.checked_add(1).is_some_and(|next| !known.contains(&next)) {
         return Err("is being split".into());

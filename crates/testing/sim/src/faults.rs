@@ -11,6 +11,7 @@ use crate::disk::DiskImage;
 use crate::network::Cut;
 use crate::rollback_fault::RollbackFault;
 use crate::server::SimInput;
+use crate::twin_fault::TwinFault;
 use crate::world::{Event, World};
 
 /// While this many targeted faults are waiting for a protocol step, further faults are injected at once.
@@ -29,6 +30,8 @@ pub enum Fault {
     DamagedLog,
     /// The node hangs, a replacement starts from a backup, and later the first process wakes.
     Twin,
+    /// The same, but it wakes when it can reach only a peer that is behind.
+    WorstTwin,
     /// A crash, and a restart with an empty disk, as a new node.
     Wipe,
     /// A permanent crash. A new machine is added in its place.
@@ -69,6 +72,7 @@ impl Fault {
         Self::WorstRollback,
         Self::DamagedLog,
         Self::Twin,
+        Self::WorstTwin,
         Self::Wipe,
         Self::Death,
         Self::ZoneLoss,
@@ -98,6 +102,7 @@ pub enum FaultStep {
     Restart(usize),
     FinishRollback(RollbackFault),
     WakeTwin(usize),
+    Twin(TwinFault),
     Cut(Cut, Duration),
     Resume(usize),
     FreeMemory(usize),
@@ -167,6 +172,7 @@ impl World {
                 self.damage_log(victim);
             }
             Fault::Twin => self.replace_hung_process(victim, outage),
+            Fault::WorstTwin => _ = self.plan_twin_fault(victim),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
                 if self.raft_checker.try_to_lose_data(node) {
@@ -318,7 +324,8 @@ impl World {
             FaultStep::Start(server) => self.start(server),
             FaultStep::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
             FaultStep::FinishRollback(rollback_fault) => _ = self.finish_rollback_fault(rollback_fault),
-            FaultStep::WakeTwin(server) => _ = self.wake_twin(server),
+            FaultStep::WakeTwin(server) => _ = self.wake_twin(server, None),
+            FaultStep::Twin(twin_fault) => _ = self.continue_twin_fault(twin_fault),
             FaultStep::Cut(cut, outage) => self.cut(cut, outage),
             FaultStep::Resume(server) => self.resume(server),
             FaultStep::FreeMemory(server) => {

@@ -39,6 +39,7 @@ mod script;
 mod server;
 mod starvation;
 mod time_checker;
+mod twin_fault;
 mod twins;
 mod wall_clocks;
 mod workload;
@@ -47,4 +48,4 @@ mod zone_loss;
 
 pub use attacks::Attack;
 pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
-pub use report::{SimReport, Violation, run, run_all, run_attack};
+pub use report::{SimReport, Violation, run, run_all, run_attack, run_twins};

@@ -5,7 +5,7 @@ use std::{ops::Range, process::ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
-use tollgate_sim::{Attack, SimReport, run, run_all, run_attack};
+use tollgate_sim::{Attack, SimReport, run, run_all, run_attack, run_twins};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,9 @@ struct Args {
     /// Run this scripted scenario instead of random faults.
     #[arg(long)]
     attack: Option<Attack>,
+    /// Draw random faults that are mostly twins: hung processes that wake after a stand-in has run.
+    #[arg(long, conflicts_with = "attack")]
+    twins: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -65,7 +68,10 @@ fn main() -> anyhow::Result<ExitCode> {
 
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
     let report = run_all(args.seeds, args.stop_after, |seed| {
-        let report = args.attack.map_or_else(|| run(seed), |attack| run_attack(attack, seed));
+        let report = args.attack.map_or_else(
+            || if args.twins { run_twins(seed) } else { run(seed) },
+            |attack| run_attack(attack, seed),
+        );
         report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
         progress.inc(1);
         report

@@ -86,6 +86,23 @@ impl Mix {
             quitter_share: rng.pick(&[0.0, 0.1, 0.5]),
         }
     }
+
+    /// Three replicas, so that a twin and one peer are a majority, and few faults that would disturb a twin's steps.
+    pub fn draw_twins(rng: &mut SimRng) -> Self {
+        let mut faults = vec![Fault::WorstTwin; 6];
+        faults.extend(rng.menu(&[Fault::Rollback, Fault::SilencedGroup, Fault::Pause]));
+        let drawn = Self::draw(rng);
+        Self {
+            replication: 3,
+            founders: rng.number(3..=5),
+            zones: 1,
+            conditions: NetworkConditions::fair(rng),
+            fault_gap: rng.millis(2_000.0..=6_000.0),
+            storm: Duration::from_secs(24),
+            faults,
+            ..drawn
+        }
+    }
 }
 
 fn draw_tuning(rng: &mut SimRng) -> LaneTuning {

@@ -46,6 +46,11 @@ pub fn run(seed: u64) -> SimReport {
     judge(seed, World::new(seed, Mix::draw), World::play)
 }
 
+/// A random run in which most faults are twins.
+pub fn run_twins(seed: u64) -> SimReport {
+    judge(seed, World::new(seed, Mix::draw_twins), World::play)
+}
+
 /// Runs a scripted attack. The seed chooses only its timings and sizes.
 pub fn run_attack(attack: Attack, seed: u64) -> SimReport {
     judge(seed, World::new(seed, |rng| attack.mix(rng)), |world| attack.play(world))

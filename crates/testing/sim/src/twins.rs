@@ -22,9 +22,16 @@ pub struct Twin {
 
 impl World {
     pub fn replace_hung_process(&mut self, server: usize, outage: Duration) {
+        if let Some(delay) = self.hang_and_replace(server) {
+            self.later(delay + outage, FaultStep::WakeTwin(server));
+        }
+    }
+
+    /// Returns how soon the replacement starts, or `None` if the node may not be replaced.
+    pub fn hang_and_replace(&mut self, server: usize) -> Option<Duration> {
         let node = self.servers[server].node.expect("the server is running");
         if self.servers[server].twin.is_some() || !self.raft_checker.try_to_lose_data(node) {
-            return;
+            return None;
         }
         let backup = self.rng.number(0..=self.servers[server].backups.len() - 1);
         let delay = self.rng.millis(1.0..=500.0);
@@ -35,12 +42,12 @@ impl World {
         machine.twin = Some(Twin { process: Some(process), drive, hears: Vec::new() });
         self.fail_calls_to(server);
         self.roll_back(server, backup, delay);
-        self.later(delay + outage, FaultStep::WakeTwin(server));
+        Some(delay)
     }
 
     /// Wakes the twin. Whichever process survives will lack what the other acknowledged, so the twin is ended instead
-    /// if some group could not tolerate that loss.
-    pub fn wake_twin(&mut self, server: usize) -> Option<()> {
+    /// if some group could not tolerate that loss. It hears `peer` and some random others.
+    pub fn wake_twin(&mut self, server: usize, peer: Option<NodeId>) -> Option<()> {
         let node = self.servers[server].node?;
         self.servers[server].twin.as_ref()?;
         if !self.raft_checker.try_to_lose_data(node) {
@@ -50,7 +57,11 @@ impl World {
         reached("twin: woken");
         self.raft_checker.twinned.insert(node);
         let share = self.rng.pick(&[0.5, 1.0]);
-        let hears = self.nodes().into_iter().filter(|&it| it != node && self.rng.chance(share)).collect();
+        let hears = self
+            .nodes()
+            .into_iter()
+            .filter(|&it| it != node && (peer == Some(it) || self.rng.chance(share)))
+            .collect();
         self.servers[server].twin.as_mut()?.hears = hears;
         if self.rng.chance(0.5) {
             let outage = self.outage();

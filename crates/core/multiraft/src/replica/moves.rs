@@ -73,6 +73,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) if is_splitting => {
                 return false;
             }
+            // With nobody to replace, the move would add a voter, and nothing ever removes a spare one.
+            ChangeKind::Move { from: Some(from), .. } if replica_on(from).is_none() => {}
             ChangeKind::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
                 let Some(during) = io.incarnations.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR))
                 else {

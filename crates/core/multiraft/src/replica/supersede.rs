@@ -64,7 +64,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         // This process took that generation in the source shard, and another node copied it to the new shard. A replica
         // that has rejoined must not take it over, since another start may have rejoined between the two generations.
-        if start.incarnation == io.incarnation && !self.recovery.has_rejoined() {
+        if start.incarnation == io.incarnation
+            && (!self.recovery.has_rejoined() || planted(Bug::AdoptOwnGeneration))
+        {
             self.starts.set(self.id, start);
             self.restart_recovery_round(io);
             return true;
@@ -95,6 +97,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let applied = self.membership().cloned().unwrap_or_default();
         self.starts.retain(|id| id == self.id || !applied.has_removed(id));
+        if planted(Bug::ForgetHeardRemoval) {
+            self.starts.retain(|id| id == self.id || !self.heard.has_removed(id));
+        }
         self.starts.set(id, start);
         if known.is_some_and(|known| known.incarnation != start.incarnation) {
             self.forget(io, id.node);
