@@ -238,6 +238,8 @@ impl Snapshot {
         let attempts = [("succeeded", archive.uploads), ("failed", archive.failures)];
         page.family("archive_uploads", "Attempts to write to the archive", "outcome", attempts.map(counted))?;
         page.counter("archived_payments", "Payments that this node has archived", archive.archived_payments)?;
+        let fed = self.node.feed.read_bytes().map(counted);
+        page.family("feed_read_bytes", "What this node has read for the feed", "source", fed)?;
         let seals = [("succeeded", archive.seals), ("failed", archive.failed_seals)];
         page.family("archive_seals", "Attempts to seal expired IDs", "outcome", seals.map(counted))?;
         let queries = [("answered", archive.answered_queries), ("unavailable", archive.unanswered_queries)];

@@ -9,6 +9,7 @@ mod spool;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -36,15 +37,40 @@ pub struct NodeFeed {
     /// When the bytes that have been read so far are paid for.
     paid_at: Mutex<Instant>,
     peers: PeerSessions,
+    /// For the metrics: the bytes that were read from each source.
+    read_bytes: [AtomicU64; 3],
+}
+
+#[derive(Clone, Copy)]
+enum RecordSource {
+    Spool,
+    Peer,
+    Archive,
 }
 
 impl NodeFeed {
     pub fn new(epoch: u32, bytes_per_s: u64) -> Self {
-        Self { epoch, bytes_per_s, paid_at: Mutex::new(Instant::now()), peers: PeerSessions::default() }
+        Self {
+            epoch,
+            bytes_per_s,
+            paid_at: Mutex::new(Instant::now()),
+            peers: PeerSessions::default(),
+            read_bytes: Default::default(),
+        }
+    }
+
+    pub fn read_bytes(&self) -> [(&'static str, u64); 3] {
+        let sources = [
+            ("spool", RecordSource::Spool),
+            ("peer", RecordSource::Peer),
+            ("archive", RecordSource::Archive),
+        ];
+        sources.map(|(label, source)| (label, self.read_bytes[source as usize].load(Relaxed)))
     }
 
     /// Holds all readers together to the node's rate, so that one which catches up leaves the processors to payments.
-    async fn pace(&self, bytes: usize) {
+    async fn pace(&self, source: RecordSource, bytes: usize) {
+        self.read_bytes[source as usize].fetch_add(bytes as u64, Relaxed);
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(1) as f64);
         let turn = {
             let mut paid_at = self.paid_at.lock();

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use tollgate_mesh::CallSession;
 use tollgate_topology::NodeId;
 
+use super::RecordSource;
 use super::spool::{SpoolAnswer, SpoolQuery};
 use crate::node::{Node, PeerCall};
 
@@ -53,6 +54,6 @@ pub(super) async fn read_at(node: &Node, peer: NodeId, query: SpoolQuery) -> Opt
         Some(answer)
     };
     let answer = timeout(ANSWER_WITHIN, call).await.ok()??;
-    node.feed.pace(answer.len()).await;
+    node.feed.pace(RecordSource::Peer, answer.len()).await;
     borsh::from_slice(&answer).ok()
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
 
-use super::{READ_BYTES, size_of_records};
+use super::{READ_BYTES, RecordSource, size_of_records};
 use crate::archive::load_records;
 use crate::node::{Node, NodeStage};
 
@@ -53,7 +53,7 @@ pub(super) async fn read_here(node: &Node, place: FeedPlace, filter: &FeedFilter
     };
     // A page that is gone from the disk has just been trimmed, or its replica removed. The next read will say which.
     let Some(records) = records else { return SpoolAnswer::NoReplica };
-    node.feed.pace(size_of_records(&records)).await;
+    node.feed.pace(RecordSource::Spool, size_of_records(&records)).await;
     let has_records = !records.is_empty();
     match place.advance(records, watermark, None, filter) {
         Ok(batch) => SpoolAnswer::Read { batch, has_records, has_more, is_leader },

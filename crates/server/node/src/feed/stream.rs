@@ -10,7 +10,7 @@ use tollgate_feed::{FeedBatch, FeedError, FeedPlace};
 use tollgate_topology::NodeId;
 
 use super::spool::{SpoolAnswer, SpoolQuery, read_here};
-use super::{FeedCall, READ_BYTES, archive, peers, size_of_records};
+use super::{FeedCall, READ_BYTES, RecordSource, archive, peers, size_of_records};
 
 /// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -172,7 +172,7 @@ impl<'a> StreamReader<'a> {
         };
         let (records, watermark) =
             archive.read_records(segment, position, READ_BYTES).await.map_err(unavailable)?;
-        node.feed.pace(size_of_records(&records)).await;
+        node.feed.pace(RecordSource::Archive, size_of_records(&records)).await;
         place.advance(records, watermark, cut, filter).map(Some)
     }
 
