@@ -49,6 +49,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let is_unread = |error: &std::io::Error| error.kind() == ErrorKind::BrokenPipe;
+    match print_feed(args).await {
+        // As in `tollgate feed | head`.
+        Err(error) if error.downcast_ref().is_some_and(is_unread) => Ok(()),
+        ending => ending,
+    }
+}
+
+async fn print_feed(args: Args) -> Result<()> {
     let saved = args.cursor.as_deref().map(load_cursor).transpose()?.flatten();
     let cursor =
         saved.unwrap_or(FeedCursor::new(args.range.unwrap_or(IdRange::ALL), args.since.unwrap_or(0)));
