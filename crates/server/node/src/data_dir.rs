@@ -67,7 +67,7 @@ impl DataDir {
     }
 
     /// `None` if the directory has never been assigned to a node.
-    fn load(&self) -> Result<Option<JoinInfo>, Failure> {
+    pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let Some((node, genesis)) = load(&self.0.join(IDENTITY))? else {
             let used = has_been_opened(&self.0);
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
