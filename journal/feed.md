@@ -1,8 +1,8 @@
 # The feed
 
 - **Decision:** A node follows a cursor of one place for each shard, by polling spools and the archive. Each batch names the place that it leaves and those that replace it.
-- **Status:** Built. It has not been measured at 500,000 payments a second, and no real cluster has begun a second epoch yet.
-- **Key figure:** In the scenario `feed`, a reader that keeps crashing stores exactly the accepted payments.
+- **Status:** Built. It has not been measured at 500,000 payments a second. A cut by serials is tested only in the model.
+- **Key figure:** At 20,000 payments a second, a payment reaches the reader 130 to 170 ms after its timestamp at p99.
 - **What lost:** Lanes that push to subscribers, a cursor that is only a time, relaying through the lanes' links, and reading whole segments. All lost on reasoning, and none was built.
 
 ## The problem
@@ -31,6 +31,19 @@ one of an idle shard. So "nothing new" counts only from a leader, and a follower
 
 **Reading the archive.** `segment_at` reads a whole segment and recomputes its hashes. A live reader is overtaken by a trim now and then, and would have read up to 32 MiB for
 the last few records. It reads row groups instead, under their checksums, and leaves the hash chain to audits.
+
+## Measurements
+
+These are of da294ee, with six nodes and TLS on one machine that was busy with other work, so they are rough. `tollgate bench --rate 20000` made the load, and
+`tollgate feed --since now --count` read it. A payment's timestamp comes before its ack, so its age overstates the delay.
+
+| reader | result |
+| --- | --- |
+| live, from all endpoints | aged 75 to 98 ms at p50, and 131 to 168 ms at p99 |
+| live, through one endpoint | aged 76 to 87 ms at p50, and 130 to 150 ms at p99 |
+| 1.4 million payments from the archive, on an idle cluster | 2.7 s, and 2.6 s of the nodes' CPU: under 2 µs a payment |
+
+With a live reader at all endpoints, the nodes' CPU was 2% higher in one run and 6% in another. Two windows with no reader differed by 13% and 21%, so that bounds nothing yet.
 
 ## Tests
 
