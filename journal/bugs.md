@@ -231,6 +231,10 @@ We had guarded against that only across a restart of the sender. But a replica t
 
 A replica now takes no checkpoint at the position of its last, and the simulated disk asserts it. Before the fix that assertion failed on 64 of 200 seeds, so the cause was common and only the overlap with a fetch was rare.
 
+**Still open: `this replica is current` can be false.** The simulator now checks that line against the disk, and it failed in one random run of 1,000
+(seed 7220, on the code of 73b8a3d before its last rebase). A node was rolled back just as its replica was being removed, the simulated operator vouched
+for it, and the replica logged the line although it had lost a committed entry. We have not yet established whether the line or that vouch is at fault.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims
