@@ -1,6 +1,6 @@
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob};
+use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob, Piece};
 use tollgate_payment::Expiry;
 use tollgate_topology::IdRange;
 
@@ -95,9 +95,9 @@ fn runs_are_merged_and_forgotten_rows_freed() {
     make_durable(&node);
     eventually("runs are merged", || files(&dir.path().join("history")).len() < 50);
 
-    node.disk.submit(DiskJob::ForgetHistory(IdRange { first: 1 << 28, last: u32::MAX }));
+    node.disk.submit(DiskJob::ForgetHistory(IdRange { first: 1 << 29, last: u32::MAX }));
     eventually("most rows are freed", || node.storage.stats().history_disk_bytes < 30_000 * 40 / 4);
-    assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 28).count());
+    assert_eq!(node.count_held(&all), all.iter().filter(|(id, _)| id.prefix() < 1 << 29).count());
 
     node.disk.submit(DiskJob::ForgetHistory(IdRange::ALL));
     eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
@@ -170,4 +170,23 @@ fn expired_rows_are_read_whole_in_parts_even_from_memory() {
     all.retain(|(id, _)| (30..90).contains(&id.expiry().0));
     all.sort_by_key(|(id, _)| *id);
     assert_eq!(read, all);
+}
+
+#[test]
+fn rows_with_any_expiry_are_kept_sent_and_freed() {
+    let dir = tempdir().unwrap();
+    let (node, mut all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 600));
+    let expiries = [0, 63, 64, 1_800_000_000, 1 << 31, u32::MAX].into_iter().cycle();
+    all.iter_mut().zip(expiries).for_each(|((id, _), expiry)| *id = id.with_expiry(Expiry(expiry)));
+    node.host(shard(0));
+    node.insert(&all);
+    make_durable(&node);
+    drop(node);
+
+    let node = TestStorage::open(dir.path()).unwrap();
+    assert_eq!(node.count_held(&all), all.len());
+    all.sort_by_key(|(id, _)| *id);
+    assert_eq!(node.snapshot(shard(0), 1).unwrap().last(), Some(&Piece::History(all)));
+    node.disk.submit(DiskJob::ForgetHistory(IdRange::ALL));
+    eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
 }

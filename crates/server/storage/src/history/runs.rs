@@ -19,8 +19,8 @@ use crate::failure::Result;
 /// A group's runs of fewer than [`SMALL_RUN_ROWS`] are merged once there are this many.
 const MAX_SMALL_RUNS: usize = 8;
 const SMALL_RUN_ROWS: u64 = 32_768;
-/// A run is given up once no more than one row in this many is left. Mostly none is, and nothing is copied.
-const LEFT_SHARE: u64 = 8;
+/// A run is given up once no more than one row in this many is left, so copying adds at most a third to the writes.
+const LEFT_SHARE: u64 = 4;
 
 /// A range deletion: the rows of `range` that expire below `below` are ignored in every run whose number is
 /// below `before`.
