@@ -24,6 +24,7 @@ use tollgate_topology::GroupId;
 use crate::{
     CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION, dir,
     failure::{At, Failure, Result},
+    history::{CheckpointAge, CheckpointAges},
     sealed::{SealedFile, Writer},
 };
 
@@ -122,8 +123,12 @@ impl Checkpoints {
         self.by_group.lock().get(&group).cloned()
     }
 
-    pub fn needed_history_edition(&self) -> u64 {
-        self.by_group.lock().values().map(|it| it.summary.history_edition).max().unwrap_or(0)
+    pub fn ages(&self) -> CheckpointAges {
+        let age = |it: &CheckpointSummary| CheckpointAge {
+            history_edition: it.history_edition,
+            index: it.header.position.index,
+        };
+        self.by_group.lock().iter().map(|(group, it)| (*group, age(&it.summary))).collect()
     }
 
     pub fn needed_pages(&self) -> Vec<(GroupId, Range<u64>)> {

@@ -77,8 +77,12 @@ impl Files {
             DiskJob::DeleteCheckpoint(group) => {
                 checkpoints.delete(group).and_then(|()| pages.delete(group))?
             }
-            DiskJob::ForgetHistory(range) => self.shared.history.forget(range, ANY_EXPIRY)?,
-            DiskJob::ForgetExpired(range, horizon) => self.shared.history.forget(range, horizon.0.into())?,
+            DiskJob::ForgetHistory(range) => {
+                self.shared.history.forget(range, ANY_EXPIRY, checkpoints.ages())?
+            }
+            DiskJob::ForgetExpired(range, horizon) => {
+                self.shared.history.forget(range, horizon.0.into(), checkpoints.ages())?
+            }
             DiskJob::ReadExpired { group, range, expiries, max_rows } => {
                 let widened = expiries.start.0.into()..expiries.end.0.into();
                 let (range, rows) = self.shared.history.scan_part(range, widened, max_rows)?;

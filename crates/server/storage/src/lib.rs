@@ -236,7 +236,7 @@ fn recover(
     let (log, log_writer) = LogReader::open(dir, options.log_file_bytes, is_new)?;
     let checkpoints = Checkpoints::open(dir, is_new, log.stored()?.iter().map(|stored| stored.group))?;
     let pages = Pages::open(&dir.join(SPOOL), checkpoints.needed_pages())?;
-    let history = HistoryStore::open(&dir.join(HISTORY), is_new, checkpoints.needed_history_edition())?;
+    let history = HistoryStore::open(&dir.join(HISTORY), is_new, &checkpoints.ages())?;
     if is_new {
         std::fs::rename(&pending, &format).at(&format)?;
         dir::sync(dir)?;

@@ -97,6 +97,42 @@ fn history_that_is_older_than_a_checkpoint_is_damage() {
     assert_eq!(TestStorage::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
 }
 
+/// The log may still reach back to the older checkpoint. Replaying it without the rows would accept a mint twice.
+#[test]
+fn a_checkpoint_that_is_older_than_the_freeing_of_its_history_is_damage() {
+    let horizon = tollgate_payment::Expiry(1_000);
+    for free in [DiskJob::ForgetExpired(IdRange::ALL, horizon), DiskJob::ForgetHistory(IdRange::ALL)] {
+        let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+        let node = TestStorage::open(dir.path()).unwrap();
+        node.host(shard(0));
+        node.insert(&rows(0, 10));
+        node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300)]).unwrap();
+        copy_dir(&dir.path().join("checkpoints"), backup.path());
+        node.checkpoint(shard(0), header(2, IdRange::ALL), &[state(2, 300)]).unwrap();
+        node.disk.submit(free);
+        drop(node);
+        drop(TestStorage::open(dir.path()).unwrap());
+
+        copy_dir(backup.path(), &dir.path().join("checkpoints"));
+        let failure = TestStorage::open(dir.path()).err();
+        assert_eq!(failure.map(|failure| failure.kind), Some(FailureKind::Corrupt));
+    }
+}
+
+#[test]
+fn a_replica_that_comes_back_may_have_an_earlier_checkpoint() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(shard(0));
+    node.insert(&rows(0, 10));
+    node.checkpoint(shard(0), header(9, IdRange::ALL), &[state(1, 300)]).unwrap();
+    node.disk.submit(DiskJob::ForgetExpired(IdRange::ALL, tollgate_payment::Expiry(1_000)));
+    node.disk.submit(DiskJob::DeleteCheckpoint(shard(0)));
+    node.checkpoint(shard(0), header(5, IdRange::ALL), &[state(2, 300)]).unwrap();
+    drop(node);
+    drop(TestStorage::open(dir.path()).unwrap());
+}
+
 #[test]
 fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
     let dir = tempdir().unwrap();

@@ -21,7 +21,7 @@ mod run;
 mod runs;
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs,
     ops::{ControlFlow, Range},
     path::{Path, PathBuf},
@@ -30,9 +30,9 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tollgate_payment::PaymentId;
-use tollgate_topology::IdRange;
+use tollgate_topology::{GroupId, IdRange};
 
 pub use self::{
     recent::{Frozen, Recent},
@@ -53,6 +53,17 @@ const MANIFEST: &str = "manifest";
 /// A bound above every expiry.
 pub const ANY_EXPIRY: u64 = 1 << 32;
 
+/// Orders the checkpoints of one group on this node. The index alone would not, since a replica that leaves and comes
+/// back may be sent an earlier state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointAge {
+    /// The oldest edition of the manifest that has the checkpoint's rows.
+    pub history_edition: u64,
+    pub index: u64,
+}
+
+pub type CheckpointAges = BTreeMap<GroupId, CheckpointAge>;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
     /// How many times the manifest has been replaced.
@@ -61,6 +72,8 @@ struct Manifest {
     /// Ascending.
     runs: Vec<u64>,
     forgotten: Vec<Forgotten>,
+    /// The checkpoints that were in place when rows were last forgotten. Replaying from an older one could need those rows.
+    freed_for: CheckpointAges,
 }
 
 impl Manifest {
@@ -77,19 +90,25 @@ pub struct HistoryStore {
     next_number: AtomicU64,
     written_rows: AtomicU64,
     edition: AtomicU64,
+    freed_for: Mutex<CheckpointAges>,
 }
 
 impl HistoryStore {
-    /// Fails as corrupt if the manifest is older than `needed_edition`, whose rows the checkpoints rely on.
-    pub fn open(dir: &Path, is_new: bool, needed_edition: u64) -> Result<Self> {
+    /// Fails as corrupt if the manifest lacks rows that the checkpoints rely on, because one of them was rolled back.
+    pub fn open(dir: &Path, is_new: bool, checkpoints: &CheckpointAges) -> Result<Self> {
         let manifest_path = dir.join(MANIFEST);
         if is_new && !manifest_path.exists() {
             Manifest::default().save(dir)?;
         }
-        let (_, Manifest { edition, next_number, runs, forgotten }) =
+        let (_, Manifest { edition, next_number, runs, forgotten, freed_for }) =
             SealedFile::open(&manifest_path, FORMAT_VERSION)?;
-        if edition < needed_edition {
-            return Err(Failure::corrupt("the history is older than a checkpoint")).at(dir);
+        for (group, age) in checkpoints {
+            if edition < age.history_edition {
+                return Err(Failure::corrupt("the history is older than a checkpoint")).at(dir);
+            } else if freed_for.get(group).is_some_and(|newer| age < newer) {
+                let message = format!("the checkpoint of {group} is older than the history");
+                return Err(Failure::corrupt(message)).at(dir);
+            }
         }
         // A killed process may have renamed the manifest without syncing the directory.
         dir::sync(dir)?;
@@ -108,6 +127,7 @@ impl HistoryStore {
             written_rows: 0.into(),
             next_number: next_number.into(),
             edition: edition.into(),
+            freed_for: freed_for.into(),
         })
     }
 
@@ -187,7 +207,8 @@ impl HistoryStore {
     }
 
     /// Hides the rows of `range` that expire below `below`, and frees the runs that this leaves all but empty.
-    pub fn forget(&self, range: IdRange, below: u64) -> Result<()> {
+    /// `checkpoints` are those in place, which do not need the rows.
+    pub fn forget(&self, range: IdRange, below: u64, checkpoints: CheckpointAges) -> Result<()> {
         // Lanes call this at every start, mostly in vain. Recording those calls would cost a sync each.
         let mut runs = self.runs.read().clone();
         if !runs.may_have_rows(range, below)? {
@@ -196,6 +217,7 @@ impl HistoryStore {
         runs.forgotten
             .retain(|earlier| earlier.below > below || earlier.range.without(&range).next().is_some());
         runs.forgotten.push(Forgotten { range, below, before: self.next_number.load(SeqCst) });
+        *self.freed_for.lock() = checkpoints;
         self.compact_and_save(runs)
     }
 
@@ -219,7 +241,8 @@ impl HistoryStore {
         let mut numbers: Vec<_> = runs.iter().map(|run| run.number()).collect();
         numbers.sort_unstable();
         let (edition, next_number) = (self.edition() + 1, self.next_number.load(SeqCst));
-        Manifest { edition, next_number, runs: numbers, forgotten }.save(&self.dir)?;
+        let freed_for = self.freed_for.lock().clone();
+        Manifest { edition, next_number, runs: numbers, forgotten, freed_for }.save(&self.dir)?;
         self.edition.store(edition, SeqCst);
         *self.runs.write() = runs;
         replaced.iter().flatten().try_for_each(|run| run.delete())
