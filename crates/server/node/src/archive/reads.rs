@@ -18,6 +18,9 @@ use crate::node::Node;
 /// The longest that a read may take, with its wait for a turn.
 const READ_WITHIN: Duration = Duration::from_secs(2);
 const _: () = assert!(READ_WITHIN.as_millis() + TIME_FOR_REPLY.as_millis() <= REQUEST_DEADLINE.as_millis());
+/// The longest wait for a turn. Were it all of [`READ_WITHIN`], then under overload every read would get its turn just
+/// before its time ran out, and none would finish.
+const TURN_WITHIN: Duration = Duration::from_millis(500);
 /// A read keeps its turn for at least this long.
 const SHORTEST_TURN: Duration = Duration::from_millis(8);
 const MAX_WAITING_READS: usize = 4096;
@@ -38,7 +41,8 @@ impl ReadRation {
     pub async fn run<T>(&self, read: impl Future<Output = Option<T>>) -> Option<T> {
         let _place = self.waiting.try_acquire().ok()?;
         let in_turn = async {
-            let turn = Arc::new(self.turns.clone().acquire_owned().await.expect("it is never closed"));
+            let turn = timeout(TURN_WITHIN, self.turns.clone().acquire_owned()).await.ok()?;
+            let turn = Arc::new(turn.expect("it is never closed"));
             let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
             tokio::spawn(async move {
                 shortest.await;
@@ -75,4 +79,28 @@ async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
         Ok(_) => {}
     }
     lookup.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn under_overload_a_read_that_gets_a_turn_has_time_to_finish() {
+        let (ration, begun) = (ReadRation::new(1), Cell::new(0));
+        let read = async || {
+            begun.set(begun.get() + 1);
+            sleep(Duration::from_millis(100)).await;
+            Some(())
+        };
+        let ask = async |number: u32| {
+            sleep(number * Duration::from_millis(20)).await;
+            ration.run(read()).await
+        };
+        let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
+        assert!(finished > 0);
+        assert_eq!(finished, begun.get());
+    }
 }
