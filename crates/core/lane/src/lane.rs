@@ -375,8 +375,9 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.inspections.push((tag, inspection));
             }
             LaneMessage::Locate { payment, caller, .. } => {
-                let shard = self.host.shard_covering(payment.prefix());
-                match locate(shard.and_then(|group| Some((group, self.state(group)?))), payment, caller) {
+                let home = self.host.shard_covering(payment.prefix()).and_then(|group| self.state(group));
+                let shards = self.host.statuses().filter_map(|it| Some((it.group, self.state(it.group)?)));
+                match locate(home, shards, payment, caller) {
                     Ok(read) => self.spool_reads.push(read),
                     Err(place) => self.finish_spool_read(caller, place),
                 }

@@ -11,7 +11,7 @@ use tollgate_topology::GroupId;
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum RecordPlace {
     Spool(PaymentRecord),
-    /// It is not in this spool. Just after a split it may be in the source shard's, until that is next uploaded.
+    /// It is in no spool of this node. If a split's source shard has moved away, it may still be in that one's.
     Archive {
         serial: u64,
     },
@@ -26,23 +26,37 @@ pub struct LocateCaller {
     pub(crate) tag: u64,
 }
 
-/// A part of a spool that has a wanted payment, and is to be decoded on another thread.
+/// A part of a spool that may have a wanted payment, and is to be decoded on another thread.
 #[derive(Debug)]
 pub struct SpoolRead {
     pub caller: LocateCaller,
     pub group: GroupId,
+    pub payment: PaymentId,
     pub serial: u64,
     pub slice: SpoolSlice,
 }
 
-/// The read that will find the payment, or else the answer.
-pub(crate) fn locate<H: History>(
-    shard: Option<(GroupId, &ShardState<H>)>,
+/// The read that may find the payment, or else the answer. `shards` are those of the home's lane.
+///
+/// A payment that was accepted before a split stays in the source shard's spool. Both halves go on to give out the same
+/// serials, so whoever reads the slice must compare the ID.
+pub(crate) fn locate<'a, H: History + 'a>(
+    home: Option<&ShardState<H>>,
+    shards: impl Iterator<Item = (GroupId, &'a ShardState<H>)>,
     payment: PaymentId,
     caller: LocateCaller,
 ) -> Result<SpoolRead, RecordPlace> {
-    let (group, state) = shard.ok_or(RecordPlace::Unlisted)?;
-    let serial = state.serial_of(&payment).ok_or(RecordPlace::Unlisted)?;
-    let slice = state.read_spool(SpoolStart::Serial(serial), 1).ok_or(RecordPlace::Archive { serial })?;
-    Ok(SpoolRead { caller, group, serial, slice })
+    let serial = home.and_then(|home| home.serial_of(&payment)).ok_or(RecordPlace::Unlisted)?;
+    // These are the home and its ancestors, and a later shard has a higher ID.
+    let holders = shards.filter(|(_, state)| state.spool().front().may_precede(&payment, serial));
+    let read = holders.max_by_key(|&(group, _)| group).and_then(|(group, state)| {
+        Some(SpoolRead {
+            caller,
+            group,
+            payment,
+            serial,
+            slice: state.read_spool(SpoolStart::Serial(serial), 1)?,
+        })
+    });
+    read.ok_or(RecordPlace::Archive { serial })
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tollgate_admin::{Alarm, AlarmKind};
+use tollgate_client::FoundPayment;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, MAX_OUTPUTS, PaymentStatus, RetryReason, SignedPayment, Verdict,
@@ -221,4 +222,28 @@ async fn a_cluster_for_measurements_empties_its_spools_and_keeps_nothing() {
     cluster.coins(20).await;
     cluster.wait_until_archived().await;
     assert!(!cluster.local.archive_dir().exists());
+}
+
+#[tokio::test]
+async fn a_payment_reads_back_from_the_spool_of_the_shard_that_its_home_was_split_from() {
+    let cluster = TestCluster::start().await;
+    let (archive, shard) = (cluster.local.archive_dir(), cluster.shards().await.remove(0));
+    let mint = |nonce| cluster.sign(&with_home(&shard, Draft::mint(nonce, vec![to(&cluster.alice, 1)])));
+    cluster.accept_all(&[mint(0)]).await;
+    cluster.wait_until_archived().await;
+    fs::rename(archive.join("archive.json"), archive.join("away")).unwrap();
+    let before = Vec::from_iter((1..=40).map(mint));
+    cluster.accept_all(&before).await;
+
+    let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
+    settings.split_coins = 30;
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    eventually("a split", async || (cluster.shards().await.len() > 6).then_some(())).await;
+    // Both halves now give out the same serials.
+    let after = Vec::from_iter((41..=50).map(mint));
+    cluster.accept_all(&after).await;
+    for payment in before.iter().chain(&after) {
+        let found = cluster.via(1).payment(payment.id()).await.unwrap();
+        assert!(matches!(&found, FoundPayment::Accepted { signed, .. } if **signed == *payment), "{found:?}");
+    }
 }

@@ -18,7 +18,7 @@ use std::{collections::VecDeque, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_archive_rules::{Split, StreamCursor};
-use tollgate_payment::{Expiry, LedgerId, Payment};
+use tollgate_payment::{Expiry, LedgerId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::IdRange;
 
@@ -63,6 +63,12 @@ impl SpoolFront {
             Self::Origin { range, serial } => StreamCursor::origin(ledger, epoch, range, serial),
             Self::Trimmed(cursor) => cursor,
         }
+    }
+
+    /// Whether the stream, from here on, can hold this payment with this serial.
+    pub fn may_precede(self, payment: &PaymentId, serial: u64) -> bool {
+        let (Self::Origin { range, .. } | Self::Trimmed(StreamCursor { range, .. })) = self;
+        range.contains(payment) && self.place().serial < serial
     }
 
     pub fn place(self) -> SpoolPlace {

@@ -36,15 +36,16 @@ async fn find(node: &Node, payment: PaymentId) -> Option<PaymentRecord> {
 }
 
 /// Returns at once. The shard's lane then passes the answer on.
-pub fn start_spool_read(node: &Arc<Node>, SpoolRead { caller, group, serial, slice }: SpoolRead) {
+pub fn start_spool_read(
+    node: &Arc<Node>,
+    SpoolRead { caller, group, payment: id, serial, slice }: SpoolRead,
+) {
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
         let records = node.archive.spool_reads.run(load_records(&node, group, slice)).await;
         let place = records.into_iter().flatten().find_map(|record| match record {
-            Record::Payment(payment) if payment.serial == serial => {
-                Some(RecordPlace::Spool(record_of(payment)))
-            }
+            Record::Payment(payment) if payment.id == id => Some(RecordPlace::Spool(record_of(payment))),
             _ => None,
         });
         node.lanes.finish_spool_read(group, caller, place.unwrap_or(RecordPlace::Archive { serial }));
