@@ -67,6 +67,8 @@ pub enum RecordEntry {
     Fed(ShortId),
     /// That reader's watermark has passed the end of the closing questions.
     FeedRead,
+    /// An output of this payment was called spent or missing before the payment's expiry, by a clock that is trusted.
+    CalledSpentBeforeExpiry(ShortId),
 }
 
 /// One question to one endpoint, and its reply. A retry is an exchange of its own.

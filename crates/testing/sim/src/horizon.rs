@@ -105,7 +105,7 @@ impl World {
     /// Checks each rise of a horizon against the archive, and against the newest state of every shard.
     pub fn check_horizons(&mut self) {
         for (range, Range { start, end }) in std::mem::take(&mut self.horizon_checker.raised) {
-            self.ledger_checker.horizon = self.ledger_checker.horizon.max(end);
+            self.ledger_checker.raise_horizon(range, end);
             // Coverage can change only where a file ends.
             let ends = self.horizon_checker.files.iter().map(|file| file.expiries.end);
             for expiry in ends.filter(|expiry| (start..end).contains(expiry)).chain([start]) {

@@ -10,6 +10,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, CoinStatus, Expiry, Input, Output, Payment, PaymentId,
     PaymentStatus, RejectReason, Rejection, RetryReason, Verdict,
 };
+use tollgate_topology::IdRange;
 
 /// An instant in the reference ledger's history, given as the number of payments accepted until then.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,10 +24,23 @@ pub struct LedgerChecker {
     /// The payments of which some client has been told `expired`.
     pub expired: BTreeSet<PaymentId>,
     /// The highest horizon of any shard. Nothing below it may be accepted any more.
-    pub horizon: Expiry,
+    horizon: Expiry,
+    /// The highest horizon that a shard has had while it had this range.
+    horizons: Vec<(IdRange, Expiry)>,
 }
 
 impl LedgerChecker {
+    pub fn raise_horizon(&mut self, range: IdRange, to: Expiry) {
+        self.horizon = self.horizon.max(to);
+        self.horizons.retain(|&(earlier, horizon)| earlier != range || horizon > to);
+        self.horizons.push((range, to));
+    }
+
+    /// Whether the payment is below the horizon of its own home.
+    fn is_forgotten(&self, id: &PaymentId) -> bool {
+        self.horizons.iter().any(|(range, horizon)| range.contains(id) && id.expiry() < *horizon)
+    }
+
     pub fn moment(&self) -> AcceptedCount {
         AcceptedCount(self.accepted.len())
     }
@@ -95,7 +109,7 @@ impl LedgerChecker {
                     CoinStatus::SpentOrMissing => {
                         let is_false = self.output(coin, now) != Some(Output { owner, amount });
                         let is_final =
-                            self.was_accepted(coin.payment, now) || coin.payment.expiry() < self.horizon;
+                            self.was_accepted(coin.payment, now) || self.is_forgotten(&coin.payment);
                         self.was_spent(coin, now) || (is_false && is_final)
                     }
                     CoinStatus::NotFound => !self.was_accepted(coin.payment, asked),
@@ -132,7 +146,7 @@ impl LedgerChecker {
             RejectReason::SpentOrMissing => {
                 self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id())
                     || output.is_some_and(|output| output.owner != input.owner)
-                    || (output.is_none() && input.coin.payment.expiry() < self.horizon)
+                    || (output.is_none() && self.is_forgotten(&input.coin.payment))
             }
             RejectReason::WrongAmount => output.is_some_and(|output| output.amount != input.amount),
             RejectReason::NoSuchOutput => output.is_none() && self.accepted.contains_key(&input.coin.payment),

@@ -53,10 +53,18 @@ impl World {
         let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_repaired());
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.contest_coins();
-        let target = self.reachable_horizon();
-        self.wait_for(REPAIRS_END_WITHIN, |world| world.every_horizon_reached(target))?;
         self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
         self.wait_for(REPAIRS_END_WITHIN, Self::every_spool_drained)?;
+        self.audit();
+        self.audit_archive();
+
+        // The wait for horizons comes last, so that it gives the checks above no more time. The cluster goes on changing during it,
+        // and the audits need it at rest again.
+        let target = self.reachable_horizon();
+        self.wait_for(REPAIRS_END_WITHIN, |world| world.every_horizon_reached(target))?;
+        self.wait_for(REPAIRS_END_WITHIN, |world| {
+            is_healthy(world).and_then(|()| world.every_spool_drained())
+        })?;
         self.audit();
         self.audit_archive();
         Some(())

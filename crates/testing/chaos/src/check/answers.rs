@@ -88,7 +88,7 @@ impl ExchangeCheck<'_> {
         let spender = blamed.and_then(|coin| self.facts.spender(coin));
         let caused = rejection.reason == RejectReason::SpentOrMissing
             && (spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender))
-                || blamed.is_some_and(|coin| self.facts.has_lapsed(&coin.parent)));
+                || blamed.is_some_and(|coin| self.had_lapsed(&coin.parent)));
         forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }
 
@@ -114,7 +114,7 @@ impl ExchangeCheck<'_> {
         match self.exchange.reply {
             RecordedReply::Spent => {
                 let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
-                let is_missing = self.facts.has_lapsed(&coin.parent);
+                let is_missing = self.had_lapsed(&coin.parent);
                 forbid(!spent && !is_missing, Promise::AllOrNothing, "no accepted payment had spent it")
             }
             RecordedReply::Unspent => {
@@ -143,6 +143,10 @@ impl ExchangeCheck<'_> {
                 && outage.covers(id.prefix())
         });
         forbid(guessed, Promise::NeverGuesses, "a shard that this needs had no majority")
+    }
+
+    fn had_lapsed(&self, payment: &ShortId) -> bool {
+        self.facts.had_lapsed(self.part, payment, self.exchange.answered)
     }
 
     /// Whether something learnt at `time` was known before the question left.

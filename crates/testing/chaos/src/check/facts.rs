@@ -16,6 +16,7 @@ pub struct Facts {
     spenders: HashMap<ShortCoinId, ShortId>,
     /// The input that each of these payments lies about.
     pub misstated: HashMap<ShortId, ShortCoinId>,
+    called_spent_before_expiry: HashSet<ShortId>,
 }
 
 /// What one record establishes, on its own clock.
@@ -58,7 +59,12 @@ impl Facts {
             closing: NEVER,
             ended: false,
         };
-        Self { parts: (0..parts).map(part).collect(), spenders: HashMap::new(), misstated: HashMap::new() }
+        Self {
+            parts: (0..parts).map(part).collect(),
+            spenders: HashMap::new(),
+            misstated: HashMap::new(),
+            called_spent_before_expiry: HashSet::new(),
+        }
     }
 
     pub fn learn(&mut self, part: usize, entry: &RecordEntry) {
@@ -74,6 +80,9 @@ impl Facts {
             RecordEntry::Closing(at) => part.closing = *at,
             RecordEntry::End => part.ended = true,
             RecordEntry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
+            RecordEntry::CalledSpentBeforeExpiry(parent) => {
+                _ = self.called_spent_before_expiry.insert(*parent)
+            }
             RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
             RecordEntry::Archived(_)
             | RecordEntry::ArchiveRead
@@ -139,9 +148,13 @@ impl Facts {
         self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
     }
 
-    /// Whether it is proven that the payment's outputs never exist: an answer said `expired`, and none `accepted`.
-    pub fn has_lapsed(&self, payment: &ShortId) -> bool {
-        !self.is_accepted(payment) && (0..self.parts.len()).any(|part| self.expired(part, payment) != NEVER)
+    /// Whether the payment's outputs never exist, and the cluster can have known that at time `at` of `part`. Some
+    /// answer said `expired` and none `accepted`, and nothing shows that the payment was still open at that time.
+    pub fn had_lapsed(&self, part: usize, payment: &ShortId, at: Micros) -> bool {
+        let was_open = self.called_spent_before_expiry.contains(payment)
+            || self.parts[part].payments.get(payment).is_some_and(|story| at < story.last_not_found);
+        let has_expired = (0..self.parts.len()).any(|part| self.expired(part, payment) != NEVER);
+        has_expired && !was_open && !self.is_accepted(payment)
     }
 
     /// When `part` first heard that it had expired.

@@ -127,6 +127,15 @@ fn a_coin_is_missing_only_if_its_parent_has_expired() {
 }
 
 #[test]
+fn a_later_expiry_does_not_excuse_a_coin_that_was_called_missing_too_soon() {
+    for proof in [status(5, 1, NotFound), RecordEntry::CalledSpentBeforeExpiry(tag(1))] {
+        let (parent, child) = (pay(1, 1, &[A], Lost), pay(4, 2, &[coin(1, 0)], SPENT));
+        let history = [parent, look(3, coin(1, 0), Spent), child, proof, status(100, 1, Expired)];
+        assert_breaks(&history, &[AllOrNothing, RejectionsHaveCauses]);
+    }
+}
+
+#[test]
 fn a_lost_ack() {
     let ack = || pay(1, 1, &[A], Accepted);
     assert_breaks(&[ack(), status(100, 1, NotFound)], &[AckIsSaved]);

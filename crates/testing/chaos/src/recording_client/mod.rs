@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 use tollgate_bench::{Stock, Tally, is_premature};
 use tollgate_client::{Client, Endpoint};
 use tollgate_payment::{
-    Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PublicKey, SecretKey, SignedPayment,
+    Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PaymentId, PublicKey, RejectReason,
+    Rejection, SecretKey, SignedPayment,
 };
 
 pub use self::http::Http;
@@ -76,7 +77,7 @@ impl RecordingClient {
     /// It takes each lock once. Threads that took them for every exchange would keep all clients waiting, and
     /// that would pass for the cluster's latency.
     pub fn observe(&self, exchanges: &[tollgate_bench::Exchange]) {
-        let (mut payments, mut expired) = (Vec::new(), Vec::new());
+        let (mut payments, mut expired, mut parents_of_spent) = (Vec::new(), Vec::new(), Vec::new());
         self.record.write_all(exchanges.iter().map(|seen| {
             let reply = RecordedReply::from(seen.answer);
             let question = match seen.question {
@@ -85,6 +86,14 @@ impl RecordingClient {
                         SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
                     let question = RecordedRequest::submit(signed.payment(), seen.forged);
                     expired.extend((reply == RecordedReply::Expired).then_some(signed.id()));
+                    if let RecordedReply::Rejected(Rejection {
+                        reason: RejectReason::SpentOrMissing,
+                        input,
+                    }) = reply
+                    {
+                        let blamed = input.and_then(|at| signed.payment().inputs().nth(at.into()));
+                        parents_of_spent.extend(blamed.map(|input| input.coin.payment));
+                    }
                     payments.extend((!seen.forged).then(|| (signed.into_payment(), reply)));
                     question
                 }
@@ -92,7 +101,10 @@ impl RecordingClient {
                     expired.extend((reply == RecordedReply::Expired).then_some(*payment));
                     RecordedRequest::Status((*payment).into())
                 }
-                ClientRequest::Coin(input) => RecordedRequest::Coin(input.coin.into()),
+                ClientRequest::Coin(input) => {
+                    parents_of_spent.extend((reply == RecordedReply::Spent).then_some(input.coin.payment));
+                    RecordedRequest::Coin(input.coin.into())
+                }
             };
             let (asked, answered) = (self.record.time(seen.asked), self.record.time(seen.ended));
             RecordEntry::Exchange(RecordedExchange {
@@ -103,7 +115,14 @@ impl RecordingClient {
                 reply,
             })
         }));
-        for id in expired.into_iter().filter(|id| self.trusts_clocks.load(Relaxed) && is_premature(*id)) {
+        let is_early = |id: &PaymentId| self.trusts_clocks.load(Relaxed) && is_premature(*id);
+        parents_of_spent.retain(is_early);
+        if !parents_of_spent.is_empty() {
+            self.record.write_all(
+                parents_of_spent.into_iter().map(|id| RecordEntry::CalledSpentBeforeExpiry(id.into())),
+            );
+        }
+        for id in expired.into_iter().filter(is_early) {
             self.fail(Promise::RejectionsHaveCauses, format!("{id} was called expired before its expiry"));
         }
         if !payments.is_empty() {
