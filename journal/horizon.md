@@ -21,7 +21,7 @@ One node's shards checkpoint at different times, and share the runs. Three ways 
 | --- | --- |
 | One horizon for the node, the lowest of its shards' | One quiet shard with a large state pins the history of all the busy ones, or has to checkpoint every few minutes. |
 | Runs for each shard | A flush makes a file for each shard and group: thousands, if clients scatter their expiries. |
-| **Range deletions with an expiry bound** | None found. They existed already, for shards that move away. A run goes when at most an eighth of it is left, so a quiet shard costs only its own rows. |
+| **Range deletions with an expiry bound** | None found. They existed already, for shards that move away. A run goes when at most a quarter of it is left, so a quiet shard costs only its own rows. |
 
 ## Whether to merge at all
 
@@ -65,3 +65,15 @@ and the code `spent_or_missing` is true of both.
 ## Reading a payment back
 
 Responses are small values that are copied and grouped on the hot path, so a whole payment is not one of them. A look-up is a status query, followed by a read that never enters a lane's batches.
+
+## What a review found
+
+Each of these has a test that failed first.
+
+- **A checkpoint rolled back over freed history went unnoticed.** The log can reach back one checkpoint, so the node would have started, and replayed without the rows that refuse a repeated mint.
+  The record belongs in the history's manifest, since that is written together with the freeing. The log's saved state was the other candidate, but it is synced on another queue.
+- **Overload stopped the archive's answers altogether.** One timeout covered both the wait for a turn and the read, so in a long queue each read began just before it was cancelled.
+  With reads of 100 ms and five times the capacity, 200 began and 24 finished, about those of the first 2.5 s. A directory answers too fast to show this. The wait now has a limit of its own.
+- **A payment accepted before a split could not be read back** until the source's spool was uploaded, so for a whole outage of the archive. The home's node now looks in the spools of the home's ancestors.
+- **A node kept the rows of ranges that had left for longer than before.** The test that forgets 7/8 of its rows had been changed to 15/16, to fit a threshold of one eighth. The test is back as it was, and the threshold is a quarter.
+- **The fault checker excused a false `spent_or_missing`** if the coin's parent expired at any later time. It now requires that the parent had expired when the answer came.

@@ -78,3 +78,32 @@ async fn a_sweep_that_lost_all_its_acks_is_resumed_after_its_expiry() {
     let swept = cluster.via(1).sweep(swept.head, expiry, rest, &keys, |_| {}).await.unwrap();
     assert_eq!((swept.head.amount.get(), cluster.audit().await.coins), (1000, 1));
 }
+
+#[tokio::test]
+async fn an_import_that_is_run_again_below_the_horizon_mints_nothing() {
+    const MINTS: u64 = 3_000;
+    let cluster = TestCluster::start().await;
+    let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
+    settings.horizon_grace_s = 0;
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    let ladder = Ladder::new(Expiry(cluster.ledger.id.founded() - 1_000), 2);
+    let mints: Arc<[Draft]> =
+        (0..MINTS).map(|nonce| Draft::mint(nonce, vec![to(&cluster.alice, 1)])).collect();
+    let import = async |cluster: &TestCluster| {
+        let progress = ProgressBar::hidden();
+        let minter = Minter::connect(&cluster.endpoints, cluster.ledger, &cluster.issuer, &progress).await;
+        { ladder }.mint_once(&mut minter.unwrap(), &mints).await.unwrap()
+    };
+    let expiries = import(&cluster).await;
+    let last = expiries.iter().max().unwrap().0;
+    let has_passed = async || cluster.shards().await.iter().all(|shard| shard.horizon > last).then_some(());
+    eventually("every horizon to pass the mints", has_passed).await;
+    assert_eq!(import(&cluster).await, expiries);
+
+    // With the sealed files away it must wait, and not take the mints for expired.
+    let (epochs, away) = (cluster.local.archive_dir().join("epochs"), cluster.local.dir().join("away"));
+    std::fs::rename(&epochs, &away).unwrap();
+    assert!(timeout(Duration::from_secs(2), import(&cluster)).await.is_err());
+    let audit = cluster.audit().await;
+    assert_eq!((audit.minted, audit.coins), (MINTS.into(), MINTS));
+}
