@@ -17,7 +17,7 @@ Requests travel as parallel arrays, with all payments end to end in one field th
 A batch of answers names each distinct answer once, with the tags of all who get it. We did not build the usual
 form, a message for each request, so we have no figure for what this saves.
 
-`cargo run --release -p tollgate-api --example door_cost` (b16159c) puts the server in front of a service that accepts
+`cargo run --release -p tollgate-api --example api_cost` (b16159c) puts the server in front of a service that accepts
 everything, and sends one batch at a time of 308-byte payments. Server CPU a payment, over three runs:
 
 | batch | plain | TLS |
@@ -69,7 +69,7 @@ to 64 MiB.
 Links are built in order and signed on up to four threads, with 8,192 in flight on one stream. An ack of one link speaks
 for all before it, so lost acks cost nothing.
 
-Against the service that accepts everything, the client makes 272,000 to 304,000 links a second (`door_cost`). Against
+Against the service that accepts everything, the client makes 272,000 to 304,000 links a second (`api_cost`). Against
 three real nodes (a7a916e), a throwaway program swept 400,000 receipts of one owner at 73,000, 75,000, 81,000 and
 120,000 a second. In five more runs one node was killed midway. The chain stood still for 0.6 to 1.9 s, ended with the
 right amount each time, and averaged 37,000 to 65,000 a second. In the run with the longest stall, about 5,500 links

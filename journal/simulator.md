@@ -84,7 +84,7 @@ in [rejoining.md](rejoining.md), which makes thirteen.
 | `vote-twice` | `second-vote` | five voters, two candidates in one term, and one request held up through a whole rollback | 100: two leaders in a term |
 | `skip-promoted` | `hidden-promotion` | a group of two, cut in the instant between proposing a promotion and committing it | 99: an acked payment not found |
 | `reuse-read` | `replayed-read` | a deposed leader with a slow clock, and copies of replies from before | 100: an acked payment not found |
-| `no-bystanders` | `revival` | every member moved away and then rolled back | 100: a payment not found, or two leaders |
+| `no-outside-query` | `revival` | every member moved away and then rolled back | 100: a payment not found, or two leaders |
 
 With three voters we could find no way to use the first, and with three that become four none for the second. Our first
 `replayed-read` caught nothing: it replayed the new candidates' requests too, which deposed the leader in time.

@@ -197,13 +197,14 @@ fn write_founders(
     authority: &Authority,
 ) -> Result<()> {
     let expires = SystemTime::now() + humantime::parse_duration(CERTIFICATE_LIFE)?;
-    let mut welcome = JoinInfo { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
+    let mut join_info =
+        JoinInfo { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
     for (Founder { name, mut settings, config }, node) in founders.into_iter().zip(&genesis.nodes) {
         let folder = out.join(&name);
         settings.entry("seeds").or_insert_with(|| seeds(genesis, Some(&name)));
         write_node(&folder, &settings, &authority.issue(&name, &config.hosts(), expires)?)?;
-        welcome.node = node.id;
-        DataDir(folder.join(FOUNDING_DATA)).stamp(&welcome)?;
+        join_info.node = node.id;
+        DataDir(folder.join(FOUNDING_DATA)).stamp(&join_info)?;
     }
     Ok(())
 }

@@ -89,7 +89,7 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
 async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     println!("Starting {} nodes in {} ...", cluster.nodes().len(), args.dir.display());
     cluster.start().await?;
-    welcome(cluster, args);
+    join_info(cluster, args);
     while cluster.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(200)).await;
         for node in cluster.nodes_mut() {
@@ -107,7 +107,7 @@ async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     bail!("every node has ended")
 }
 
-fn welcome(cluster: &LocalCluster, args: &Args) {
+fn join_info(cluster: &LocalCluster, args: &Args) {
     println!();
     for node in cluster.nodes() {
         println!(

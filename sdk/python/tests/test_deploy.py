@@ -29,7 +29,7 @@ def test_every_metric_and_label_that_an_alert_names_exists(cluster: Cluster) -> 
         assert selector in page
     # A reason shows only once it has been given.
     for reason in re.findall(r'reason=("\w+")', RULES):
-        assert reason in (ROOT / "crates/protocol/payment/src/answer.rs").read_text()
+        assert reason in (ROOT / "crates/protocol/payment/src/messages.rs").read_text()
 
 
 def test_the_runbook_has_an_entry_for_each_alert_and_alarm() -> None:

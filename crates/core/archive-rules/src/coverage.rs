@@ -29,12 +29,12 @@ pub struct AcceptedId {
 
 /// The expiries from `start` up to, but not including, `start + seconds`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Span {
+pub struct ExpirySpan {
     pub start: u32,
     pub seconds: u32,
 }
 
-impl Span {
+impl ExpirySpan {
     pub fn contains(&self, expiry: u32) -> bool {
         expiry.checked_sub(self.start).is_some_and(|offset| offset < self.seconds)
     }
@@ -67,7 +67,7 @@ impl Span {
 pub struct Coverage {
     pub epoch: u32,
     pub range: IdRange,
-    pub span: Span,
+    pub span: ExpirySpan,
 }
 
 impl Coverage {
@@ -89,17 +89,17 @@ mod tests {
     #[test]
     fn a_tiling_is_exact_and_short_and_a_look_up_tries_each_of_its_spans() {
         for (start, end, period) in [(0, 1_800_000_000, 600), (7, u32::MAX, 1), (1200, 1800, 600)] {
-            let spans = Span::tiling(start..end, period).unwrap();
+            let spans = ExpirySpan::tiling(start..end, period).unwrap();
             assert!(spans.len() <= 240);
             let reached = spans.iter().fold(start, |next, span| {
                 assert_eq!(span.start, next);
                 let last = span.start + (span.seconds - 1);
-                assert!(Span::containing(last, period).any(|tried| tried == *span));
+                assert!(ExpirySpan::containing(last, period).any(|tried| tried == *span));
                 assert!(span.contains(last) && !span.contains(last + 1));
                 last + 1
             });
             assert_eq!(reached, end);
         }
-        assert!(Span::tiling(0..601, 600).is_err());
+        assert!(ExpirySpan::tiling(0..601, 600).is_err());
     }
 }

@@ -9,7 +9,7 @@ mod epoch;
 pub mod names;
 mod stream;
 
-pub use coverage::{AcceptedId, Coverage, Span, expiry};
+pub use coverage::{AcceptedId, Coverage, ExpirySpan, expiry};
 pub use epoch::{Epoch, EpochCut, Predecessor, Root};
 pub use stream::{
     Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Overlap, Record, Segment, SegmentHeader, Split,

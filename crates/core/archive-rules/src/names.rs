@@ -2,7 +2,7 @@
 
 use tollgate_topology::IdRange;
 
-use crate::{Coverage, MAX_SEGMENT_PAYMENTS, Span, StreamCursor};
+use crate::{Coverage, ExpirySpan, MAX_SEGMENT_PAYMENTS, StreamCursor};
 
 pub const MANIFEST: &str = "archive.json";
 pub const EPOCHS: &str = "epochs";
@@ -52,7 +52,7 @@ fn segment_folder(epoch: u32, shard: u32, number: u64) -> String {
     format!("{}/{number:016}", stream(epoch, shard))
 }
 
-pub fn sealed_folder(epoch: u32, span: Span) -> String {
+pub fn sealed_folder(epoch: u32, span: ExpirySpan) -> String {
     format!("{EPOCHS}/{epoch:06}/ids/{:010}/{:010}", span.seconds, span.start)
 }
 

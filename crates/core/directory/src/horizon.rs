@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_archive_rules::Span;
+use tollgate_archive_rules::ExpirySpan;
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, IdRange, Now};
@@ -63,7 +63,8 @@ impl HorizonTracker {
             if planted(Bug::HorizonOfFastest) { finished.max() } else { finished.min() }.unwrap_or_default();
         let limit = finished.0.saturating_sub(grace_s);
         let longest_step_s = grace_s.min(LONGEST_STEP_S).max(period_s);
-        let step = Span::containing(limit, period_s).take_while(|span| span.seconds <= longest_step_s).last();
+        let step =
+            ExpirySpan::containing(limit, period_s).take_while(|span| span.seconds <= longest_step_s).last();
         self.target = self.target.max(Expiry(step.expect("a period is short enough").start));
 
         let lowest = shards.iter().map(|shard| shard.horizon).min().unwrap_or_default();

@@ -14,14 +14,14 @@ use tollgate_payment::{LedgerId, PaymentId, PublicKey};
 const LEDGER: LedgerId = LedgerId([7; 16]);
 
 #[derive(Debug, Clone)]
-enum Event {
+enum ModelEvent {
     /// With this prefix, and this far above its shard's watermark.
     Pay(u32, u64),
     Split(u32),
     Tick(u32, u64),
 }
 
-struct ModelShard {
+struct FeedShard {
     range: IdRange,
     serial: u64,
     watermark: u64,
@@ -30,26 +30,27 @@ struct ModelShard {
 
 struct ModelEpoch {
     epoch: Epoch,
-    shards: BTreeMap<u32, ModelShard>,
+    shards: BTreeMap<u32, FeedShard>,
     /// Set once the next epoch has begun.
     cut: Option<EpochCut>,
 }
 
 impl ModelEpoch {
-    fn new(number: u32, divided_at: u32, start: u64, events: &[Event]) -> Self {
+    fn new(number: u32, divided_at: u32, start: u64, events: &[ModelEvent]) -> Self {
         let ranges = IdRange::ALL.split(divided_at).map_or(vec![IdRange::ALL], |(a, b)| vec![a, b]);
         let serial = u64::from(number) * 1000;
         let roots = ranges.iter().map(|&range| Root { range, serial }).collect();
         let shard = |range: IdRange| {
-            (range.first, ModelShard { range, serial, watermark: start, records: Vec::new() })
+            (range.first, FeedShard { range, serial, watermark: start, records: Vec::new() })
         };
         let mut shards = BTreeMap::from_iter(ranges.into_iter().map(shard));
         for (count, event) in events.iter().enumerate() {
-            let (Event::Pay(prefix, _) | Event::Split(prefix) | Event::Tick(prefix, _)) = *event;
+            let (ModelEvent::Pay(prefix, _) | ModelEvent::Split(prefix) | ModelEvent::Tick(prefix, _)) =
+                *event;
             let shard = shards.range_mut(..=prefix).next_back().unwrap().1;
             match *event {
-                Event::Tick(_, step) => shard.watermark += step,
-                Event::Pay(_, step) => {
+                ModelEvent::Tick(_, step) => shard.watermark += step,
+                ModelEvent::Pay(_, step) => {
                     (shard.serial, shard.watermark) = (shard.serial + 1, shard.watermark + step);
                     let mut id = PaymentId([count as u8; 32]);
                     id.0[..8].copy_from_slice(&[prefix.to_be_bytes(), number.to_be_bytes()].concat());
@@ -61,11 +62,11 @@ impl ModelEpoch {
                         signed: Default::default(),
                     }));
                 }
-                Event::Split(at) => {
+                ModelEvent::Split(at) => {
                     let Some((lower, upper)) = shard.range.split(at) else { continue };
                     shard.range = lower;
                     shard.records.push(Record::Split(Split { at, watermark: shard.watermark }));
-                    let new_shard = ModelShard { range: upper, records: Vec::new(), ..*shard };
+                    let new_shard = FeedShard { range: upper, records: Vec::new(), ..*shard };
                     shards.insert(at, new_shard);
                 }
             }
@@ -107,11 +108,11 @@ fn prefix() -> impl Strategy<Value = u32> {
     prop_oneof![9 => 0..12u32, 1 => Just(u32::MAX)]
 }
 
-fn events() -> impl Strategy<Value = Vec<Event>> {
+fn events() -> impl Strategy<Value = Vec<ModelEvent>> {
     let event = prop_oneof![
-        6 => (prefix(), 1..4u64).prop_map(|(prefix, step)| Event::Pay(prefix, step)),
-        1 => prefix().prop_map(Event::Split),
-        4 => (prefix(), 1..20u64).prop_map(|(prefix, step)| Event::Tick(prefix, step)),
+        6 => (prefix(), 1..4u64).prop_map(|(prefix, step)| ModelEvent::Pay(prefix, step)),
+        1 => prefix().prop_map(ModelEvent::Split),
+        4 => (prefix(), 1..20u64).prop_map(|(prefix, step)| ModelEvent::Tick(prefix, step)),
     ];
     prop::collection::vec(event, 0..80)
 }
@@ -229,7 +230,7 @@ proptest! {
 
 #[test]
 fn a_batch_that_forgets_the_new_shard_of_a_split_is_refused() {
-    let ledger = [ModelEpoch::new(0, 0, 0, &[Event::Split(5)])];
+    let ledger = [ModelEpoch::new(0, 0, 0, &[ModelEvent::Split(5)])];
     let mut cursor = FeedCursor::default();
     cursor.apply(&next_batch(&ledger, &cursor, 0, 1)).unwrap();
     let FeedBatch::Stream { before, payments, mut after } = next_batch(&ledger, &cursor, 0, 1) else {

@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_voter_could_read_anything() {
+    fn the_clock_of_a_silent_voter_is_unknown() {
         assert_eq!(bounds(3, &[999, 50]), (50, 999));
         assert_eq!(bounds(3, &[50]), (0, 50));
     }

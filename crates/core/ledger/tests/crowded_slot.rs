@@ -57,13 +57,13 @@ fn dust() -> impl Iterator<Item = Payment> {
     std::iter::successors(Draft::mint(0, vec![output(1 << 40)]).seal().ok(), next)
 }
 
-fn empty_book() -> ShardState<NoHistory> {
+fn empty_state() -> ShardState<NoHistory> {
     let slot = u32::from(dust().next().unwrap().id().slot()) << 16;
     ShardState::new(IdRange { first: slot, last: slot | 0xffff }, TagKey([7; 16]), NoHistory)
 }
 
-fn crowded_book() -> ShardState<NoHistory> {
-    let mut state = empty_book();
+fn crowded_state() -> ShardState<NoHistory> {
+    let mut state = empty_state();
     dust()
         .take(PAYMENTS)
         .for_each(|payment| assert_eq!(state.apply(&commit(&payment)), ShardReply::Accepted));
@@ -72,7 +72,7 @@ fn crowded_book() -> ShardState<NoHistory> {
 
 #[test]
 fn filling_it_takes_small_steps() {
-    let mut state = empty_book();
+    let mut state = empty_state();
     for payment in dust().take(PAYMENTS) {
         assert_eq!(step(|| state.apply(&commit(&payment))), ShardReply::Accepted);
     }
@@ -80,7 +80,7 @@ fn filling_it_takes_small_steps() {
 
 #[test]
 fn emptying_it_takes_small_steps() {
-    let mut state = crowded_book();
+    let mut state = crowded_state();
     for parent in dust().take(PAYMENTS).skip(1) {
         let inputs: Vec<Input> = (1..MAX_INPUTS as u16).map(|index| parent.spend(index)).collect();
         let sweep = Draft::transfer(inputs, vec![output(MAX_INPUTS as u64 - 1)]).seal().unwrap();
@@ -91,7 +91,7 @@ fn emptying_it_takes_small_steps() {
 
 #[test]
 fn a_checkpoint_is_written_and_read_in_small_steps_while_the_slot_grows() {
-    let (mut state, mut restored) = (crowded_book(), empty_book());
+    let (mut state, mut restored) = (crowded_state(), empty_state());
     let (expected, mut more) = (state.audit(), dust().skip(PAYMENTS));
     step(|| state.begin_capture());
     while let Some(piece) = step(|| state.capture_piece(PIECE_BYTES)) {
@@ -104,7 +104,7 @@ fn a_checkpoint_is_written_and_read_in_small_steps_while_the_slot_grows() {
 
 #[test]
 fn a_split_inside_it_is_a_small_step_and_halves_it() {
-    let mut lower = crowded_book();
+    let mut lower = crowded_state();
     let before = lower.audit();
     let upper = step(|| lower.split(lower.median_prefix().unwrap()));
     assert_eq!(lower.audit().unspent + upper.audit().unspent, before.unspent);

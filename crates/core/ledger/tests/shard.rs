@@ -135,7 +135,7 @@ fn a_flood_of_orphans_pushes_out_only_its_own() {
 }
 
 #[test]
-fn an_old_claim_is_reported_and_stays_until_its_home_has_spoken() {
+fn an_old_claim_is_reported_and_stays_until_its_home_has_answered() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     let payment = pay(coin, 0);

@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, ReplicaId};
 use crate::disk::LogWrite;
 use crate::incarnations::Incarnations;
 use crate::message::{Envelope, MessageBody, Payload};
-use crate::starts::{Start, Starts};
+use crate::starts::{ReplicaStarts, Start};
 use crate::vouch::Vouches;
 use crate::{ReplicaMessage, ReplicaTuning, Superseded};
 
@@ -85,7 +85,7 @@ impl<D> HostContext<D> {
             from,
             to,
             is_new_member: false,
-            starts: Starts::default(),
+            starts: ReplicaStarts::default(),
             payload,
         })
     }

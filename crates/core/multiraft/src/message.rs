@@ -8,7 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
 
 use crate::disk::{Cursor, Piece, Position};
-use crate::starts::Starts;
+use crate::starts::ReplicaStarts;
 
 /// A message about one group. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -64,7 +64,7 @@ pub(crate) struct Envelope {
     /// The recipient was added to the group during this very start of its node.
     pub is_new_member: bool,
     /// Every start that the sender knows of, its own included. Empty if the host replies on a replica's behalf.
-    pub starts: Starts,
+    pub starts: ReplicaStarts,
     pub payload: Payload,
 }
 

@@ -26,9 +26,9 @@ pub(crate) struct Start {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Starts(Vec<(ReplicaId, Start)>);
+pub(crate) struct ReplicaStarts(Vec<(ReplicaId, Start)>);
 
-impl Starts {
+impl ReplicaStarts {
     pub fn of(&self, replica: ReplicaId) -> Option<Start> {
         self.iter().find(|(id, _)| *id == replica).map(|(_, start)| start)
     }

@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn word_of_a_twin_voids_the_vouches_of_every_lane_and_a_later_vouch_revives_none() {
+    fn a_reported_twin_voids_the_vouches_of_every_lane_and_a_later_vouch_revives_none() {
         let (sightings, shard, end) = (TwinSightings::default(), GroupId::shard(0, 0), Now::from_secs(9));
         let [hearing, mut other] = [(); 2].map(|()| Vouches::new(sightings.clone()));
         other.add(None, end);

@@ -99,7 +99,7 @@ pub enum Bug {
     /// A leader confirms every batch of reads under the same context.
     ReuseRead,
     /// A starting replica asks no node outside its group.
-    NoBystanders,
+    NoOutsideQuery,
     /// A node accepts a vouch although its log has lost its last write.
     VouchForTorn,
     /// Any incarnation that answers a hello counts, even if a later one has rejoined.
@@ -176,7 +176,7 @@ impl Bug {
         ("skip-promoted", Bug::SkipPromoted),
         ("skip-newcomer", Bug::SkipNewcomer),
         ("reuse-read", Bug::ReuseRead),
-        ("no-bystanders", Bug::NoBystanders),
+        ("no-outside-query", Bug::NoOutsideQuery),
         ("vouch-for-torn", Bug::VouchForTorn),
         ("trust-twins", Bug::TrustTwins),
         ("forget-heard-removal", Bug::ForgetHeardRemoval),

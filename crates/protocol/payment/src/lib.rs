@@ -5,27 +5,27 @@
 //! Everything here needs only the payment itself. Whether its coins exist is the ledger's question.
 
 mod address;
-mod answer;
 mod draft;
 mod error;
 mod expiry;
 mod id;
 mod keys;
+mod messages;
 mod packing;
 mod payment;
 mod signed;
 mod verify;
 
 pub use address::Address;
-pub use answer::{
-    ClientRequest, ClientResponse, CoinStatus, PaymentLookup, PaymentRecord, PaymentStatus, RejectReason,
-    Rejection, Retry, RetryReason, Verdict,
-};
 pub use draft::Draft;
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
 pub use keys::{Ledger, SecretKey, Signature};
+pub use messages::{
+    ClientRequest, ClientResponse, CoinStatus, PaymentLookup, PaymentRecord, PaymentStatus, RejectReason,
+    Rejection, Retry, RetryReason, Verdict,
+};
 pub use packing::{Packer, Unpacker};
 pub use payment::{
     Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,

@@ -24,7 +24,7 @@ pub mod v1 {
 /// The client chooses it for each request, and gets it back with the response.
 pub type Tag = u64;
 
-pub const MAX_BATCH_QUESTIONS: usize = 16_384;
+pub const MAX_BATCH_REQUESTS: usize = 16_384;
 /// The largest gRPC message or HTTP body.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
 
@@ -47,7 +47,7 @@ impl From<Ledger> for v1::LedgerInfo {
             max_inputs: MAX_INPUTS as u32,
             max_outputs: MAX_OUTPUTS as u32,
             max_reference_bytes: MAX_REFERENCE_BYTES as u32,
-            max_batch_questions: MAX_BATCH_QUESTIONS as u32,
+            max_batch_questions: MAX_BATCH_REQUESTS as u32,
             max_batch_bytes: MAX_BATCH_BYTES as u32,
             time: Expiry::at(SystemTime::now()).0,
         }

@@ -5,7 +5,7 @@ use std::iter;
 use bytes::Bytes;
 use tollgate_payment::{Amount, ClientRequest, CoinId, Input, PaymentId};
 
-use crate::{BadMessage, MAX_BATCH_QUESTIONS, Tag, public_key, v1};
+use crate::{BadMessage, MAX_BATCH_REQUESTS, Tag, public_key, v1};
 
 const PAYMENT_ID_BYTES: usize = size_of::<PaymentId>();
 const COIN_BYTES: usize = 74;
@@ -25,7 +25,7 @@ impl v1::Questions {
     fn pack_one(questions: impl Iterator<Item = (Tag, ClientRequest<Bytes>)>) -> Self {
         let mut batch = Self::default();
         let (mut payments, mut payment_ids, mut coins) = (Vec::new(), Vec::new(), Vec::new());
-        for (tag, question) in questions.take(MAX_BATCH_QUESTIONS) {
+        for (tag, question) in questions.take(MAX_BATCH_REQUESTS) {
             match question {
                 ClientRequest::Submit(payment) => {
                     batch.submit_tags.push(tag);
@@ -66,7 +66,7 @@ impl v1::Questions {
     fn checked_count(&self) -> Result<usize, BadMessage> {
         let count = self.submit_tags.len() + self.status_tags.len() + self.coin_tags.len();
         let payment_bytes: u64 = self.payment_lengths.iter().copied().map(u64::from).sum();
-        let fault = if count > MAX_BATCH_QUESTIONS {
+        let fault = if count > MAX_BATCH_REQUESTS {
             "the batch holds more than max_batch_questions"
         } else if self.payment_lengths.len() != self.submit_tags.len() {
             "payment_lengths must hold one length for each of submit_tags"

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::Index, sample::select};
 use prost::Message;
 use tollgate_payment::*;
-use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS, Tag, v1};
+use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_REQUESTS, Tag, v1};
 
-fn any_question() -> impl Strategy<Value = ClientRequest<Bytes>> {
+fn any_request() -> impl Strategy<Value = ClientRequest<Bytes>> {
     prop_oneof![
         vec(any::<u8>(), 0..20).prop_map(|bytes| ClientRequest::Submit(bytes.into())),
         any::<[u8; 32]>().prop_map(|id| ClientRequest::Status(PaymentId(id))),
@@ -17,7 +17,7 @@ fn any_question() -> impl Strategy<Value = ClientRequest<Bytes>> {
     ]
 }
 
-fn any_answer() -> impl Strategy<Value = ClientResponse> {
+fn any_response() -> impl Strategy<Value = ClientResponse> {
     let plain = vec![
         ClientResponse::Submit(Verdict::Accepted),
         ClientResponse::Status(PaymentStatus::Accepted),
@@ -31,8 +31,8 @@ fn any_answer() -> impl Strategy<Value = ClientResponse> {
         (select(RejectReason::ALL), any::<Option<u16>>()).prop_map(|(reason, input)| ClientResponse::Submit(
             Verdict::Rejected(Rejection { reason, input })
         )),
-        (any_question(), select(RetryReason::ALL), any::<u32>())
-            .prop_map(|(question, reason, after_ms)| question.deferred(Retry { reason, after_ms })),
+        (any_request(), select(RetryReason::ALL), any::<u32>())
+            .prop_map(|(request, reason, after_ms)| request.deferred(Retry { reason, after_ms })),
         (any::<[u8; 32]>(), 1..u64::MAX).prop_map(|(owner, amount)| {
             ClientResponse::Coin(CoinStatus::Unspent(Output {
                 owner: PublicKey(owner),
@@ -61,21 +61,21 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(8 * ProptestConfig::default().cases))]
 
     #[test]
-    fn questions_arrive_intact(questions in tagged(any_question())) {
+    fn requests_arrive_intact(questions in tagged(any_request())) {
         let batch = over_the_wire(v1::Questions::pack(questions.clone()).next().unwrap(), &[]).unwrap();
         prop_assert_eq!(by_tag(batch.unpack()?), questions);
     }
 
     #[test]
-    fn answers_arrive_intact(answers in tagged(any_answer())) {
+    fn responses_arrive_intact(answers in tagged(any_response())) {
         let batch = over_the_wire(v1::Answers::pack(answers.clone()), &[]).unwrap();
         prop_assert_eq!(by_tag(batch.unpack()?), answers);
     }
 
     #[test]
     fn damaged_batches_never_panic(
-        questions in tagged(any_question()),
-        answers in tagged(any_answer()),
+        questions in tagged(any_request()),
+        answers in tagged(any_response()),
         damage in vec(any::<(Index, u8)>(), 1..4),
     ) {
         let _ = over_the_wire(v1::Questions::pack(questions).next().unwrap(), &damage).map(v1::Questions::unpack);
@@ -87,8 +87,7 @@ proptest! {
 fn packing_keeps_every_batch_within_the_limits() {
     let largest = ClientRequest::Submit(Bytes::from(vec![0; MAX_SIGNED_BYTES]));
     let questions =
-        [vec![ClientRequest::Status(PaymentId([0; 32])); MAX_BATCH_QUESTIONS + 1], vec![largest; 20]]
-            .concat();
+        [vec![ClientRequest::Status(PaymentId([0; 32])); MAX_BATCH_REQUESTS + 1], vec![largest; 20]].concat();
     let questions: Vec<_> = (0..).zip(questions).collect();
     let batches = v1::Questions::pack(questions.clone())
         .inspect(|batch| assert!(batch.encoded_len() <= MAX_BATCH_BYTES));
@@ -98,7 +97,7 @@ fn packing_keeps_every_batch_within_the_limits() {
 #[test]
 fn arrays_that_are_not_parallel_are_refused() {
     let empty = v1::Questions::default;
-    let too_many = MAX_BATCH_QUESTIONS + 1;
+    let too_many = MAX_BATCH_REQUESTS + 1;
     for batch in [
         v1::Questions { submit_tags: vec![1], ..empty() },
         v1::Questions { submit_tags: vec![1, 2], payment_lengths: vec![u32::MAX, 1], ..empty() },

@@ -28,11 +28,11 @@ pub(crate) struct Account<'a> {
     service: &'a Arc<dyn Service>,
     quotas: &'a ClientQuotas,
     allowance: &'a Allowance,
-    owner: Mutex<Option<Owner>>,
+    owner: Mutex<Option<ConnectionOwner>>,
 }
 
 /// The first client to show a token with the `pay` or `feed` scope on the connection.
-struct Owner {
+struct ConnectionOwner {
     client: ClientId,
     last_token: Option<String>,
     _connection: Share<ClientId>,
@@ -74,7 +74,7 @@ impl<'a> Account<'a> {
         if let (Some(payer), None) = (payer, &*owner)
             && let Some(share) = self.quotas.connections.take(payer.client, 1)
         {
-            *owner = Some(Owner { client: payer.client, last_token: None, _connection: share });
+            *owner = Some(ConnectionOwner { client: payer.client, last_token: None, _connection: share });
             self.allowance.lift();
         }
         let request = match &mut *owner {
@@ -99,7 +99,8 @@ impl<'a> Account<'a> {
     /// Returns once the owner's token is no longer valid. The connection must then close, since it is exempt
     /// from the limits on anonymous ones.
     pub async fn until_lapsed(&self) {
-        let is_valid = |owner: &Owner| self.service.authenticate(owner.last_token.as_deref()).is_ok();
+        let is_valid =
+            |owner: &ConnectionOwner| self.service.authenticate(owner.last_token.as_deref()).is_ok();
         while self.owner.lock().as_ref().is_none_or(is_valid) {
             sleep(CREDENTIAL_CHECK_PERIOD).await;
         }

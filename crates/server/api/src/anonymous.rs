@@ -45,20 +45,20 @@ const REST_FACTOR: u32 = 3;
 pub(crate) struct AnonymousPool {
     limit: usize,
     grace: Duration,
-    members: Mutex<Members>,
+    members: Mutex<PoolMembers>,
     /// A connection runs only while it holds this lock. The value is the CPU time used since the last rest.
     turn: FairMutex<Duration>,
 }
 
 #[derive(Default)]
-struct Members {
-    by_network: HashMap<IpAddr, Network>,
+struct PoolMembers {
+    by_network: HashMap<IpAddr, ClientNetwork>,
     count: usize,
     admitted: u64,
 }
 
 #[derive(Default)]
-struct Network {
+struct ClientNetwork {
     /// Only its holder waits for the pool's turn, so a network with many connections gets no more turns.
     turn: Arc<FairMutex<()>>,
     /// Each connection's arrival time and the token that closes it, oldest first.
@@ -82,7 +82,7 @@ pub(crate) struct Allowance {
 
 /// A request's copy of its connection's [`Allowance::spent`].
 #[derive(Clone)]
-pub(crate) struct Spent(pub CancellationToken);
+pub(crate) struct AllowanceSpent(pub CancellationToken);
 
 impl AnonymousPool {
     pub fn new(limit: usize, grace: Duration) -> Arc<Self> {
@@ -98,7 +98,7 @@ impl AnonymousPool {
         members.count += 1;
         members.admitted += 1;
         let (number, dropped) = (members.admitted, CancellationToken::new());
-        let Network { turn, connections } = members.by_network.entry(network).or_default();
+        let ClientNetwork { turn, connections } = members.by_network.entry(network).or_default();
         connections.insert(number, (Instant::now(), dropped.clone()));
         Some(Arc::new(Allowance {
             pool: self.clone(),
@@ -115,10 +115,10 @@ impl AnonymousPool {
     }
 }
 
-impl Members {
+impl PoolMembers {
     /// Takes out the oldest connection of the most crowded network, if it must give way to the newcomer.
     fn displace_for(&mut self, newcomer: IpAddr, grace: Duration) -> Option<CancellationToken> {
-        let oldest = self.by_network.iter().filter_map(|(network, Network { connections, .. })| {
+        let oldest = self.by_network.iter().filter_map(|(network, ClientNetwork { connections, .. })| {
             let (number, (came, _)) = connections.first_key_value()?;
             Some((Reverse(connections.len()), *number, *came, *network))
         });

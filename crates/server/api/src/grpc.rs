@@ -78,14 +78,14 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let feed = feed.max_decoding_message_size(MAX_FEED_REQUEST_BYTES);
     let feed = InterceptedService::new(feed, authenticate(Scope::Feed, Scope::Feed));
 
-    let rationed = |limit| from_fn_with_state(Quota::new(limit), ration);
+    let limited = |limit| from_fn_with_state(Quota::new(limit), limit_open_calls);
     let health = Router::new()
         .route_service(&path(&health), health.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
-        .route_layer(rationed(limits.health_calls_per_address));
+        .route_layer(limited(limits.health_calls_per_address));
     let reflection = Router::new()
         .route_service(&path(&current), current.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
         .route_service(&path(&alpha), alpha.max_decoding_message_size(MAX_OPEN_MESSAGE_BYTES))
-        .route_layer(rationed(limits.reflections_per_address));
+        .route_layer(limited(limits.reflections_per_address));
     Router::new()
         .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
         .route_service(&method("GetLedger"), open_to(Scope::Feed, MAX_UNARY_BYTES))
@@ -98,7 +98,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
 }
 
 /// Bounds the calls that one address has open.
-async fn ration(
+async fn limit_open_calls(
     State(quota): State<Quota<IpAddr>>,
     Extension(from): Extension<IpAddr>,
     request: extract::Request,

@@ -66,21 +66,21 @@ pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
 /// Keeps `held` alive until the body's bytes are sent. HTTP/2 drops a body before it has sent the last bytes,
 /// so `held` is attached to the bytes themselves.
 pub(crate) fn keep_until_sent(body: Body, held: impl Send + Sync + 'static) -> Body {
-    Body::new(Keeping { inner: body, held: Arc::new(held) })
+    Body::new(WithShare { inner: body, held: Arc::new(held) })
 }
 
-struct Keeping<T> {
+struct WithShare<T> {
     inner: T,
     held: Arc<dyn Send + Sync>,
 }
 
-impl AsRef<[u8]> for Keeping<Bytes> {
+impl AsRef<[u8]> for WithShare<Bytes> {
     fn as_ref(&self) -> &[u8] {
         &self.inner
     }
 }
 
-impl HttpBody for Keeping<Body> {
+impl HttpBody for WithShare<Body> {
     type Data = Bytes;
     type Error = axum::Error;
 
@@ -90,7 +90,7 @@ impl HttpBody for Keeping<Body> {
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = Pin::new(&mut self.inner).poll_frame(cx);
         frame.map_ok(|frame| {
-            frame.map_data(|inner| Bytes::from_owner(Keeping { inner, held: self.held.clone() }))
+            frame.map_data(|inner| Bytes::from_owner(WithShare { inner, held: self.held.clone() }))
         })
     }
 

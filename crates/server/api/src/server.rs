@@ -18,7 +18,7 @@ use tollgate_topology::Scope;
 use tower::ServiceExt;
 
 use crate::account::{Account, ClientQuotas, Refused};
-use crate::anonymous::{Allowance, AnonymousPool, MeteredSocket, Spent};
+use crate::anonymous::{Allowance, AllowanceSpent, AnonymousPool, MeteredSocket};
 use crate::linger::{Linger, UnreadBody};
 use crate::quota::{Quota, Share, keep_until_end_of};
 use crate::{ApiError, Service, auth::bearer_token, grpc, http};
@@ -224,7 +224,7 @@ impl ConnectionContext {
         let (activity, account) = (Activity::default(), Account::new(&self.service, &self.quotas, allowance));
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
-            request.extensions_mut().insert(Spent(allowance.spent.clone()));
+            request.extensions_mut().insert(AllowanceSpent(allowance.spent.clone()));
             let (under_way, admitted) = (activity.begin(), account.admit(bearer_token(request.headers())));
             let is_http1 = request.version() < Version::HTTP_2;
             let request =

@@ -14,7 +14,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::ClientResponse;
-use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag, v1};
+use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
 use tonic::{Status, Streaming};
 
@@ -118,7 +118,7 @@ impl RequestStream {
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
     fn gather(&mut self, mut answers: Vec<(Tag, ClientResponse)>) -> v1::Answers {
-        while answers.len() < MAX_BATCH_QUESTIONS
+        while answers.len() < MAX_BATCH_REQUESTS
             && let Ok(more) = self.replies.try_recv()
         {
             answers.extend(more);

@@ -60,8 +60,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     .await;
     measure("read and verify", SEGMENT_PAYMENTS, async || drop(archive.segment_at(&origin).await.unwrap()))
         .await;
-    let sealed =
-        names::sealed(&Coverage { epoch: 0, range: IdRange::ALL, span: Span { start: 0, seconds: 600 } });
+    let sealed = names::sealed(&Coverage {
+        epoch: 0,
+        range: IdRange::ALL,
+        span: ExpirySpan { start: 0, seconds: 600 },
+    });
     let sealed = sealed.into();
     measure("seal", SEGMENT_PAYMENTS, async || {
         objects.delete(&sealed).await.unwrap();

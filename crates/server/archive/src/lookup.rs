@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, Span, StreamCursor, expiry, names};
+use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, ExpirySpan, StreamCursor, expiry, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::IdRange;
 
@@ -43,7 +43,7 @@ impl Archive {
     async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
         let epoch = self.lineage.iter().find(|epoch| epoch.ids_from() <= expiry(id));
         let epoch = epoch.expect("epoch 0 answers from time 0").number;
-        let spans = || Span::containing(expiry(id), self.manifest.period_seconds);
+        let spans = || ExpirySpan::containing(expiry(id), self.manifest.period_seconds);
         let covering = |span, ranges: &[IdRange]| {
             ranges.iter().find(|range| range.contains(id)).map(|&range| Coverage { epoch, range, span })
         };
@@ -60,7 +60,7 @@ impl Archive {
         Ok(None)
     }
 
-    pub(crate) async fn list_sealed(&self, epoch: u32, span: Span) -> Result<Arc<Vec<IdRange>>> {
+    pub(crate) async fn list_sealed(&self, epoch: u32, span: ExpirySpan) -> Result<Arc<Vec<IdRange>>> {
         let folder = names::sealed_folder(epoch, span);
         let names = self.store.list(&folder).await?;
         let ranges: Arc<Vec<_>> =

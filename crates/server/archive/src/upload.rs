@@ -7,7 +7,8 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::{
-    Accepted, AcceptedId, BrokenRule, Coverage, Overlap, Record, Segment, Span, StreamCursor, expiry, names,
+    Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Overlap, Record, Segment, StreamCursor, expiry,
+    names,
 };
 use tollgate_topology::IdRange;
 
@@ -116,7 +117,7 @@ impl Archive {
     /// an answer for every past expiry. After a split each shard seals its own range, and what the source shard
     /// may have sealed of the same span is compared with it.
     pub async fn seal(&self, range: IdRange, expiries: Range<u32>, mut ids: Vec<AcceptedId>) -> Result<()> {
-        let spans = Span::tiling(expiries.clone(), self.manifest.period_seconds)?;
+        let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
         if expiries.start < self.epoch().ids_from() {
             return Err(BrokenRule("those expiries belong to an earlier epoch").into());
         }

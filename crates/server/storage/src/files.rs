@@ -13,10 +13,10 @@ use crate::{
     OnDone, SharedStorage,
     checkpoints::{CheckpointFile, CheckpointWriter},
     failure::Result,
-    history::{ANY_EXPIRY, Frozen, Row},
+    history::{ANY_EXPIRY, Frozen, HistoryRow},
 };
 
-const ROWS_PER_PIECE: usize = (1 << 20) / Row::BYTES;
+const ROWS_PER_PIECE: usize = (1 << 20) / HistoryRow::BYTES;
 
 pub enum FileTask {
     /// Any job but [`DiskJob::Log`]. The rows of a [`Piece::History`] are already in the lane's buffer.

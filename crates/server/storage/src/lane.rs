@@ -10,7 +10,7 @@ use crate::{
     OnDone, SharedStorage, Storage,
     failure::FailureKind,
     files::FileTask,
-    history::{ANY_EXPIRY, Recent, Row, key},
+    history::{ANY_EXPIRY, HistoryRow, Recent, key},
     log::LogJob,
 };
 
@@ -114,7 +114,7 @@ impl History for LaneDisk {
     }
 
     fn insert(&self, payment: PaymentId, record: HistoryRecord) {
-        let full = self.0.recent.borrow_mut().insert(Row::new(&payment, record));
+        let full = self.0.recent.borrow_mut().insert(HistoryRow::new(&payment, record));
         if full {
             self.flush_history(ANY_EXPIRY);
         }

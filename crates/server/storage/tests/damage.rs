@@ -14,7 +14,7 @@ use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
 use tollgate_storage::FailureKind;
 use tollgate_topology::IdRange;
 
-use crate::harness::{sample::Sample, *};
+use crate::harness::{sample::SampleData, *};
 
 mod harness;
 
@@ -56,7 +56,7 @@ impl Damage {
 fn damage_is_reported_or_loses_nothing() {
     let rounds = env::var("DAMAGE_ROUNDS").map_or(16, |rounds| rounds.parse().unwrap());
     let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
-    let sample = Sample::write(dir.path());
+    let sample = SampleData::write(dir.path());
 
     for path in files(dir.path()) {
         let (name, bytes) = (path.strip_prefix(&dir).unwrap(), path.metadata().unwrap().len() as usize);

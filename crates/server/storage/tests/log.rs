@@ -53,7 +53,7 @@ fn a_read_gives_at_least_one_entry_and_then_keeps_to_its_limit() {
 }
 
 #[test]
-fn lanes_see_their_own_groups_and_hear_of_their_own_jobs() {
+fn each_lane_sees_only_its_own_groups_and_finished_jobs() {
     let dir = tempdir().unwrap();
     let node = TestStorage::open(dir.path()).unwrap();
     let lanes = [0, 1].map(|index| {

@@ -20,7 +20,7 @@ const BLOCK_BYTES: usize = 4096;
 
 /// What a start makes of a log.
 #[derive(Debug, Clone, Copy, PartialEq)]
-enum Found {
+enum StartOutcome {
     Damage,
     /// It holds this many of the entries.
     Entries {
@@ -81,24 +81,24 @@ impl Log {
         copy
     }
 
-    fn start_on(&self, bytes: &[u8], recorded: usize) -> Found {
+    fn start_on(&self, bytes: &[u8], recorded: usize) -> StartOutcome {
         self.start(self.copy(bytes, recorded).path())
     }
 
-    fn start(&self, dir: &Path) -> Found {
+    fn start(&self, dir: &Path) -> StartOutcome {
         let read = || {
             let node = open(dir)?;
             let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
             let count =
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
-            Ok(Found::Entries {
+            Ok(StartOutcome::Entries {
                 count: count.expect("it was never so"),
                 is_torn: node.storage.has_torn_write(),
             })
         };
         on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
             assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
-            Found::Damage
+            StartOutcome::Damage
         })
     }
 }
@@ -112,7 +112,10 @@ fn after_a_crash_no_flip_loses_a_write_unreported() {
     let log = Log::write(&[10, 10]);
     for at in 0..log.place(2).end + 20 {
         let found = log.start_on(&log.flipped(at), 2);
-        assert!(matches!(found, Found::Damage | Found::Entries { count: 2, .. }), "{found:?} at {at}");
+        assert!(
+            matches!(found, StartOutcome::Damage | StartOutcome::Entries { count: 2, .. }),
+            "{found:?} at {at}"
+        );
     }
 }
 
@@ -120,7 +123,7 @@ fn after_a_crash_no_flip_loses_a_write_unreported() {
 fn after_a_crash_every_cut_is_damage() {
     let log = Log::write(&[10, 10]);
     for at in 0..log.place(2).end {
-        assert_eq!(log.start_on(&log.bytes[..at], 2), Found::Damage, "at {at}");
+        assert_eq!(log.start_on(&log.bytes[..at], 2), StartOutcome::Damage, "at {at}");
     }
 }
 
@@ -132,7 +135,7 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
         let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2.clone());
         synced[at] ^= 1;
         fs::write(copy.path().join("synced"), synced).unwrap();
-        assert_eq!(log.start(copy.path()), Found::Damage, "at {at}");
+        assert_eq!(log.start(copy.path()), StartOutcome::Damage, "at {at}");
     }
 }
 
@@ -142,7 +145,7 @@ fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
     let log = Log::write(&[10, 10]);
     let copy = log.copy(&log.bytes[..log.place(1).end], 2);
     ["format", "synced"].iter().for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
-    assert_eq!(log.start(copy.path()), Found::Damage);
+    assert_eq!(log.start(copy.path()), StartOutcome::Damage);
 
     let half_made = tempdir().unwrap();
     drop(open(half_made.path()).unwrap());
@@ -157,7 +160,7 @@ fn a_half_written_record_of_syncs_is_not_damage() {
     for at in 0..new.len() {
         let copy = log.copy(&log.bytes, 2);
         fs::write(copy.path().join("synced"), [&new[..at], &old[at..]].concat()).unwrap();
-        assert_eq!(log.start(copy.path()), Found::Entries { count: 2, is_torn: false }, "at {at}");
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false }, "at {at}");
     }
 }
 
@@ -167,8 +170,9 @@ fn after_a_power_cut_a_flip_is_damage_if_a_write_follows_and_is_never_silent() {
     let log = Log::write(&[10, 10]);
     for at in log.place(1).start..log.place(2).end {
         let found = log.start_on(&log.flipped(at), 0);
-        let is_in_doubt = log.place(2).contains(&at) && found == Found::Entries { count: 1, is_torn: true };
-        assert!(found == Found::Damage || is_in_doubt, "{found:?} at {at}");
+        let is_in_doubt =
+            log.place(2).contains(&at) && found == StartOutcome::Entries { count: 1, is_torn: true };
+        assert!(found == StartOutcome::Damage || is_in_doubt, "{found:?} at {at}");
     }
 }
 
@@ -184,25 +188,32 @@ fn a_power_cut_that_drops_any_blocks_of_the_last_write_is_not_damage() {
             let lost = blocks.iter().enumerate().filter(|(number, _)| dropped >> number & 1 == 1);
             lost.for_each(|(_, block)| bytes[block.clone()].fill(fill));
             let is_torn = bytes[start..].iter().any(|&byte| byte != 0);
-            assert_eq!(log.start_on(&bytes, recorded), Found::Entries { count: 2, is_torn }, "{dropped:b}");
+            assert_eq!(
+                log.start_on(&bytes, recorded),
+                StartOutcome::Entries { count: 2, is_torn },
+                "{dropped:b}"
+            );
         }
     }
     for block in &blocks[1..] {
-        assert_eq!(log.start_on(&log.bytes[..block.start], 2), Found::Entries { count: 2, is_torn: true });
+        assert_eq!(
+            log.start_on(&log.bytes[..block.start], 2),
+            StartOutcome::Entries { count: 2, is_torn: true }
+        );
     }
 }
 
 #[test]
 fn a_torn_write_is_remembered_until_it_is_dismissed() {
     let log = Log::write(&[10, 10]);
-    assert_eq!(log.start_on(&log.bytes, 0), Found::Entries { count: 2, is_torn: false });
+    assert_eq!(log.start_on(&log.bytes, 0), StartOutcome::Entries { count: 2, is_torn: false });
 
     let copy = log.copy(&log.bytes[..log.place(2).end - 10], 1);
     for _start in 0..3 {
-        assert_eq!(log.start(copy.path()), Found::Entries { count: 1, is_torn: true });
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 1, is_torn: true });
     }
     on_new_thread(|| open(copy.path()).unwrap().storage.dismiss_torn_write());
-    assert_eq!(log.start(copy.path()), Found::Entries { count: 1, is_torn: false });
+    assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 1, is_torn: false });
 }
 
 #[test]
@@ -211,6 +222,6 @@ fn a_missing_log_file_is_damage_whether_oldest_middle_or_newest() {
     for number in 1..=3 {
         let copy = log.copy(&log.bytes, 3);
         fs::remove_file(copy.path().join(format!("log/{number:016}.raftlog"))).unwrap();
-        assert_eq!(log.start(copy.path()), Found::Damage, "file {number}");
+        assert_eq!(log.start(copy.path()), StartOutcome::Damage, "file {number}");
     }
 }

@@ -9,9 +9,9 @@ use tollgate_admin::{Admin, Audit, ClusterStatus, Error, NodeStats, Settings};
 use tollgate_client::Endpoint;
 use tollgate_topology::{IdRange, NodeId};
 
-const GLANCE: Duration = Duration::from_secs(1);
+const QUICK_TIMEOUT: Duration = Duration::from_secs(1);
 const ONE_TRY: Duration = Duration::from_secs(10);
-const INSIST_FOR: Duration = Duration::from_secs(60);
+const RETRY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Operator {
@@ -26,7 +26,7 @@ impl Operator {
 
     /// `None` unless the node answers promptly.
     pub async fn stats(&self, node: usize) -> Option<NodeStats> {
-        timeout(GLANCE, self.nodes[node].stats()).await.ok()?.ok()
+        timeout(QUICK_TIMEOUT, self.nodes[node].stats()).await.ok()?.ok()
     }
 
     /// Of the nodes that answer promptly.
@@ -35,29 +35,33 @@ impl Operator {
     }
 
     pub async fn is_ready(&self, node: usize) -> bool {
-        timeout(GLANCE, self.nodes[node].is_ready()).await.unwrap_or(false)
+        timeout(QUICK_TIMEOUT, self.nodes[node].is_ready()).await.unwrap_or(false)
     }
 
     pub async fn status(&self) -> Result<ClusterStatus> {
-        self.insist(Admin::status).await.context("asking for the status")
+        self.ask_until_final(Admin::status).await.context("asking for the status")
     }
 
     pub async fn audit(&self) -> Result<Audit> {
-        self.insist(Admin::audit).await.context("auditing")
+        self.ask_until_final(Admin::audit).await.context("auditing")
     }
 
     pub async fn drain(&self, name: &str) -> Result<()> {
-        self.insist(async |admin| admin.drain(name).await).await.with_context(|| format!("draining {name}"))
+        self.ask_until_final(async |admin| admin.drain(name).await)
+            .await
+            .with_context(|| format!("draining {name}"))
     }
 
     pub async fn configure(&self, change: impl FnOnce(&mut Settings)) -> Result<()> {
         let mut settings = self.status().await?.settings;
         change(&mut settings);
-        self.insist(async |admin| admin.configure(&settings).await).await.context("changing the settings")
+        self.ask_until_final(async |admin| admin.configure(&settings).await)
+            .await
+            .context("changing the settings")
     }
 
-    async fn insist<T>(&self, call: impl AsyncFn(&Admin) -> Result<T, Error>) -> Result<T> {
-        let (deadline, mut last) = (Instant::now() + INSIST_FOR, "no node answers".to_owned());
+    async fn ask_until_final<T>(&self, call: impl AsyncFn(&Admin) -> Result<T, Error>) -> Result<T> {
+        let (deadline, mut last) = (Instant::now() + RETRY_FOR, "no node answers".to_owned());
         for node in (0..self.nodes.len()).cycle().take_while(|_| Instant::now() < deadline) {
             if self.stats(node).await.is_some() {
                 match timeout(ONE_TRY, call(&self.nodes[node])).await {

@@ -79,7 +79,7 @@ pub struct RecordedExchange {
     /// A time at or after the moment when the response arrived, or the client stopped waiting.
     pub answered: Micros,
     pub endpoint: u16,
-    pub question: RecordedRequest,
+    pub request: RecordedRequest,
     pub reply: RecordedReply,
 }
 
@@ -155,8 +155,8 @@ impl RecordedReply {
 }
 
 impl From<Option<ClientResponse>> for RecordedReply {
-    fn from(answer: Option<ClientResponse>) -> Self {
-        match answer {
+    fn from(response: Option<ClientResponse>) -> Self {
+        match response {
             None => Self::Lost,
             Some(
                 ClientResponse::Submit(Verdict::Accepted) | ClientResponse::Status(PaymentStatus::Accepted),

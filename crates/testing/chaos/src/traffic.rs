@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use tollgate_bench::bench::next_rate;
 use tollgate_bench::{
-    Load, Observer, Part, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
+    Load, LoadPart, Observer, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
 };
 use tollgate_client::{Client, Endpoint};
 use tollgate_payment::{ClientRequest, DEFAULT_LIFETIME, SecretKey, SignedPayment};
@@ -19,7 +19,7 @@ use crate::recording_client::RecordingClient;
 const PAYMENTS_PER_THREAD_PER_S: u64 = 50_000;
 /// The load runs until it is stopped.
 const FOR_EVER_S: u64 = 1_000_000;
-const DESERTERS: usize = 32;
+const ONE_SHOT_CLIENTS: usize = 32;
 const TRIAL_S: u64 = 2;
 const LONG_TRIAL_S: u64 = 10;
 const HELD_P99_MS: f64 = 100.0;
@@ -51,7 +51,7 @@ pub struct RecordedLoad {
     pub recording_client: Arc<RecordingClient>,
     pub endpoints: Vec<Endpoint>,
     /// The load is either resting or running.
-    resting: Option<Load>,
+    idle: Option<Load>,
     running: Option<RunningLoad>,
     side_traffic: JoinSet<()>,
 }
@@ -69,11 +69,11 @@ impl RecordedLoad {
         let (workload, record) = (Workload::find(&settings.workload)?, Recorder::create(record)?);
         let ledger = Client::new(endpoints.clone())?.ledger().await?;
         let stock = Arc::new(Stock::new(ledger, &workload, settings.coins, seed)?);
-        mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+        mint_stock(&endpoints, &issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
         (0..stock.mints()).for_each(|mint| record.write(&RecordEntry::Minted(stock.mint(mint).id().into())));
         let lifetime = settings.expire_after.map_or(DEFAULT_LIFETIME, Duration::from_secs);
         Ok(Self {
-            resting: Some(Load::new(workload, stock.clone(), Part::WHOLE, threads)?),
+            idle: Some(Load::new(workload, stock.clone(), LoadPart::WHOLE, threads)?),
             recording_client: Arc::new(RecordingClient::new(record, &endpoints, stock, issuer, lifetime)?),
             endpoints,
             running: None,
@@ -101,7 +101,7 @@ impl RecordedLoad {
         let observer: Observer = Arc::new(move |exchanges| {
             recording_client.record.write_all(exchanges.iter().filter_map(|seen| {
                 let (ClientRequest::Submit(bytes), RecordedReply::Accepted) =
-                    (seen.question, seen.answer.into())
+                    (seen.request, seen.response.into())
                 else {
                     return None;
                 };
@@ -110,17 +110,17 @@ impl RecordedLoad {
                 ))
             }));
         });
-        let load = self.resting.take().context("the load is already running")?;
+        let load = self.idle.take().context("the load is already running")?;
         let plan = Plan { observer: Some(observer), ..Plan::new(rate, seconds) };
         let (load, tally) = load.run(&self.endpoints, plan).await?;
-        self.resting = Some(load);
-        self.recording_client.heed(&tally);
+        self.idle = Some(load);
+        self.recording_client.record_violations(&tally);
         Ok(tally)
     }
 
     /// Gives a third of the coins and threads to another client.
     pub fn lend(&mut self) -> Result<Load> {
-        Ok(self.resting.as_mut().context("the load is running")?.split_off(3))
+        Ok(self.idle.as_mut().context("the load is running")?.split_off(3))
     }
 
     /// Sends `rate` payments a second until [`RecordedLoad::stop`].
@@ -136,7 +136,7 @@ impl RecordedLoad {
             trusts_clocks,
             ..Plan::new(rate, FOR_EVER_S)
         };
-        let load = self.resting.take().context("the load is already running")?;
+        let load = self.idle.take().context("the load is already running")?;
         let run = load.start(&self.endpoints, plan).await?;
         tokio::time::sleep_until(run.window_starts().into()).await;
         self.running = Some(run);
@@ -144,8 +144,8 @@ impl RecordedLoad {
         // The side traffic keeps in proportion to a light load, so that a small machine can bear it.
         let period = Duration::from_secs_f64((400.0 / rate as f64).clamp(0.02, 0.2));
         self.side_traffic.spawn(self.recording_client.clone().probe_acks(period));
-        for _ in 0..DESERTERS {
-            self.side_traffic.spawn(self.recording_client.clone().desert(2 * period));
+        for _ in 0..ONE_SHOT_CLIENTS {
+            self.side_traffic.spawn(self.recording_client.clone().send_one_shot_payments(2 * period));
         }
         Ok(())
     }
@@ -157,9 +157,9 @@ impl RecordedLoad {
     /// Waits up to a minute for the last answers.
     pub async fn stop(&mut self) -> Result<Tally> {
         let (load, tally) = self.running.take().context("the load is not running")?.stop().await?;
-        self.resting = Some(load);
+        self.idle = Some(load);
         self.side_traffic.shutdown().await;
-        self.recording_client.heed(&tally);
+        self.recording_client.record_violations(&tally);
         Ok(tally)
     }
 }

@@ -56,13 +56,13 @@ impl Service for EmptyLedger {
         Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
-        let answer = |question| match question {
+    fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
+        let answer = |request| match request {
             ClientRequest::Submit(_) => ClientResponse::Submit(Verdict::Accepted),
             ClientRequest::Status(_) => ClientResponse::Status(PaymentStatus::NotFound),
             ClientRequest::Coin(_) => ClientResponse::Coin(CoinStatus::NotFound),
         };
-        replier.send(questions.into_iter().map(|(tag, question)| (tag, answer(question))).collect());
+        replier.send(requests.into_iter().map(|(tag, request)| (tag, answer(request))).collect());
     }
 }
 
@@ -92,12 +92,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
             "outputs": [{ "owner": owner, "amount": amount }],
             "signatures": [hex::encode([1; 64])],
         }});
-        let questions = [
+        let requests = [
             ClientRequest::Submit(signed.bytes().clone()),
             ClientRequest::Status(id),
             ClientRequest::Coin(input),
         ];
-        let batch = v1::Questions::pack((0..).zip(questions)).next().unwrap().encode_to_vec();
+        let batch = v1::Questions::pack((0..).zip(requests)).next().unwrap().encode_to_vec();
         // In the order of `ROUTES`.
         let contents = [
             fields.to_string().into_bytes(),

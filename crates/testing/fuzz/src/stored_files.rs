@@ -7,7 +7,7 @@ use std::{
     sync::LazyLock,
 };
 
-use harness::sample::Sample;
+use harness::sample::SampleData;
 use tempfile::tempdir;
 
 #[path = "../../../server/storage/tests/harness/mod.rs"]
@@ -19,14 +19,14 @@ const ACTIONS: u8 = 6;
 const MAX_EDITS: usize = 8;
 
 /// Each file's name and contents.
-type Files = Vec<(PathBuf, Vec<u8>)>;
+type FileContents = Vec<(PathBuf, Vec<u8>)>;
 
-static ORIGINAL: LazyLock<(Sample, Files)> = LazyLock::new(|| {
+static ORIGINAL: LazyLock<(SampleData, FileContents)> = LazyLock::new(|| {
     // libFuzzer's hook aborts at any panic, but storage catches those of `raft-engine` and reports them as damage.
     // A panic that escapes `check` still counts.
     drop(panic::take_hook());
     let dir = tempdir().unwrap();
-    let sample = Sample::write(dir.path());
+    let sample = SampleData::write(dir.path());
     let read = |path: PathBuf| (path.strip_prefix(&dir).unwrap().to_owned(), fs::read(&path).unwrap());
     (sample, harness::files(dir.path()).into_iter().map(read).collect())
 });

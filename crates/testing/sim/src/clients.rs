@@ -204,7 +204,7 @@ impl World {
         if !self.is_in_storm {
             let backoff = self.rng.up_to(after);
             self.schedule_requests(vec![(after + backoff, client_request)]);
-        } else if !self.rng.chance(self.mix.quitter_share) {
+        } else if !self.rng.chance(self.mix.no_retry_share) {
             let backoff = self.rng.up_to(LONGEST_BACKOFF);
             self.schedule_requests(vec![(after + backoff, client_request)]);
         }

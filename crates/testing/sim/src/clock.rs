@@ -6,14 +6,14 @@ use tollgate_topology::Now;
 
 use crate::event_queue::Time;
 
-pub struct Clock {
+pub struct SimClock {
     set_at: Time,
     reading_then: Now,
     /// The clock's speed, as a percentage of true time.
     pace: u32,
 }
 
-impl Clock {
+impl SimClock {
     pub const TRUE_PACE: u32 = 100;
     pub const FASTEST_PACE: u32 = 500;
 

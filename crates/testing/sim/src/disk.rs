@@ -59,7 +59,7 @@ struct SimCheckpoint {
 }
 
 /// What one log write replaced: the group's state, and its entries from an index on.
-struct Undo {
+struct LogUndo {
     group: GroupId,
     first: u64,
     old: SimLog,
@@ -93,7 +93,7 @@ pub struct Drive {
     unfinished: BTreeMap<GroupId, (SimCheckpoint, Option<PaymentId>)>,
     queues: BTreeMap<(usize, DiskQueue), VecDeque<DiskJob>>,
     /// How to undo the last log job that wrote anything.
-    undo: Vec<Undo>,
+    undo: Vec<LogUndo>,
     /// True if damage has cost this disk a synced write, but the operator has no reason to think that it is stale.
     pub seems_current: bool,
     pub observations: Vec<DiskObservation>,
@@ -169,7 +169,7 @@ impl Drive {
 
     /// Undoes the last log job, although it was synced.
     pub fn lose_last_write(&mut self) {
-        for Undo { group, first, old } in self.undo.drain(..).rev() {
+        for LogUndo { group, first, old } in self.undo.drain(..).rev() {
             let log = self.image.logs.entry(group).or_default();
             log.entries.split_off(&first);
             log.entries.extend(old.entries);
@@ -263,7 +263,7 @@ impl Drive {
             state: log.state.clone(),
             entries: log.entries.range(first..).map(|(index, entry)| (*index, entry.clone())).collect(),
         });
-        self.undo.push(Undo { group, first, old: old.unwrap_or_default() });
+        self.undo.push(LogUndo { group, first, old: old.unwrap_or_default() });
         match write {
             LogWrite::Append(group, entries) => {
                 let Some(first) = entries.first().map(|entry| entry.index) else { return };

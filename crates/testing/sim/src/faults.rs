@@ -6,7 +6,7 @@ use tollgate_directory::MemoryUsage;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId};
 
-use crate::clock::Clock;
+use crate::clock::SimClock;
 use crate::disk::DiskImage;
 use crate::network::Cut;
 use crate::rollback_fault::RollbackFault;
@@ -228,7 +228,7 @@ impl World {
                 self.feed_all(victim, || SimInput::Wake);
             }
             Fault::ClockPace => {
-                process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, Clock::FASTEST_PACE]))
+                process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, SimClock::FASTEST_PACE]))
             }
             Fault::WallClockJump => self.jump_wall_clocks(victim, outage),
             Fault::WeekOff => self.switch_off_for_a_week(outage),
@@ -347,7 +347,7 @@ impl World {
         for server in 0..self.servers.len() {
             self.end_twin(server);
             if let Some(process) = &mut self.servers[server].process {
-                process.clock.set_pace(self.event_queue.now(), Clock::TRUE_PACE);
+                process.clock.set_pace(self.event_queue.now(), SimClock::TRUE_PACE);
             }
             self.start(server);
             self.resume(server);

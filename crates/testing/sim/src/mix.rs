@@ -46,7 +46,7 @@ pub struct Mix {
     /// The directory has no majority from the end of the storm until every payment is decided.
     pub directory_down: bool,
     /// The share of clients that never ask again.
-    pub quitter_share: f64,
+    pub no_retry_share: f64,
 }
 
 impl Mix {
@@ -83,7 +83,7 @@ impl Mix {
             changes: rng.menu(OperatorAction::ALL),
             targeted_share: rng.pick(&[0.1, 0.5, 0.9]),
             directory_down: rng.chance(0.25),
-            quitter_share: rng.pick(&[0.0, 0.1, 0.5]),
+            no_retry_share: rng.pick(&[0.0, 0.1, 0.5]),
         }
     }
 

@@ -137,11 +137,11 @@ impl World {
 
     /// Every run must include a split and a move. Returns an action that leads to one that is still missing.
     pub fn missing_change(&self) -> Option<OperatorAction> {
-        let is_cramped =
+        let lacks_room =
             self.servers.iter().filter(|it| it.destroyed.is_none()).count() == self.mix.replication.into();
         let wanted = [
             (OperatorAction::Split, "split: applied"),
-            (if is_cramped { OperatorAction::Grow } else { OperatorAction::Move }, "move: a learner added"),
+            (if lacks_room { OperatorAction::Grow } else { OperatorAction::Move }, "move: a learner added"),
         ];
         wanted.into_iter().find(|(_, mark)| !self.steps_taken.contains_key(mark)).map(|(change, _)| change)
     }
@@ -153,11 +153,11 @@ impl World {
     }
 
     pub fn commanded(&mut self, tag: u64, outcome: CommandOutcome) {
-        let Ok(CommandReply::Joined(welcome)) = outcome else { return };
+        let Ok(CommandReply::Joined(join_info)) = outcome else { return };
         let Some((server, _)) = self.joining.extract_if(.., |_, token| *token == tag).next() else { return };
         reached("operator: a node joined");
-        assert!(self.server_of(welcome.node).is_none(), "{} was given out twice", welcome.node);
-        (self.servers[server].node, self.servers[server].view) = (Some(welcome.node), welcome.view);
+        assert!(self.server_of(join_info.node).is_none(), "{} was given out twice", join_info.node);
+        (self.servers[server].node, self.servers[server].view) = (Some(join_info.node), join_info.view);
         self.back_up(server);
         self.start(server);
     }

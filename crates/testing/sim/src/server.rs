@@ -11,7 +11,7 @@ use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::{ClientId, GroupChange, GroupId, Incarnation, NodeId};
 
-use crate::clock::Clock;
+use crate::clock::SimClock;
 use crate::disk::{DiskImage, DiskObservation, DiskQueue, Drive, SimDisk};
 use crate::event_queue::Time;
 use crate::horizon::HorizonEvent;
@@ -42,7 +42,7 @@ pub struct Server {
 /// One start of a node.
 pub struct Process {
     pub incarnation: Incarnation,
-    pub clock: Clock,
+    pub clock: SimClock,
     pub threads: Vec<SimLane>,
     /// Set while the process is paused. It holds the inputs that have arrived meanwhile, with their lane keys.
     pub backlog: Option<Vec<(u8, SimInput)>>,
@@ -132,7 +132,7 @@ impl World {
         let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.max_lanes));
         tracing::info!(%node, lanes, "starting");
         self.raft_checker.started(*node, incarnation);
-        let clock = Clock::start(self.event_queue.now());
+        let clock = SimClock::start(self.event_queue.now());
         let twin_sightings = TwinSightings::default();
         let thread = |lane: usize| {
             let origin = Origin { node: *node, incarnation, lane: lane as u8, lanes: lanes as u8 };

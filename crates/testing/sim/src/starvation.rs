@@ -12,7 +12,7 @@ use crate::world::World;
 
 const DECIDED_WITHIN: Duration = Duration::from_secs(10);
 /// The longest delay that comes with a `retry`, short of a full ledger.
-const POLITE_DELAY: Duration = Duration::from_millis(200);
+const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl World {
     /// # Panics
@@ -43,14 +43,14 @@ impl World {
             let rival = self.rng.try_pick(&doomed).expect("there is at least one");
             self.submit_anywhere(rival);
             if !is_eager && calls.iter().any(|call| self.clients.calls.contains_key(call)) {
-                next_try = now + POLITE_DELAY;
+                next_try = now + LONGEST_RETRY_DELAY;
             } else if now >= next_try {
                 calls = valid.iter().map(|payment| self.submit_anywhere(payment.clone())).collect();
             }
             self.run_until(now + gap);
         }
         while !self.clients.calls.is_empty() {
-            self.run_until(self.event_queue.now() + POLITE_DELAY);
+            self.run_until(self.event_queue.now() + LONGEST_RETRY_DELAY);
         }
         assert_eq!(
             self.clients.told_no_majority, told_no_majority,

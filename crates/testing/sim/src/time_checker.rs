@@ -10,7 +10,7 @@ use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
 use tollgate_topology::{GroupId, NodeId, Route, Timestamp};
 
-use crate::clock::Clock;
+use crate::clock::SimClock;
 use crate::disk::SimDisk;
 use crate::event_queue::Time;
 
@@ -82,13 +82,16 @@ impl TimeChecker {
         let majority = membership.old_voters().count() / 2 + 1;
         let majority = *shard.majority.insert(majority.min(shard.majority.unwrap_or(majority)));
         let has_read = |node| self.highest_clocks.get(node).copied().unwrap_or_default() >= ledger_time;
-        let witnesses = shard.voters.iter().filter(|node| has_read(*node)).count();
-        assert!(witnesses >= majority, "the ledger time of {id} is past the clocks of most of its voters");
+        let confirming_voters = shard.voters.iter().filter(|node| has_read(*node)).count();
+        assert!(
+            confirming_voters >= majority,
+            "the ledger time of {id} is past the clocks of most of its voters"
+        );
 
         if shard.first_time == Timestamp::ZERO {
             shard.first_time = ledger_time;
         }
-        let fastest = now * LEDGER_TIME_SPEED * Clock::FASTEST_PACE / Clock::TRUE_PACE;
+        let fastest = now * LEDGER_TIME_SPEED * SimClock::FASTEST_PACE / SimClock::TRUE_PACE;
         let limit = shard.first_time + fastest + LONGEST_TIME_STEP * self.leaps;
         assert!(ledger_time <= limit, "the ledger time of {id} ran faster than it may");
 

@@ -12,7 +12,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::SkipPromoted => Some("hidden-promotion"),
         Bug::SkipNewcomer => Some("hidden-swap"),
         Bug::ReuseRead => Some("replayed-read"),
-        Bug::NoBystanders => Some("revival"),
+        Bug::NoOutsideQuery => Some("revival"),
         Bug::VouchForTorn => Some("damaged-log"),
         Bug::TrustTwins => Some("twin"),
         Bug::ForgetHeardRemoval => Some("twin-after-removal"),

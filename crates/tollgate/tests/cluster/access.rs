@@ -161,8 +161,8 @@ async fn a_rate_limit_counts_the_coins_that_a_client_adds_on_all_its_streams() {
     let mut limited = Vec::new();
     for index in 0..3 {
         let dust = Draft::transfer(vec![mint.payment().spend(index)], vec![to(&cluster.alice, 1); 2048]);
-        let (questions, mut answers) = connection.stream().await.unwrap();
-        questions.send([(0, ClientRequest::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
+        let (requests, mut answers) = connection.stream().await.unwrap();
+        requests.send([(0, ClientRequest::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
         let (_, answer) = answers.next().await.unwrap()[0];
         limited.push(
             matches!(answer, ClientResponse::Submit(Verdict::Retry(it)) if it.reason == RetryReason::RateLimited),
@@ -247,9 +247,9 @@ fn stolen_identity(cluster: &TestCluster) -> Identity {
     Identity::new(&Credentials::load(cluster.local.node(0).dir()).unwrap()).unwrap()
 }
 
-struct Deaf;
+struct NoHandler;
 
-impl Handler for Deaf {
+impl Handler for NoHandler {
     fn deliver(&self, _: std::vec::Drain<'_, MeshMessage>) {}
 
     fn answer(&self, _: String, _: Bytes) -> BoxFuture<'_, Vec<u8>> {
@@ -258,13 +258,13 @@ impl Handler for Deaf {
 }
 
 #[tokio::test]
-async fn one_nodes_certificate_cannot_speak_for_another() {
+async fn a_certificate_cannot_be_used_to_act_as_another_node() {
     let cluster = TestCluster::start().await;
     let victim = cluster.local.node(2);
     let listener = TcpListener::bind((cluster.local.node(0).peer_listen.ip(), 0)).await.unwrap();
     let (ledger, address) = (cluster.ledger.id, listener.local_addr().unwrap().to_string());
     let config = tollgate_mesh::MeshConfig { ledger, node: NodeId(2), address, tuning: Default::default() };
-    let impostor = Mesh::start(config, listener, stolen_identity(&cluster), Arc::new(Deaf)).unwrap();
+    let impostor = Mesh::start(config, listener, stolen_identity(&cluster), Arc::new(NoHandler)).unwrap();
     impostor.set_addresses([(NodeId(3), victim.peer_address.to_string())]);
     let is_refused = async || {
         impostor.send(NodeId(3), 0, SendOptions { urgent: true, may_relay: false }, |_| {});

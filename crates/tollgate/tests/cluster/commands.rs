@@ -65,7 +65,7 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
 }
 
 #[test]
-fn bench_brings_its_own_cluster_and_outlasts_its_coins() {
+fn bench_starts_its_own_cluster_and_runs_on_after_its_starting_coins_are_spent() {
     let mut bench = Command::new(env!("CARGO_BIN_EXE_tollgate"));
     bench.args(["bench", "--nodes", "3", "--secure"]).args(FORTY_OWNERS.split(' '));
     let figures = json_of(bench);

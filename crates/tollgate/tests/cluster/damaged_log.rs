@@ -13,7 +13,7 @@ const BEHIND: usize = 2;
 
 #[tokio::test]
 async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
-    let (mut cluster, coins) = spend_and_harm(|log, before_payment| log[before_payment - 1] ^= 1).await;
+    let (mut cluster, coins) = spend_and_damage(|log, before_payment| log[before_payment - 1] ^= 1).await;
 
     await_words(&cluster, "had been synced. Setting it aside").await;
 
@@ -28,7 +28,7 @@ async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
 
 #[tokio::test]
 async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
-    let (mut cluster, coins) = spend_and_harm(|log, _| {
+    let (mut cluster, coins) = spend_and_damage(|log, _| {
         // The last write may itself end in zeros.
         let end = used_bytes(log) + 8;
         log.resize(log.len().max(end + 40), 0);
@@ -60,8 +60,8 @@ async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
     cluster.assert_spent(&coins).await;
 }
 
-/// `harm` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
-async fn spend_and_harm(harm: impl FnOnce(&mut Vec<u8>, usize)) -> (TestCluster, Vec<Input>) {
+/// `damage` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
+async fn spend_and_damage(damage: impl FnOnce(&mut Vec<u8>, usize)) -> (TestCluster, Vec<Input>) {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(3).await;
     cluster.local.node_mut(BEHIND).kill();
@@ -71,7 +71,7 @@ async fn spend_and_harm(harm: impl FnOnce(&mut Vec<u8>, usize)) -> (TestCluster,
     cluster.local.kill_all();
 
     let mut log = fs::read(&path).unwrap();
-    harm(&mut log, before_payment);
+    damage(&mut log, before_payment);
     fs::write(&path, log).unwrap();
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
     (cluster, coins)

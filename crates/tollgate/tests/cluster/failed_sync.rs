@@ -15,28 +15,28 @@ use tollgate_payment::{ClientRequest, ClientResponse, Draft, SignedPayment, Verd
 use crate::support::{PATIENCE, TestCluster, to};
 
 /// So that checkpoints, history and new log files all come soon.
-const HURRY: [(&str, &str); 2] = [("checkpoint_after", "16KiB"), ("log_file_size", "1MiB")];
+const FREQUENT_UPKEEP: [(&str, &str); 2] = [("checkpoint_after", "16KiB"), ("log_file_size", "1MiB")];
 const PAYERS: usize = 32;
 
 #[tokio::test]
-async fn of_the_log() {
+async fn a_failed_sync_of_the_log_stops_the_node() {
     fail_in_turn(&["*/log/*.raftlog", "*/log", "*/log/*.rewrite"]).await;
 }
 
 #[tokio::test]
-async fn of_a_checkpoint() {
+async fn a_failed_sync_of_a_checkpoint_stops_the_node() {
     fail_in_turn(&["*/checkpoints/*", "*/checkpoints"]).await;
 }
 
 #[tokio::test]
-async fn of_the_history() {
+async fn a_failed_sync_of_the_history_stops_the_node() {
     fail_in_turn(&["*/history/[0-9]*", "*/history/manifest*", "*/history"]).await;
 }
 
 /// Fails a sync of each of these paths under load, and after each the first sync of the log at the next start.
 async fn fail_in_turn(patterns: &[&str]) {
     let disk = FailingDisk::build();
-    let settings = HURRY.map(|(key, value)| (key.into(), value.into())).into();
+    let settings = FREQUENT_UPKEEP.map(|(key, value)| (key.into(), value.into())).into();
     let mut cluster = TestCluster::start_as(Spec { env: disk.env(), settings, ..Spec::new(1) }).await;
     let mut acked = Vec::new();
     for pattern in patterns {

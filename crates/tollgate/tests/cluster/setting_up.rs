@@ -128,12 +128,12 @@ async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
 }
 
 /// `tollgate up`, once it says that it is ready.
-struct Up {
+struct UpProcess {
     process: Child,
     nodes: Vec<Pid>,
 }
 
-impl Up {
+impl UpProcess {
     fn start(dir: &Path, args: &str) -> Self {
         let mut process =
             tollgate(dir, &format!("up --set cores=1 {args}")).stdout(Stdio::piped()).spawn().unwrap();
@@ -156,7 +156,7 @@ impl Up {
     }
 }
 
-impl Drop for Up {
+impl Drop for UpProcess {
     fn drop(&mut self) {
         let _ = self.process.kill();
     }
@@ -166,14 +166,14 @@ impl Drop for Up {
 async fn up_keeps_its_data_grows_and_leaves_no_process_behind() {
     let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
     let (dir, to) = (dir.path(), format!("--endpoint http://127.0.0.1:{port}"));
-    let up = Up::start(dir, &format!("--port {port}"));
+    let up = UpProcess::start(dir, &format!("--port {port}"));
     assert_eq!(up.nodes.len(), 3);
     succeeds(dir, &format!("wallet {to} new"));
     succeeds(dir, &format!("wallet {to} mint 100"));
     assert!(up.end(Signal::INT).await);
     fails(dir, &format!("status {to}"), "cannot reach the cluster");
 
-    let up = Up::start(dir, "--nodes 4");
+    let up = UpProcess::start(dir, "--nodes 4");
     assert_eq!(up.nodes.len(), 4);
     let audit: Value =
         serde_json::from_str(&succeeds(dir, &format!("audit {to} --json --wait 90s"))).unwrap();

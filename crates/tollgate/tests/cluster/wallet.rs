@@ -8,12 +8,12 @@ use tollgate_local::Spec;
 
 use crate::support::TestCluster;
 
-struct Wallet<'a> {
+struct WalletCli<'a> {
     cluster: &'a TestCluster,
     name: &'static str,
 }
 
-impl<'a> Wallet<'a> {
+impl<'a> WalletCli<'a> {
     fn with_1000(cluster: &'a TestCluster, name: &'static str) -> Self {
         let wallet = Self { cluster, name };
         wallet.run("new");
@@ -60,7 +60,7 @@ fn told(coin: &Value) -> String {
 #[tokio::test]
 async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
-    let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [_refund, change] = shop.pay(&bob.address("address"), 1);
     shop.refuses(&format!("receive {change}"), "no new payment");
 
@@ -73,7 +73,7 @@ async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
 #[tokio::test]
 async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
-    let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [bobs, _] = bob.pay(&shop.address("address --invoice bob-1"), 250);
     let [gift, _] = bob.pay(&shop.address("address"), 250);
     for coin in [&bobs, &gift] {
@@ -96,7 +96,7 @@ async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
 #[tokio::test]
 async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
-    let [shop, bob] = ["shop", "bob"].map(|name| Wallet::with_1000(&cluster, name));
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = format!("pay {} 300", bob.address("address"));
     let full = File::options().write(true).open("/dev/full").unwrap();
     assert!(!shop.command(&pay).stdout(full).output().unwrap().status.success());
@@ -113,7 +113,7 @@ async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
 #[tokio::test]
 async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
-    let shop = Wallet::with_1000(&cluster, "shop");
+    let shop = WalletCli::with_1000(&cluster, "shop");
     let mut mistyped = shop.address("address");
     mistyped.replace_range(20..21, if &mistyped[20..21] == "2" { "3" } else { "2" });
     let zeros = "00".repeat(32);

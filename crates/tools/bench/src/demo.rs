@@ -14,7 +14,7 @@ use tollgate_payment::{
 
 use crate::display::{millis, whole};
 use crate::target::unless_interrupted;
-use crate::{Load, Part, Plan, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+use crate::{Load, LoadPart, Plan, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
 const NODES: usize = 3;
 const COINS: u64 = 100_000;
@@ -102,7 +102,7 @@ impl Demo {
             match tokio::join!(self.clients[0].submit(&to_carol), self.clients[1].submit(&to_dave)) {
                 (Ok(()), Err(Error::Rejected(why))) => ("Carol", "Dave", why.reason),
                 (Err(Error::Rejected(why)), Ok(())) => ("Dave", "Carol", why.reason),
-                answers => bail!("there should be exactly one winner, but the answers are {answers:?}"),
+                responses => bail!("there should be exactly one winner, but the answers are {responses:?}"),
             };
         ensure!(why == RejectReason::SpentOrMissing, "the loser was rejected because {why}");
         println!("   {winner} is paid. The payment to {loser} is rejected: {why}.");
@@ -112,14 +112,14 @@ impl Demo {
     async fn kill_a_node(&mut self) -> Result<()> {
         println!("\n4. A crash under load");
         let stock = Arc::new(Stock::new(self.ledger, &Workload::retail(), COINS, rand::random())?);
-        mint_stock(&self.endpoints, &self.issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+        mint_stock(&self.endpoints, &self.issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
         let rate = HIGHEST_RATE.min(RATE_PER_CORE * std::thread::available_parallelism()?.get() as u64);
         let [coins, shown_rate] = [COINS, rate].map(|number| whole(number as f64));
         println!(
             "   Shoppers with {coins} coins make {shown_rate} payments a second, among forgeries and double spends."
         );
 
-        let load = Load::new(Workload::retail(), stock, Part::WHOLE, 1)?;
+        let load = Load::new(Workload::retail(), stock, LoadPart::WHOLE, 1)?;
         let plan = Plan { patience: Duration::from_secs(20), ..Plan::new(rate, LOAD_SECONDS) };
         let run = load.start(&self.endpoints, plan).await?;
         for second in 1..=LOAD_SECONDS {

@@ -33,7 +33,7 @@ pub use load::{
     is_premature,
 };
 pub use minting::mint_stock;
-pub use part::Part;
+pub use part::LoadPart;
 pub use stock::Stock;
 pub use target::{audit_when_quiet, endpoints_of};
 pub use tollgate_bulk::{Exchange, Observer};

@@ -8,14 +8,14 @@ use tollgate_bulk::mint_all;
 use tollgate_client::Endpoint;
 use tollgate_payment::SecretKey;
 
-use crate::{Part, Stock};
+use crate::{LoadPart, Stock};
 
 /// Creates the starting coins, or `part` of them while other machines do the rest. `progress` counts coins.
 pub async fn mint_stock(
     endpoints: &[Endpoint],
     issuer: &SecretKey,
     stock: &Arc<Stock>,
-    part: Part,
+    part: LoadPart,
     progress: &ProgressBar,
 ) -> Result<()> {
     let (ledger, stock) = (*stock.ledger(), stock.clone());

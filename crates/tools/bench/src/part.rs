@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Every `count`th item, starting at `index`. People write it from one: `1/4` to `4/4`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Part {
+pub struct LoadPart {
     index: u64,
     count: u64,
 }
 
-impl Part {
+impl LoadPart {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     /// Divides this part into `pieces` that share nothing.
@@ -32,13 +32,13 @@ impl Part {
     }
 }
 
-impl fmt::Display for Part {
+impl fmt::Display for LoadPart {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{}", self.index + 1, self.count)
     }
 }
 
-impl FromStr for Part {
+impl FromStr for LoadPart {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {

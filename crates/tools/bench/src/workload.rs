@@ -7,7 +7,7 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::{MAX_INPUTS, MAX_OUTPUTS, Placement};
 
-use crate::Part;
+use crate::LoadPart;
 
 const RETAIL: &str = include_str!("../../../../workloads/retail.toml");
 const GATEWAYS: &str = include_str!("../../../../workloads/gateways.toml");
@@ -54,7 +54,7 @@ pub struct Gateways {
 
 impl Gateways {
     /// The weights of the gateways that belong to `part`. It has at least one.
-    pub(crate) fn weights(self, part: Part) -> Vec<f64> {
+    pub(crate) fn weights(self, part: LoadPart) -> Vec<f64> {
         let weight =
             |n| self.spread.powf(part.nth(n) as f64 / f64::from(self.count.max(2) - 1)).min(self.spread);
         (0..part.among(self.count.into()).max(1)).map(weight).collect()
@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn gateways_sends_the_payments_of_retail() {
         let gateways = Workload::find("gateways").unwrap();
-        let weights = gateways.gateways.unwrap().weights(Part::WHOLE);
+        let weights = gateways.gateways.unwrap().weights(LoadPart::WHOLE);
         assert_eq!((weights.len(), weights[0], weights[499]), (500, 1.0, 100.0));
         assert_eq!(Workload { arrivals: None, gateways: None, ..gateways }, Workload::retail());
     }

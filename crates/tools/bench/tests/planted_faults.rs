@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
-use tollgate_bench::{Load, NEVER_MS, Part, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
+use tollgate_bench::{Load, LoadPart, NEVER_MS, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
 use tollgate_client::Endpoint;
 use tollgate_payment::{
     Backend, ClientRequest, ClientResponse, CoinId, Expiry, Ledger, LedgerId, PaymentId, PaymentKind,
@@ -45,8 +45,8 @@ struct FaultyLedger {
 struct FaultyNode(Ledger, Option<Arc<Mutex<FaultyLedger>>>);
 
 impl FaultyLedger {
-    fn answer(&mut self, question: ClientRequest<Bytes>) -> ClientResponse {
-        match question {
+    fn answer(&mut self, request: ClientRequest<Bytes>) -> ClientResponse {
+        match request {
             ClientRequest::Submit(bytes) => {
                 ClientResponse::Submit(self.decide(&SignedPayment::decode(bytes).unwrap()))
             }
@@ -112,10 +112,11 @@ impl Service for FaultyNode {
         Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() })
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
-        if let Some(mut books) = self.1.as_ref().map(|books| books.lock()) {
-            replier
-                .send(questions.into_iter().map(|(tag, question)| (tag, books.answer(question))).collect());
+    fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
+        if let Some(mut ledger_state) = self.1.as_ref().map(|ledger_state| ledger_state.lock()) {
+            replier.send(
+                requests.into_iter().map(|(tag, request)| (tag, ledger_state.answer(request))).collect(),
+            );
         }
     }
 }
@@ -133,13 +134,13 @@ async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     let ledger = Ledger { id: LedgerId([2; 16]), issuer: issuer.public() };
     let verifier = Verifier::new(ledger, Backend::fastest(), [3; 32]);
     let (accepted, deferred, is_spent) = Default::default();
-    let books = Arc::new(Mutex::new(FaultyLedger { fault, verifier, accepted, deferred, is_spent }));
-    let mut endpoints = vec![serve(FaultyNode(ledger, Some(books))).await];
+    let ledger_state = Arc::new(Mutex::new(FaultyLedger { fault, verifier, accepted, deferred, is_spent }));
+    let mut endpoints = vec![serve(FaultyNode(ledger, Some(ledger_state))).await];
 
     let mut workload = Workload::retail();
     (workload.extra.rivals, workload.extra.forgeries, workload.extra.resubmissions) = (0.05, 0.05, 0.05);
     let stock = Arc::new(Stock::new(ledger, &workload, 10_000, 4).unwrap());
-    mint_stock(&endpoints, &issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await.unwrap();
+    mint_stock(&endpoints, &issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await.unwrap();
     if with_a_hung_node {
         endpoints.push(serve(FaultyNode(ledger, None)).await);
     }
@@ -150,7 +151,7 @@ async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     if fault == PlantedFault::LetsSomeExpire {
         (plan.seconds, plan.lifetime) = (5, Duration::from_secs(1));
     }
-    Load::new(workload, stock, Part::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
+    Load::new(workload, stock, LoadPart::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
 }
 
 #[tokio::test]

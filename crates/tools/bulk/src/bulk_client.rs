@@ -15,7 +15,7 @@ use tollgate_payment::{ClientRequest, ClientResponse, RetryReason};
 
 use crate::{Senders, link::BulkLink};
 
-const MOST_QUESTIONS_PER_BATCH: usize = 256;
+const MOST_REQUESTS_PER_BATCH: usize = 256;
 const FULL_BATCH_BYTES: usize = 256 << 10;
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
@@ -27,14 +27,14 @@ pub type Observer = Arc<dyn Fn(&[Exchange]) + Send + Sync>;
 pub struct Exchange<'a> {
     /// Its position among the endpoints.
     pub endpoint: usize,
-    pub question: &'a ClientRequest<Bytes>,
+    pub request: &'a ClientRequest<Bytes>,
     /// Whether this is a payment with a wrong signature.
     pub forged: bool,
     /// No later than the question left.
     pub asked: Instant,
     /// No earlier than the answer came, or the wait for it was given up.
     pub ended: Instant,
-    pub answer: Option<ClientResponse>,
+    pub response: Option<ClientResponse>,
 }
 
 /// The caller's label for a request. It is returned with the response.
@@ -46,8 +46,8 @@ pub trait Purpose {
 
 pub struct BulkReply<P> {
     pub purpose: P,
-    pub question: ClientRequest<Bytes>,
-    pub answer: ClientResponse,
+    pub request: ClientRequest<Bytes>,
+    pub response: ClientResponse,
     pub at: Instant,
 }
 
@@ -74,7 +74,7 @@ pub struct BulkClient<P> {
 
 struct BulkCall<P> {
     purpose: P,
-    question: ClientRequest<Bytes>,
+    request: ClientRequest<Bytes>,
     /// The link that owes an answer, and since when.
     out: Option<(usize, Instant)>,
     /// Which of the [`Senders`] asks it, once that is chosen.
@@ -127,17 +127,17 @@ impl<P: Purpose> BulkClient<P> {
         self.calls.len()
     }
 
-    pub fn ask(&mut self, purpose: P, question: ClientRequest<Bytes>) {
-        self.due.push_back(self.calls.insert(BulkCall::new(purpose, question)));
+    pub fn ask(&mut self, purpose: P, request: ClientRequest<Bytes>) {
+        self.due.push_back(self.calls.insert(BulkCall::new(purpose, request)));
     }
 
     /// Like [`BulkClient::ask`], in a batch of its own kind and so normally at another endpoint.
-    pub fn ask_apart(&mut self, purpose: P, question: ClientRequest<Bytes>) {
-        self.due_apart.push(self.calls.insert(BulkCall::new(purpose, question)));
+    pub fn ask_apart(&mut self, purpose: P, request: ClientRequest<Bytes>) {
+        self.due_apart.push(self.calls.insert(BulkCall::new(purpose, request)));
     }
 
-    pub fn ask_at(&mut self, time: Instant, purpose: P, question: ClientRequest<Bytes>) {
-        self.deferred.entry(time).or_default().push(self.calls.insert(BulkCall::new(purpose, question)));
+    pub fn ask_at(&mut self, time: Instant, purpose: P, request: ClientRequest<Bytes>) {
+        self.deferred.entry(time).or_default().push(self.calls.insert(BulkCall::new(purpose, request)));
     }
 
     /// Sends all that is due, if any endpoint is up.
@@ -155,10 +155,15 @@ impl<P: Purpose> BulkClient<P> {
     pub fn collect(&mut self) -> Vec<BulkReply<P>> {
         let mut replies = Vec::new();
         for link in 0..self.links.len() {
-            while let Some((at, answers)) = self.links[link].as_mut().and_then(BulkLink::receive) {
-                self.observe(link, at, answers.iter().map(|&(tag, answer)| (tag as usize, Some(answer))));
-                replies
-                    .extend(answers.into_iter().filter_map(|(tag, answer)| self.take(link, tag, answer, at)));
+            while let Some((at, responses)) = self.links[link].as_mut().and_then(BulkLink::receive) {
+                self.observe(
+                    link,
+                    at,
+                    responses.iter().map(|&(tag, response)| (tag as usize, Some(response))),
+                );
+                replies.extend(
+                    responses.into_iter().filter_map(|(tag, response)| self.take(link, tag, response, at)),
+                );
             }
             if self.links[link].as_ref().is_some_and(BulkLink::has_failed) {
                 self.failovers += u64::from(self.recall(link));
@@ -178,21 +183,21 @@ impl<P: Purpose> BulkClient<P> {
     fn send_due(&mut self, now: Instant) {
         let mut batches: BTreeMap<usize, Vec<_>> = BTreeMap::new();
         while !self.due.is_empty() && self.begin_batch() {
-            let (mut questions, mut bytes) = (0, 0);
-            while questions < MOST_QUESTIONS_PER_BATCH
+            let (mut requests, mut bytes) = (0, 0);
+            while requests < MOST_REQUESTS_PER_BATCH
                 && bytes < FULL_BATCH_BYTES
                 && let Some(key) = self.due.pop_front()
             {
                 let call = &mut self.calls[key];
-                questions += 1;
-                if let ClientRequest::Submit(payment) = &call.question {
+                requests += 1;
+                if let ClientRequest::Submit(payment) = &call.request {
                     bytes += payment.len();
                 }
                 let link = self.senders.as_ref().map_or(self.last_link, |senders| {
-                    senders.route(now, *call.sender.get_or_insert_with(|| senders.choose()), &call.question)
+                    senders.route(now, *call.sender.get_or_insert_with(|| senders.choose()), &call.request)
                 });
                 call.out = Some((link, now));
-                batches.entry(link).or_default().push((key as u64, call.question.clone()));
+                batches.entry(link).or_default().push((key as u64, call.request.clone()));
             }
             while let Some((link, batch)) = batches.pop_first() {
                 let endpoint = &self.endpoints[link % self.endpoints.len()];
@@ -213,29 +218,29 @@ impl<P: Purpose> BulkClient<P> {
         next.is_some()
     }
 
-    fn take(&mut self, link: usize, tag: u64, answer: ClientResponse, at: Instant) -> Option<BulkReply<P>> {
+    fn take(&mut self, link: usize, tag: u64, response: ClientResponse, at: Instant) -> Option<BulkReply<P>> {
         let key = tag as usize;
         let Some(call) = self.calls.get_mut(key).filter(|call| call.is_out_on(link)) else {
             self.strays += 1;
             return None;
         };
         call.out = None;
-        if let Some(retry) = answer.retry() {
+        if let Some(retry) = response.retry() {
             if retry.reason.may_be_local() {
                 call.blame(&mut self.senders, at, link);
             }
             *self.retries.entry(retry.reason).or_default() += 1;
-            self.payments_put_off += u64::from(matches!(answer, ClientResponse::Submit(_)));
+            self.payments_put_off += u64::from(matches!(response, ClientResponse::Submit(_)));
             self.deferred.entry(at + retry.after()).or_default().push(key);
             return None;
         }
-        let BulkCall { purpose, question, .. } = self.calls.remove(key);
-        Some(BulkReply { purpose, question, answer, at })
+        let BulkCall { purpose, request, .. } = self.calls.remove(key);
+        Some(BulkReply { purpose, request, response, at })
     }
 
     /// Makes the questions that are out on `link` due again. Returns whether there were any.
     fn recall(&mut self, link: usize) -> bool {
-        if !self.links[link].as_ref().is_some_and(BulkLink::owes_answers) {
+        if !self.links[link].as_ref().is_some_and(BulkLink::owes_responses) {
             return false;
         }
         let now = Instant::now();
@@ -256,19 +261,19 @@ impl<P: Purpose> BulkClient<P> {
         ends: impl Iterator<Item = (usize, Option<ClientResponse>)>,
     ) {
         let Some(observer) = &self.observer else { return };
-        let exchange = |(key, answer)| {
-            let BulkCall { purpose, question, out, .. } = self.calls.get(key)?;
+        let exchange = |(key, response)| {
+            let BulkCall { purpose, request, out, .. } = self.calls.get(key)?;
             let (_, asked) = out.filter(|&(out_on, _)| out_on == link)?;
             let endpoint = link % self.endpoints.len();
-            Some(Exchange { endpoint, question, forged: purpose.is_forgery(), asked, ended, answer })
+            Some(Exchange { endpoint, request, forged: purpose.is_forgery(), asked, ended, response })
         };
         observer(&Vec::from_iter(ends.filter_map(exchange)));
     }
 }
 
 impl<P> BulkCall<P> {
-    fn new(purpose: P, question: ClientRequest<Bytes>) -> Self {
-        Self { purpose, question, out: None, sender: None }
+    fn new(purpose: P, request: ClientRequest<Bytes>) -> Self {
+        Self { purpose, request, out: None, sender: None }
     }
 
     fn blame(&self, senders: &mut Option<Senders>, now: Instant, link: usize) {

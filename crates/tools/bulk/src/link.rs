@@ -31,8 +31,8 @@ pub(crate) struct BulkLink {
 /// One connection. When it is dropped, so are its late answers. The channels need no bounds of their own:
 /// they hold no more than the owner has open.
 struct BulkConnection {
-    questions: UnboundedSender<RequestBatch>,
-    answers: UnboundedReceiver<ResponseBatch>,
+    requests: UnboundedSender<RequestBatch>,
+    responses: UnboundedReceiver<ResponseBatch>,
     is_up: Arc<AtomicBool>,
     task: JoinHandle<Result<()>>,
     owed: usize,
@@ -51,13 +51,13 @@ impl BulkLink {
         self.session.is_up.load(Relaxed)
     }
 
-    pub fn owes_answers(&self) -> bool {
+    pub fn owes_responses(&self) -> bool {
         self.session.owed > 0
     }
 
     pub fn has_failed(&self) -> bool {
-        let answers = &self.session.answers;
-        (answers.is_closed() || self.is_hung()) && answers.is_empty()
+        let responses = &self.session.responses;
+        (responses.is_closed() || self.is_hung()) && responses.is_empty()
     }
 
     pub fn reopen(&mut self) {
@@ -67,31 +67,31 @@ impl BulkLink {
         self.session = BulkConnection::open(&self.runtime, self.endpoint.clone(), REOPEN_AFTER);
     }
 
-    pub fn send(&mut self, questions: RequestBatch) {
-        if !self.owes_answers() {
+    pub fn send(&mut self, requests: RequestBatch) {
+        if !self.owes_responses() {
             self.session.silent_since = Instant::now();
         }
-        self.session.owed += questions.len();
-        let _ = self.session.questions.send(questions);
+        self.session.owed += requests.len();
+        let _ = self.session.requests.send(requests);
     }
 
     /// The next answers, with the time at which they came.
     pub fn receive(&mut self) -> Option<ResponseBatch> {
-        let (at, answers) = self.session.answers.try_recv().ok()?;
-        self.session.owed = self.session.owed.saturating_sub(answers.len());
+        let (at, responses) = self.session.responses.try_recv().ok()?;
+        self.session.owed = self.session.owed.saturating_sub(responses.len());
         (self.session.silent_since, self.patience) = (at, FIRST_PATIENCE);
-        Some((at, answers))
+        Some((at, responses))
     }
 
     fn is_hung(&self) -> bool {
-        self.owes_answers() && self.session.silent_since.elapsed() > self.patience
+        self.owes_responses() && self.session.silent_since.elapsed() > self.patience
     }
 }
 
 impl BulkConnection {
     fn open(runtime: &Handle, endpoint: Endpoint, delay: Duration) -> Self {
-        let (questions, mut to_send) = unbounded_channel::<RequestBatch>();
-        let (received, answers) = unbounded_channel();
+        let (requests, mut to_send) = unbounded_channel::<RequestBatch>();
+        let (received, responses) = unbounded_channel();
         let is_up = Arc::new(AtomicBool::new(false));
         let went_up = is_up.clone();
         let task = runtime.spawn(async move {
@@ -107,13 +107,13 @@ impl BulkConnection {
             };
             let receive = async {
                 loop {
-                    let answers = receiver.next().await?;
-                    received.send((Instant::now(), answers))?;
+                    let responses = receiver.next().await?;
+                    received.send((Instant::now(), responses))?;
                 }
             };
             tokio::select! { ended = send => ended, ended = receive => ended }
         });
-        Self { questions, answers, is_up, task, owed: 0, silent_since: Instant::now() }
+        Self { requests, responses, is_up, task, owed: 0, silent_since: Instant::now() }
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Minter {
     issuer: SecretKey,
     most_open: usize,
     /// When each answer of the last [`WINDOW`] came.
-    lately: VecDeque<Instant>,
+    recent: VecDeque<Instant>,
     progress: ProgressBar,
 }
 
@@ -76,7 +76,7 @@ impl Minter {
             ledger,
             issuer: issuer.clone(),
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
-            lately: VecDeque::new(),
+            recent: VecDeque::new(),
             progress: progress.clone(),
         })
     }
@@ -89,7 +89,7 @@ impl Minter {
         let (sender, chunks) = crossbeam_channel::bounded(2 * MINTS_SIGNED_AT_ONCE / MINTS_PER_CHUNK);
         let (ledger, issuer, progress) = (self.ledger, self.issuer.clone(), self.progress.clone());
         let signer = tokio::task::spawn_blocking(move || sign(mints, ledger, &issuer, sender));
-        let hear = |request: MintRequest, answer| match answer {
+        let hear = |request: MintRequest, response| match response {
             ClientResponse::Submit(Verdict::Accepted) => {
                 progress.inc(request.coins.into());
                 Ok(())
@@ -110,16 +110,16 @@ impl Minter {
         chunks: Receiver<RequestChunk>,
         mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
     ) -> Result<()> {
-        let Self { bulk_client, lately, most_open, .. } = self;
+        let Self { bulk_client, recent, most_open, .. } = self;
         let mut last_answer = Instant::now();
         loop {
             for reply in bulk_client.collect() {
-                hear(reply.purpose, reply.answer)?;
+                hear(reply.purpose, reply.response)?;
                 last_answer = reply.at;
-                lately.push_back(reply.at);
+                recent.push_back(reply.at);
             }
             let now = Instant::now();
-            while lately.pop_front_if(|at| now - *at > WINDOW).is_some() {}
+            while recent.pop_front_if(|at| now - *at > WINDOW).is_some() {}
             if last_answer.elapsed() > GIVE_UP_AFTER {
                 let commonest = bulk_client.retries.iter().max_by_key(|(_, count)| **count);
                 let why =
@@ -127,11 +127,11 @@ impl Minter {
                 bail!("no mint was decided for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
             }
 
-            while bulk_client.open() < (FEWEST_OPEN_MINTS + lately.len()).min(*most_open) {
+            while bulk_client.open() < (FEWEST_OPEN_MINTS + recent.len()).min(*most_open) {
                 match chunks.try_recv() {
-                    Ok(chunk) => {
-                        chunk.into_iter().for_each(|(request, question)| bulk_client.ask(request, question))
-                    }
+                    Ok(chunk) => chunk
+                        .into_iter()
+                        .for_each(|(request, client_request)| bulk_client.ask(request, client_request)),
                     Err(TryRecvError::Disconnected) if bulk_client.open() == 0 => return Ok(()),
                     Err(_) => break,
                 }
@@ -161,9 +161,9 @@ impl MintService for Minter {
         let query = |(position, id)| (MintRequest { position, coins: 0 }, ClientRequest::Status(id));
         ids.into_iter().enumerate().try_for_each(move |id| sender.send(vec![query(id)]))?;
         let mut unexpired = Vec::new();
-        let hear = |request: MintRequest, answer| {
+        let hear = |request: MintRequest, response| {
             unexpired.extend(
-                (answer != ClientResponse::Status(PaymentStatus::Expired)).then_some(request.position),
+                (response != ClientResponse::Status(PaymentStatus::Expired)).then_some(request.position),
             );
             Ok(())
         };

@@ -154,9 +154,9 @@ mod tests {
     }
 
     /// One run, which is killed after so many steps.
-    struct Run<'a>(&'a RefCell<Model>, u32);
+    struct ModelRun<'a>(&'a RefCell<Model>, u32);
 
-    impl Run<'_> {
+    impl ModelRun<'_> {
         async fn step(&mut self) -> Result<()> {
             ensure!(self.1 > 0, "killed");
             self.1 -= 1;
@@ -176,7 +176,7 @@ mod tests {
         }
     }
 
-    impl MintService for Run<'_> {
+    impl MintService for ModelRun<'_> {
         async fn submit(&mut self, mints: impl Iterator<Item = Result<Payment>>) -> Result<Vec<usize>> {
             let mut mints: Vec<_> = mints.map(Result::unwrap).enumerate().collect();
             mints.shuffle(&mut self.0.borrow_mut().random);
@@ -203,7 +203,7 @@ mod tests {
             let lives: [u32; 4] = std::array::from_fn(|_| random.random_range(0..60));
             let model =
                 RefCell::new(Model { random, times: [30; 4], signed: Vec::new(), accepted: HashMap::new() });
-            let run = |steps| Run(&model, steps).import();
+            let run = |steps| ModelRun(&model, steps).import();
 
             let _ = tokio::join!(run(lives[0]), run(lives[1]));
             let _ = run(lives[2]).await;

@@ -57,8 +57,8 @@ impl Senders {
         self.weights.as_ref().map_or(self.last, |weights| rand::rng().sample(weights))
     }
 
-    pub(crate) fn route(&self, now: Instant, sender: usize, question: &ClientRequest<Bytes>) -> usize {
-        self.link(sender, self.routers[sender].route(now, question))
+    pub(crate) fn route(&self, now: Instant, sender: usize, request: &ClientRequest<Bytes>) -> usize {
+        self.link(sender, self.routers[sender].route(now, request))
     }
 
     pub(crate) fn blame(&mut self, now: Instant, sender: usize, link: usize) {

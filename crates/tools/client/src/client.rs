@@ -15,7 +15,7 @@ use tollgate_payment::{
     Output, PaymentId, PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
 };
 
-use crate::clock::Clock;
+use crate::clock::ExpiryClock;
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
 use crate::{Leaders, Router, Routing};
 
@@ -72,7 +72,7 @@ struct ClientState {
     links: Vec<EndpointLink>,
     router: Mutex<Router>,
     ledger: OnceLock<Ledger>,
-    clock: Clock,
+    clock: ExpiryClock,
 }
 
 /// Why one try failed.
@@ -125,7 +125,7 @@ impl Client {
             .into_iter()
             .map(|endpoint| EndpointLink::spawn(endpoint, timeouts.patience, has_others))
             .collect();
-        let shared = ClientState { links, router, ledger: OnceLock::new(), clock: Clock::default() };
+        let shared = ClientState { links, router, ledger: OnceLock::new(), clock: ExpiryClock::default() };
         Ok(Self { shared: Arc::new(shared), timeouts, lifetime: DEFAULT_LIFETIME })
     }
 
@@ -179,7 +179,7 @@ impl Client {
         }
         let request = ClientRequest::Submit(payment);
         let submit = |position| {
-            self.ask(position, request.clone(), |answer| match answer {
+            self.ask(position, request.clone(), |response| match response {
                 ClientResponse::Submit(Verdict::Accepted) => Some(Ok(())),
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
                 _ => None,
@@ -191,7 +191,7 @@ impl Client {
     pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
         let request = ClientRequest::Status(payment);
         let look_up = |position| {
-            self.ask(position, request.clone(), |answer| match answer {
+            self.ask(position, request.clone(), |response| match response {
                 ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
                 ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
                 ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
@@ -210,7 +210,7 @@ impl Client {
     pub async fn coin(&self, coin: Input) -> Result<CoinState, Error> {
         let request = ClientRequest::Coin(coin);
         let look_up = |position| {
-            self.ask(position, request.clone(), |answer| match answer {
+            self.ask(position, request.clone(), |response| match response {
                 ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
                 ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
                 ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
@@ -221,22 +221,22 @@ impl Client {
     }
 
     /// One question to the endpoint in use, with no retry and no failover.
-    pub async fn ask_once(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
-        let answer = timeout(self.timeouts.patience, self.link(self.in_use()).ask(question)).await;
-        answer.unwrap_or_else(|_| Err(ConnectionError::silent()))
+    pub async fn ask_once(&self, request: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
+        let response = timeout(self.timeouts.patience, self.link(self.in_use()).ask(request)).await;
+        response.unwrap_or_else(|_| Err(ConnectionError::silent()))
     }
 
     /// One try. `read` picks out the answers that end the call.
     async fn ask<T>(
         &self,
         position: usize,
-        question: ClientRequest<Bytes>,
+        request: ClientRequest<Bytes>,
         read: fn(ClientResponse) -> Option<T>,
     ) -> Result<T, TryError> {
-        let answer = self.link(position).ask(question).await?;
-        match answer.retry() {
+        let response = self.link(position).ask(request).await?;
+        match response.retry() {
             Some(retry) => Err(TryError::Retry(retry)),
-            None => read(answer)
+            None => read(response)
                 .ok_or_else(|| ConnectionError::Broken("an answer fits no question".into()).into()),
         }
     }
@@ -257,16 +257,16 @@ impl Client {
                     || self.in_use(),
                     |request| self.shared.router.lock().route(Instant::now(), request),
                 );
-                let setback = match timeout(self.timeouts.patience, attempt(position)).await {
+                let try_error = match timeout(self.timeouts.patience, attempt(position)).await {
                     Ok(Ok(done)) => return Ok(done),
-                    Ok(Err(setback)) => setback,
+                    Ok(Err(try_error)) => try_error,
                     Err(_) => ConnectionError::silent().into(),
                 };
-                let pause = self.recover(position, &setback, backoff)?;
-                if let TryError::Retry(retry) = setback {
+                let pause = self.recover(position, &try_error, backoff)?;
+                if let TryError::Retry(retry) = try_error {
                     last_retry = Some(retry.reason);
                 }
-                last = (position, setback);
+                last = (position, try_error);
                 sleep(pause).await;
             }
             unreachable!("the deadline comes first")
@@ -285,10 +285,10 @@ impl Client {
     pub(crate) fn recover(
         &self,
         position: usize,
-        setback: &TryError,
+        try_error: &TryError,
         backoff: Duration,
     ) -> Result<Duration, Error> {
-        let (asked_for, move_on) = match setback {
+        let (asked_for, move_on) = match try_error {
             TryError::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
             TryError::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
             // A node that is cut off from the others says that there is no majority.

@@ -18,10 +18,10 @@ const TOLERANCE: Duration = Duration::from_secs(10);
 const NODE_READING_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
-pub(crate) struct Clock(Mutex<Readings>);
+pub(crate) struct ExpiryClock(Mutex<ClockReadings>);
 
 #[derive(Debug, Default)]
-struct Readings {
+struct ClockReadings {
     node: Option<Reading>,
     /// The latest expiry that the ledger is known to have passed.
     passed: Expiry,
@@ -46,7 +46,7 @@ impl Reading {
     }
 }
 
-impl Clock {
+impl ExpiryClock {
     /// `None` if a node's clock must be read first.
     pub fn now(&self, own: SystemTime) -> Option<SystemTime> {
         let mut readings = self.readings();
@@ -72,10 +72,10 @@ impl Clock {
         let mut readings = self.readings();
         let floors = readings.floor.into_iter().chain([Reading::new(expiry.0.into())]);
         let (passed, floor) = (readings.passed.max(expiry), floors.max_by_key(|floor| floor.now()));
-        *readings = Readings { node: None, passed, floor };
+        *readings = ClockReadings { node: None, passed, floor };
     }
 
-    fn readings(&self) -> std::sync::MutexGuard<'_, Readings> {
+    fn readings(&self) -> std::sync::MutexGuard<'_, ClockReadings> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }
@@ -89,7 +89,7 @@ mod tests {
 
     /// To the nearest minute, so that a slow test run does not matter.
     fn minutes_off(own: u32, node: u32, expired: Option<u32>) -> i64 {
-        let clock = Clock::default();
+        let clock = ExpiryClock::default();
         expired.into_iter().for_each(|expiry| clock.heard_expired(Expiry(expiry)));
         clock.heard_node(node);
         let now = Expiry::at(clock.now(Reading::new(own.into()).time).unwrap());
@@ -113,13 +113,13 @@ mod tests {
     }
 
     /// Makes every reading older, as if the monotonic clock had run on.
-    fn pass(clock: &Clock, seconds: u32) {
-        let Readings { node, floor, .. } = &mut *clock.readings();
+    fn pass(clock: &ExpiryClock, seconds: u32) {
+        let ClockReadings { node, floor, .. } = &mut *clock.readings();
         node.iter_mut().chain(floor).for_each(|it| it.taken -= Duration::from_secs(seconds.into()));
     }
 
     /// How far ahead the client counts from, given its own right clock and a node that is asked if need be.
-    fn minutes_ahead(clock: &Clock, true_time: u32, node: u32) -> i64 {
+    fn minutes_ahead(clock: &ExpiryClock, true_time: u32, node: u32) -> i64 {
         let own = Reading::new(true_time.into()).time;
         let now = clock.now(own).or_else(|| {
             clock.heard_node(node);
@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn a_fast_cluster_is_followed_only_until_its_clocks_are_set_right() {
-        let clock = Clock::default();
+        let clock = ExpiryClock::default();
         clock.heard_expired(Expiry(TRUE + 300));
         assert_eq!(minutes_ahead(&clock, TRUE, TRUE + YEAR), i64::from(YEAR / 60));
         pass(&clock, 60);
@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn a_ledger_time_that_was_ahead_leaves_no_trace_once_true_time_has_caught_up() {
-        let (clock, lead) = (Clock::default(), 2 * 3600);
+        let (clock, lead) = (ExpiryClock::default(), 2 * 3600);
         clock.heard_expired(Expiry(TRUE + lead));
         assert_eq!(minutes_ahead(&clock, TRUE, TRUE), 120);
         pass(&clock, lead);
@@ -151,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_slow_clock_stays_passed_over() {
-        let clock = Clock::default();
+        let clock = ExpiryClock::default();
         clock.heard_expired(Expiry(TRUE - YEAR + 300));
         pass(&clock, 3600);
         assert_eq!(minutes_ahead(&clock, TRUE - YEAR + 3600, TRUE + 3600), i64::from(YEAR / 60));

@@ -81,8 +81,8 @@ impl Connection {
     pub async fn stream(&self) -> Result<(RequestSender, ResponseReceiver), ConnectionError> {
         let (sender, mut receiver) = mpsc::channel(QUEUED_BATCHES);
         let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
-        let answers = self.grpc.clone().ask(self.request(batches)).await?.into_inner();
-        Ok((RequestSender(sender), ResponseReceiver(answers)))
+        let responses = self.grpc.clone().ask(self.request(batches)).await?.into_inner();
+        Ok((RequestSender(sender), ResponseReceiver(responses)))
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -120,9 +120,9 @@ impl RequestSender {
     /// Sends any number of questions. It waits while the node is not reading.
     pub async fn send(
         &self,
-        questions: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
+        requests: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
     ) -> Result<(), ConnectionError> {
-        self.send_packed(questions.into_iter().collect()).await
+        self.send_packed(requests.into_iter().collect()).await
     }
 
     pub async fn send_packed(&self, PackedRequests(batches): PackedRequests) -> Result<(), ConnectionError> {
@@ -140,9 +140,9 @@ impl RequestSender {
     /// Like [`RequestSender::send`], for a thread outside the async runtime.
     pub fn blocking_send(
         &self,
-        questions: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
+        requests: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
     ) -> Result<(), ConnectionError> {
-        v1::Questions::pack(questions)
+        v1::Questions::pack(requests)
             .try_for_each(|batch| self.0.blocking_send(batch).map_err(|_| ConnectionError::closed()))
     }
 
@@ -157,8 +157,8 @@ impl RequestSender {
 pub struct PackedRequests(Vec<v1::Questions>);
 
 impl FromIterator<(Tag, ClientRequest<Bytes>)> for PackedRequests {
-    fn from_iter<I: IntoIterator<Item = (Tag, ClientRequest<Bytes>)>>(questions: I) -> Self {
-        Self(v1::Questions::pack(questions).collect())
+    fn from_iter<I: IntoIterator<Item = (Tag, ClientRequest<Bytes>)>>(requests: I) -> Self {
+        Self(v1::Questions::pack(requests).collect())
     }
 }
 

@@ -41,10 +41,10 @@ pub struct FeedReader {
 struct FeedSource {
     endpoint: Endpoint,
     failed_at: Option<Instant>,
-    call: Option<OpenCall>,
+    call: Option<FeedCall>,
 }
 
-struct OpenCall {
+struct FeedCall {
     /// The ranges of the places that it began with, which contain all that split from those.
     ranges: Vec<IdRange>,
     batches: BoxStream<'static, Result<Option<FeedBatch>, FeedError>>,
@@ -139,7 +139,7 @@ impl FeedReader {
         let fallback =
             (0..self.sources.len()).min_by_key(|&it| avoided(&self.sources[it])).expect("there is one");
         if self.cursor.awaits_epoch() {
-            let is_opening = |call: &OpenCall| call.ranges == [IdRange::ALL];
+            let is_opening = |call: &FeedCall| call.ranges == [IdRange::ALL];
             self.sources.iter_mut().for_each(|source| _ = source.call.take_if(|call| !is_opening(call)));
             if self.sources.iter().all(|source| source.call.is_none()) {
                 self.open(fallback, self.cursor.clone(), vec![IdRange::ALL]);
@@ -150,7 +150,7 @@ impl FeedReader {
         let mut has_changed = vec![false; self.sources.len()];
         for place in self.cursor.places().filter(|place| !place.is_ended) {
             let prefix = place.shard().max(self.cursor.range().first);
-            let reads_it = |call: &OpenCall| call.ranges.iter().any(|range| range.contains_prefix(prefix));
+            let reads_it = |call: &FeedCall| call.ranges.iter().any(|range| range.contains_prefix(prefix));
             let present = self.sources.iter().position(|source| source.call.as_ref().is_some_and(reads_it));
             let leader = self.leaders.as_ref().and_then(|leaders| leaders.of_prefix(prefix));
             let chosen =
@@ -183,6 +183,6 @@ impl FeedReader {
             }))
         };
         self.sources[index].call =
-            Some(OpenCall { ranges, batches: stream::once(call).try_flatten().boxed() });
+            Some(FeedCall { ranges, batches: stream::once(call).try_flatten().boxed() });
     }
 }

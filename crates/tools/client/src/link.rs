@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{ClientRequest, ClientResponse};
-use tollgate_proto::{MAX_BATCH_QUESTIONS, Tag};
+use tollgate_proto::{MAX_BATCH_REQUESTS, Tag};
 
 use crate::{Connection, ConnectionError, Endpoint, RequestSender, ResponseReceiver};
 
@@ -30,7 +30,7 @@ impl EndpointLink {
     /// A stream on which calls wait, and nothing is heard for `patience`, is given up. If the client
     /// `has_others` to turn to, so is one whose endpoint gives no sign of life.
     pub fn spawn(endpoint: Endpoint, patience: Duration, has_others: bool) -> Self {
-        let (calls, receiver) = mpsc::channel(MAX_BATCH_QUESTIONS);
+        let (calls, receiver) = mpsc::channel(MAX_BATCH_REQUESTS);
         tokio::spawn(run(endpoint.clone(), receiver, patience, has_others));
         Self { endpoint, calls, unary: OnceCell::new() }
     }
@@ -39,10 +39,10 @@ impl EndpointLink {
         self.unary.get_or_try_init(|| Connection::open(&self.endpoint)).await
     }
 
-    pub async fn ask(&self, question: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
-        let (caller, answer) = oneshot::channel();
-        self.calls.send((question, caller)).await.map_err(|_| ConnectionError::closed())?;
-        answer.await.unwrap_or_else(|_| Err(ConnectionError::closed()))
+    pub async fn ask(&self, request: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
+        let (caller, response) = oneshot::channel();
+        self.calls.send((request, caller)).await.map_err(|_| ConnectionError::closed())?;
+        response.await.unwrap_or_else(|_| Err(ConnectionError::closed()))
     }
 }
 
@@ -52,8 +52,8 @@ pub(crate) async fn open_stream(
 ) -> Result<(Connection, RequestSender, ResponseReceiver), ConnectionError> {
     let open = async {
         let connection = Connection::open(endpoint).await?;
-        let (questions, answers) = connection.stream().await?;
-        Ok((connection, questions, answers))
+        let (requests, responses) = connection.stream().await?;
+        Ok((connection, requests, responses))
     };
     timeout(patience, open).await.unwrap_or_else(|_| Err(ConnectionError::silent()))
 }
@@ -65,12 +65,12 @@ async fn run(
     has_others: bool,
 ) {
     let mut unsent = Vec::new();
-    while calls.recv_many(&mut unsent, MAX_BATCH_QUESTIONS).await > 0 {
+    while calls.recv_many(&mut unsent, MAX_BATCH_REQUESTS).await > 0 {
         let waiting = WaitingCalls::default();
         let error = match open_stream(&endpoint, patience).await {
-            Ok((connection, questions, answers)) => tokio::select! {
-                () = waiting.send(questions, &mut unsent, &mut calls) => return,
-                Err(error) = waiting.receive(answers, patience, has_others.then_some(&connection)) => error,
+            Ok((connection, requests, responses)) => tokio::select! {
+                () = waiting.send(requests, &mut unsent, &mut calls) => return,
+                Err(error) = waiting.receive(responses, patience, has_others.then_some(&connection)) => error,
             },
             Err(error) => error,
         };
@@ -89,24 +89,24 @@ impl WaitingCalls {
     /// Returns when the client is gone.
     async fn send(
         &self,
-        questions: RequestSender,
+        requests: RequestSender,
         unsent: &mut Vec<ClientCall>,
         calls: &mut mpsc::Receiver<ClientCall>,
     ) {
         let mut tags = 0..;
-        while !unsent.is_empty() || calls.recv_many(unsent, MAX_BATCH_QUESTIONS).await > 0 {
+        while !unsent.is_empty() || calls.recv_many(unsent, MAX_BATCH_REQUESTS).await > 0 {
             let mut batch = Vec::with_capacity(unsent.len());
             let wanted = unsent.drain(..).filter(|(_, caller)| !caller.is_closed());
-            self.0.lock().extend(wanted.zip(&mut tags).map(|((question, caller), tag)| {
-                batch.push((tag, question));
+            self.0.lock().extend(wanted.zip(&mut tags).map(|((request, caller), tag)| {
+                batch.push((tag, request));
                 (tag, caller)
             }));
             // If the stream has ended, the receiving half is about to learn why.
-            let _ = questions.send(batch).await;
+            let _ = requests.send(batch).await;
         }
     }
 
-    async fn until_lifeless(&self, connection: Option<&Connection>) {
+    async fn until_unresponsive(&self, connection: Option<&Connection>) {
         let Some(connection) = connection else { return std::future::pending().await };
         loop {
             sleep(DOUBT_AFTER).await;
@@ -119,7 +119,7 @@ impl WaitingCalls {
 
     async fn receive(
         &self,
-        mut answers: ResponseReceiver,
+        mut responses: ResponseReceiver,
         patience: Duration,
         watched: Option<&Connection>,
     ) -> Result<Infallible, ConnectionError> {
@@ -127,14 +127,14 @@ impl WaitingCalls {
             let expecting = !self.0.lock().is_empty();
             let next = tokio::select! {
                 biased;
-                next = timeout(patience, answers.next()) => next,
-                () = self.until_lifeless(watched) => return Err(ConnectionError::silent()),
+                next = timeout(patience, responses.next()) => next,
+                () = self.until_unresponsive(watched) => return Err(ConnectionError::silent()),
             };
             match next {
-                Ok(answers) => {
+                Ok(responses) => {
                     let mut callers = self.0.lock();
-                    for (tag, answer) in answers? {
-                        callers.remove(&tag).map(|caller| caller.send(Ok(answer)));
+                    for (tag, response) in responses? {
+                        callers.remove(&tag).map(|caller| caller.send(Ok(response)));
                     }
                 }
                 Err(_) if expecting => return Err(ConnectionError::silent()),

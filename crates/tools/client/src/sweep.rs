@@ -178,15 +178,15 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
     async fn run(mut self) -> Result<Swept, SweepError> {
         loop {
             let position = self.client.in_use();
-            let Err(setback) = self.run_stream(position).await else {
+            let Err(try_error) = self.run_stream(position).await else {
                 return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
             };
             let stopped = |error| SweepError::Stopped(self.swept, error);
             let backoff = self.pauses.next().expect("the pauses never end");
-            let pause = self.client.recover(position, &setback, backoff).map_err(stopped)?;
+            let pause = self.client.recover(position, &try_error, backoff).map_err(stopped)?;
             if self.progress_at.elapsed() >= self.client.timeouts.deadline {
                 return Err(stopped(Error::InDoubt(format!(
-                    "{}: {setback}",
+                    "{}: {try_error}",
                     self.client.endpoint(position)
                 ))));
             }
@@ -197,7 +197,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
     /// Drives the chain over one stream, until it ends or that stream is no more use.
     async fn run_stream(&mut self, position: usize) -> Result<(), TryError> {
         let patience = self.client.timeouts.patience;
-        let (_, questions, mut answers) = open_stream(self.client.endpoint(position), patience).await?;
+        let (_, requests, mut responses) = open_stream(self.client.endpoint(position), patience).await?;
         (self.unsent, self.quickest) = ((self.swept.links..self.end()).collect(), Duration::MAX);
         let opened_at = Instant::now();
         let mut last_retry = None;
@@ -209,7 +209,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
             if due && self.resume_at <= Instant::now() {
                 let batch = self.take_unsent();
                 // If the stream has ended, its answers are about to say why.
-                let _ = timeout_at(stalled_at, questions.send(batch)).await.map_err(|_| stalled())?;
+                let _ = timeout_at(stalled_at, requests.send(batch)).await.map_err(|_| stalled())?;
                 continue;
             }
             let outcome = tokio::select! {
@@ -219,7 +219,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                     self.extend(chunk);
                     Ok(())
                 }
-                batch = answers.next() => batch.map_err(TryError::from).and_then(|batch| self.hear(batch, &mut last_retry)),
+                batch = responses.next() => batch.map_err(TryError::from).and_then(|batch| self.hear(batch, &mut last_retry)),
             };
             if idle {
                 self.progress_at = Instant::now();
@@ -255,16 +255,16 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
 
     fn hear(
         &mut self,
-        answers: Vec<(Tag, ClientResponse)>,
+        responses: Vec<(Tag, ClientResponse)>,
         last_retry: &mut Option<Retry>,
     ) -> Result<(), TryError> {
         let mut outcome = Ok(());
-        for (tag, answer) in answers {
+        for (tag, response) in responses {
             if !(self.swept.links..self.end()).contains(&tag) {
                 continue;
             }
             let position = (tag - self.swept.links) as usize;
-            match answer {
+            match response {
                 ClientResponse::Submit(Verdict::Accepted) => self.accept(position + 1),
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                     let before = Swept { head: self.window[position].0.payment().input(0), links: tag };

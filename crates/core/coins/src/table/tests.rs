@@ -56,14 +56,14 @@ fn spread() -> impl Strategy<Value = Spread> {
 }
 
 #[derive(Clone, Default)]
-struct Pair {
+struct TableAndMap {
     table: CoinTable,
     model: BTreeMap<Tag, Amount>,
     /// Each coin has a new amount, so one that was spent and made again is told from the first.
     created: u64,
 }
 
-impl Pair {
+impl TableAndMap {
     fn after(spread: Spread, changes: Vec<Change>) -> Self {
         let mut pair = Self::default();
         changes.into_iter().for_each(|change| pair.apply(spread, change));
@@ -121,15 +121,15 @@ impl Pair {
 
 proptest! {
     #[test]
-    fn it_holds_what_a_map_would(spread in spread(), changes in changes(20)) {
-        Pair::after(spread, changes).check(spread);
+    fn the_table_holds_the_same_coins_as_a_plain_map(spread in spread(), changes in changes(20)) {
+        TableAndMap::after(spread, changes).check(spread);
     }
 
     #[test]
-    fn a_capture_is_of_the_moment_it_began(
+    fn a_capture_holds_the_coins_of_the_moment_it_began(
         spread in spread(), before in changes(8), meanwhile in changes(30), later in changes(4),
     ) {
-        let mut pair = Pair::after(spread, before);
+        let mut pair = TableAndMap::after(spread, before);
         let mut restored = pair.capture(spread, meanwhile);
         pair.check(spread);
         restored.check(spread);
@@ -141,7 +141,7 @@ proptest! {
     fn an_abandoned_capture_leaves_nothing_for_the_next(
         spread in spread(), before in changes(8), meanwhile in changes(8),
     ) {
-        let mut pair = Pair::after(spread, before);
+        let mut pair = TableAndMap::after(spread, before);
         pair.table.begin_capture();
         pair.table.capture(1);
         meanwhile.into_iter().for_each(|change| pair.apply(spread, change));
@@ -156,8 +156,8 @@ proptest! {
         before in changes(8),
         at in prop_oneof![1..=u32::MAX, 0x8000_0000..=0x8001_0000u32, 0x8000_8000..=0x8000_8001u32],
     ) {
-        let mut lower = Pair::after(spread, before);
-        let upper = Pair { table: lower.table.split(at), model: lower.model.split_off(&Tag::floor(at)), created: 0 };
+        let mut lower = TableAndMap::after(spread, before);
+        let upper = TableAndMap { table: lower.table.split(at), model: lower.model.split_off(&Tag::floor(at)), created: 0 };
         for mut side in [lower, upper] {
             side.check(spread);
             side.capture(spread, Vec::new()).check(spread);
@@ -169,7 +169,7 @@ proptest! {
 fn the_median_halves_the_coins_even_inside_a_slot() {
     assert_eq!(CoinTable::default().median_prefix(), None);
     for spread in [Spread::Even, Spread::OneSlot] {
-        let mut table = Pair::after(spread, vec![Change { creates: true, coins: 0..COINS }]).table;
+        let mut table = TableAndMap::after(spread, vec![Change { creates: true, coins: 0..COINS }]).table;
         assert_eq!(table.split(table.median_prefix().unwrap()).count(), u64::from(COINS / 2));
     }
 }
@@ -185,7 +185,8 @@ fn coins_with_one_tag_are_each_spent_once() {
 #[test]
 fn spending_gives_the_memory_back() {
     let changes = [true, false].map(|creates| Change { creates, coins: 0..20_000 });
-    let [full, emptied] = [1, 2].map(|count| Pair::after(Spread::Even, changes[..count].to_vec()).table);
+    let [full, emptied] =
+        [1, 2].map(|count| TableAndMap::after(Spread::Even, changes[..count].to_vec()).table);
     assert!(emptied.memory_bytes() < full.memory_bytes() / 3);
     assert!(emptied.parts.len() < full.parts.len() * 2 / 3);
 }

@@ -17,8 +17,8 @@ fn a_join_gets_one_id_however_often_it_is_sent() {
     model.unreliability = 0.2;
     for _ in 0..5 {
         let outcome = model.command(DirectoryCommand::Join { profile: profile(4, 0), token: 7 });
-        let Ok(CommandReply::Joined(welcome)) = outcome else { panic!("{outcome:?}") };
-        assert_eq!((welcome.node, welcome.view.nodes.len()), (NodeId(4), 4));
+        let Ok(CommandReply::Joined(join_info)) = outcome else { panic!("{outcome:?}") };
+        assert_eq!((join_info.node, join_info.view.nodes.len()), (NodeId(4), 4));
     }
 }
 

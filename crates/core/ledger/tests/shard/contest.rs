@@ -19,7 +19,7 @@ fn dry_run(payment: &Payment, time_us: u64) -> Op {
 }
 
 #[test]
-fn a_dry_run_logs_nothing_and_ends_the_giving_of_its_coin_on_trust() {
+fn a_dry_run_logs_nothing_and_makes_its_coin_contested() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     assert_eq!(leader.call(dry_run(&pay(coin, 0), 2)), Some(ShardReply::Granted));

@@ -8,7 +8,7 @@ use crate::disk::{Disk, DiskJob, LogWrite, Position};
 use crate::log::RaftLog;
 use crate::message::{Envelope, MessageBody, Payload, RaftMessage, RecoveryState};
 use crate::replica::{Replica, SavedReplica};
-use crate::starts::{Start, Starts};
+use crate::starts::{ReplicaStarts, Start};
 use crate::{ReplicaMessage, StateMachine};
 
 /// Each snapshot on its way in holds a second copy of at most one shard.
@@ -76,7 +76,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             {
                 return;
             }
-            self.create_uninitialized(group, envelope.to, envelope.is_new_member, Starts::default());
+            self.create_uninitialized(group, envelope.to, envelope.is_new_member, ReplicaStarts::default());
         }
 
         let io = &mut self.io;
@@ -173,7 +173,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         group: GroupId,
         id: ReplicaId,
         is_new_member: bool,
-        mut starts: Starts,
+        mut starts: ReplicaStarts,
     ) {
         // A replica that skips rejoining may take only a generation that the group has already accepted for this start.
         let first = Start { generation: 0, incarnation: self.io.incarnation };

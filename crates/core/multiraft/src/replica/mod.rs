@@ -34,7 +34,7 @@ use crate::io::{HostContext, decode, encode};
 use crate::log::RaftLog;
 use crate::message::{Envelope, Payload, RaftMessage};
 use crate::raft_node::RaftNode;
-use crate::starts::Starts;
+use crate::starts::ReplicaStarts;
 use crate::timeouts::EAGER_FOR;
 use crate::{ReplicaTuning, StateMachine};
 
@@ -52,7 +52,7 @@ pub(crate) struct Replica<M, D: Disk> {
     lifecycle: Lifecycle<M>,
     recovery: Recovery,
     pub job: CheckpointJob<M>,
-    pub starts: Starts,
+    pub starts: ReplicaStarts,
     /// The newest membership that it has heard of, which its log may not have reached. At first empty.
     heard: Membership,
     /// The shard here whose log holds the split that initialized this replica.

@@ -287,7 +287,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         members: &Membership,
         silent: &[NodeId],
     ) -> bool {
-        let is_starting = !self.recovery.has_joined() && !planted(Bug::NoBystanders);
+        let is_starting = !self.recovery.has_joined() && !planted(Bug::NoOutsideQuery);
         let round = self.recovery.round_mut().expect("it is waiting");
         let query = round.query.get_or_insert_with(|| {
             let non_members =

@@ -5,7 +5,7 @@ use tollgate_topology::ReplicaId;
 
 use crate::disk::Position;
 use crate::message::RecoveryState;
-use crate::starts::Starts;
+use crate::starts::ReplicaStarts;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SavedGroup {
@@ -21,12 +21,12 @@ pub(crate) struct SavedReplica {
     pub commit: u64,
     /// The entry before the log's first.
     pub base: Position,
-    pub starts: Starts,
+    pub starts: ReplicaStarts,
 }
 
 impl SavedReplica {
     /// The record of a replica whose log is empty and starts after `base`.
-    pub fn at(id: ReplicaId, base: Position, starts: Starts) -> Self {
+    pub fn at(id: ReplicaId, base: Position, starts: ReplicaStarts) -> Self {
         Self { id, term: base.term, vote: 0, commit: base.index, base, starts }
     }
 }

@@ -22,14 +22,14 @@ use super::{AppliedState, Lifecycle, Replica};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, OpenSplit};
 use crate::io::HostContext;
-use crate::starts::Starts;
+use crate::starts::ReplicaStarts;
 
 /// A group whose first state is at hand, and needs no snapshot: a founding group, or the new shard of a split.
 pub(crate) struct NewGroup<M> {
     pub group: GroupId,
     pub source: Option<GroupId>,
     pub state: AppliedState<M>,
-    pub starts: Starts,
+    pub starts: ReplicaStarts,
     pub should_lead: bool,
 }
 

@@ -14,7 +14,7 @@ fn an_address_is_read_back_in_either_case() {
 }
 
 #[test]
-fn every_slip_of_one_character_is_noticed() {
+fn every_typo_of_one_character_is_detected() {
     let good = Address(key(ALICE).public()).to_string();
     for at in 0..good.len() {
         let (before, after) = good.split_at(at);

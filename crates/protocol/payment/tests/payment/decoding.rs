@@ -104,7 +104,7 @@ proptest! {
     }
 
     #[test]
-    fn noise_is_refused(bytes in vec(any::<u8>(), 0..300)) {
+    fn random_bytes_are_refused(bytes in vec(any::<u8>(), 0..300)) {
         prop_assert!(SignedPayment::decode(bytes.into()).is_err());
     }
 }

@@ -12,7 +12,7 @@ use tollgate_payment::{Amount, CoinId, PublicKey};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use super::HttpState;
-use crate::{ApiError, Caller, anonymous::Spent, auth::Payer, linger::MOST_DISCARDED_BYTES};
+use crate::{ApiError, Caller, anonymous::AllowanceSpent, auth::Payer, linger::MOST_DISCARDED_BYTES};
 
 /// The `{id}` of a route.
 pub struct PathId<T>(pub T);
@@ -61,7 +61,8 @@ impl<T: DeserializeOwned> FromRequest<HttpState> for JsonBody<T> {
 
     async fn from_request(mut request: Request, shared: &HttpState) -> Result<Self, ApiError> {
         let caller = request.extract_parts::<Payer>().await;
-        let Spent(spent) = request.extensions_mut().remove().expect("the server adds it to every request");
+        let AllowanceSpent(spent) =
+            request.extensions_mut().remove().expect("the server adds it to every request");
         let is_http2 = request.version() == Version::HTTP_2;
         let mut body = request.into_body();
         let sent = match caller {

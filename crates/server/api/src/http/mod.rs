@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
 };
-use tollgate_proto::MAX_BATCH_QUESTIONS;
+use tollgate_proto::MAX_BATCH_REQUESTS;
 use tollgate_topology::ClientId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
@@ -142,8 +142,8 @@ async fn submit_batch(
     State(shared): State<HttpState>,
     JsonBody(caller, batch): JsonBody<Batch>,
 ) -> Result<Json<BatchReply>, ApiError> {
-    if batch.payments.len() > MAX_BATCH_QUESTIONS {
-        return Err(ApiError::too_large(MAX_BATCH_QUESTIONS, "payments").at_field("payments"));
+    if batch.payments.len() > MAX_BATCH_REQUESTS {
+        return Err(ApiError::too_large(MAX_BATCH_REQUESTS, "payments").at_field("payments"));
     }
     let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
     let requests = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));

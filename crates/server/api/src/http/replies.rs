@@ -7,7 +7,7 @@ use tollgate_payment::{
     Amount, ClientResponse, CoinId, Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
     PaymentId, PublicKey, Verdict,
 };
-use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_QUESTIONS};
+use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_REQUESTS};
 use utoipa::ToSchema;
 
 use super::text;
@@ -41,7 +41,7 @@ impl From<Ledger> for LedgerReply {
             max_inputs: MAX_INPUTS,
             max_outputs: MAX_OUTPUTS,
             max_reference_bytes: MAX_REFERENCE_BYTES,
-            max_batch_questions: MAX_BATCH_QUESTIONS,
+            max_batch_questions: MAX_BATCH_REQUESTS,
             max_batch_bytes: MAX_BATCH_BYTES,
         }
     }

@@ -65,7 +65,7 @@ async fn frames_that_make_no_request_are_not_read_for_long() {
 }
 
 #[tokio::test]
-async fn a_strangers_large_body_is_answered_before_it_has_all_been_read() {
+async fn an_anonymous_large_body_is_answered_before_it_has_all_been_read() {
     let api = TestServer::open().await;
     let body = tonic::body::Body::new(Body::from(vec![b' '; 16 << 20]));
     let response = http2(&api, 1 << 20).await.oneshot(Request::post("/v1/payments").body(body).unwrap());
@@ -77,7 +77,7 @@ fn post_head(bytes: usize) -> String {
 }
 
 #[tokio::test]
-async fn a_stranger_who_sends_a_whole_large_body_before_reading_gets_its_answer() {
+async fn an_anonymous_client_that_sends_a_whole_large_body_before_reading_gets_its_answer() {
     let api = TestServer::open().await;
     let (mut socket, body) = (TcpStream::connect(api.address).await.unwrap(), vec![b' '; 16 << 20]);
     socket.write_all(post_head(body.len()).as_bytes()).await.unwrap();
@@ -101,7 +101,7 @@ async fn a_refused_body_is_not_discarded_for_ever() {
 }
 
 #[tokio::test]
-async fn the_last_response_on_a_strangers_connection_says_that_it_is_the_last() {
+async fn the_last_response_on_an_anonymous_connection_says_that_it_is_the_last() {
     let api = TestServer::with_limits(patient()).await;
     let responses = exchange(api.address, &get_line("/none", "guess").repeat(40)).await;
     assert!(responses.rsplit("HTTP/1.1 404").next().unwrap().contains("connection: close"), "{responses}");

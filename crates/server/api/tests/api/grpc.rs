@@ -191,7 +191,7 @@ async fn health_and_reflection_need_no_credential() {
 }
 
 #[tokio::test]
-async fn a_stranger_has_only_so_many_health_and_reflection_streams() {
+async fn an_anonymous_client_has_only_so_many_health_and_reflection_streams() {
     let limits = Limits { health_calls_per_address: 1, reflections_per_address: 1, ..Limits::default() };
     let api = TestServer::with_limits(limits).await;
     let watch = async || HealthClient::new(channel(&api).await).watch(HealthCheckRequest::default()).await;

@@ -151,13 +151,13 @@ async fn an_oversized_body_on_http2_is_refused_without_a_reset() {
 
 /// An anonymous connection is read only so far. A larger body on one is tested in `anonymous`.
 #[tokio::test]
-async fn a_strangers_body_on_http2_is_refused_without_a_reset() {
+async fn an_anonymous_body_on_http2_is_refused_without_a_reset() {
     let api = TestServer::open().await;
     assert_eq!(post_on_http2(&connect(&api).await, "Bearer stranger", 4 << 10).await, Some(401));
 }
 
 #[tokio::test]
-async fn a_strangers_large_body_on_a_clients_connection_is_refused_without_a_reset() {
+async fn an_anonymous_large_body_on_a_clients_connection_is_refused_without_a_reset() {
     let api = TestServer::open().await;
     let http2 = connect(&api).await;
     assert_eq!(post_on_http2(&http2, "Bearer client", 1).await, Some(400));

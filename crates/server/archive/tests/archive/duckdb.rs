@@ -48,7 +48,7 @@ async fn duckdb_says_who_paid_whom_how_much() {
             signed: signed.bytes().clone(),
         })
     };
-    let site = Site::directory().await;
+    let site = TestArchive::directory().await;
     let archive = site.open().await;
     let end = upload(&archive, origin(), &(1..=5001).map(record).collect::<Vec<_>>(), 0).await;
     upload(&archive, end, &[Record::Split(Split { at: HALF, watermark: 0 })], 0).await;

@@ -12,7 +12,7 @@ use crate::support::*;
 on_both_stores!(a_missing_archive_is_not_refilled, another_ledger_is_refused, misplaced_files_are_damage);
 
 const COVERAGE: Coverage =
-    Coverage { epoch: 0, range: IdRange::ALL, span: Span { start: EXPIRY, seconds: PERIOD } };
+    Coverage { epoch: 0, range: IdRange::ALL, span: ExpirySpan { start: EXPIRY, seconds: PERIOD } };
 
 async fn one_payment(archive: &Archive) -> AcceptedId {
     upload(archive, origin(), &payments(1, 1..=1), 1).await;
@@ -21,7 +21,7 @@ async fn one_payment(archive: &Archive) -> AcceptedId {
     row
 }
 
-async fn a_missing_archive_is_not_refilled(site: &Site) {
+async fn a_missing_archive_is_not_refilled(site: &TestArchive) {
     let archive = site.open().await;
     let row = one_payment(&archive).await;
     fs::remove_dir_all(&site.root).unwrap();
@@ -32,7 +32,7 @@ async fn a_missing_archive_is_not_refilled(site: &Site) {
     assert!(matches!(Store::directory(&site.root), Err(Error::Missing { .. })));
 }
 
-async fn another_ledger_is_refused(site: &Site) {
+async fn another_ledger_is_refused(site: &TestArchive) {
     let other = ArchiveManifest { ledger: LedgerId([8; 16]), period_seconds: PERIOD };
     let opened = Archive::open(site.store.clone(), other.ledger, 0, ArchiveLimits::default()).await;
     assert!(matches!(opened, Err(Error::OtherLedger { .. })));
@@ -50,11 +50,11 @@ async fn another_ledger_is_refused(site: &Site) {
     assert!(matches!(site.open().await.lookup(&row.id).await, Err(Error::OtherLedger { .. })));
 }
 
-async fn misplaced_files_are_damage(site: &Site) {
+async fn misplaced_files_are_damage(site: &TestArchive) {
     let archive = site.open().await;
     let row = one_payment(&archive).await;
     archive.seal(IdRange::ALL, EXPIRY - PERIOD..EXPIRY, Vec::new()).await.unwrap();
-    let earlier = Coverage { span: Span { start: EXPIRY - PERIOD, seconds: PERIOD }, ..COVERAGE };
+    let earlier = Coverage { span: ExpirySpan { start: EXPIRY - PERIOD, seconds: PERIOD }, ..COVERAGE };
     let path = site.root.join(names::sealed(&COVERAGE));
     for contents in [fs::read(site.root.join(names::sealed(&earlier))).unwrap(), Vec::new()] {
         fs::write(&path, contents).unwrap();
@@ -65,7 +65,7 @@ async fn misplaced_files_are_damage(site: &Site) {
 
 #[tokio::test]
 async fn no_changed_byte_and_no_truncation_changes_an_answer() {
-    let site = Site::directory().await;
+    let site = TestArchive::directory().await;
     let row = one_payment(&site.open().await).await;
     for name in [names::sealed(&COVERAGE), names::segment(&origin())] {
         let path = site.root.join(name);
@@ -96,7 +96,7 @@ async fn no_changed_byte_and_no_truncation_changes_an_answer() {
 
 #[tokio::test]
 async fn a_directory_that_takes_no_files_is_unwritable() {
-    let site = Site::directory().await;
+    let site = TestArchive::directory().await;
     // Permissions would not stop root.
     fs::write(site.root.join(names::streams(0)), "in the way").unwrap();
     let result = site.open().await.append(origin(), payments(1, 1..=1), 0).await;
@@ -105,7 +105,7 @@ async fn a_directory_that_takes_no_files_is_unwritable() {
 
 #[tokio::test]
 async fn a_paused_server_is_slow_and_a_dead_one_is_unreadable() {
-    let mut site = Site::s3().await;
+    let mut site = TestArchive::s3().await;
     let (patient, limit) = (site.open().await, Duration::from_secs(3));
     let row = one_payment(&patient).await;
     let limits = ArchiveLimits { lookups: 1, ..ArchiveLimits::default() };
@@ -124,7 +124,7 @@ async fn a_paused_server_is_slow_and_a_dead_one_is_unreadable() {
 
 #[tokio::test]
 async fn a_look_alike_directory_is_not_shared() {
-    let (site, look_alike) = (Site::directory().await, Site::directory().await);
+    let (site, look_alike) = (TestArchive::directory().await, TestArchive::directory().await);
     let stranger = look_alike.open().await;
     stranger.leave_probe(NodeId(1)).await.unwrap();
     let probe = site.open().await.leave_probe(NodeId(1)).await.unwrap();

@@ -19,7 +19,7 @@ async fn fill(archive: &Archive) -> (Vec<Record>, StreamCursor) {
     (parts.concat(), StreamCursor::origin(LEDGER, 0, IdRange { first: HALF, last: u32::MAX }, 70_010))
 }
 
-async fn a_stream_is_read_from_any_position_in_pieces(site: &Site) {
+async fn a_stream_is_read_from_any_position_in_pieces(site: &TestArchive) {
     let archive = site.open().await;
     let (records, _) = fill(&archive).await;
     for start in [0, 1, 65_535, 65_536, 70_009, 70_010, 70_011, 150_000] {
@@ -36,7 +36,7 @@ async fn a_stream_is_read_from_any_position_in_pieces(site: &Site) {
     }
 }
 
-async fn a_search_by_time_skips_nothing_that_is_wanted(site: &Site) {
+async fn a_search_by_time_skips_nothing_that_is_wanted(site: &TestArchive) {
     let archive = site.open().await;
     let (_, new_shard) = fill(&archive).await;
     let skip = async |time| archive.skip_until(&origin(), time).await.unwrap();

@@ -12,7 +12,7 @@ fn rows(prefix: u32, count: u64) -> Vec<AcceptedId> {
     (1..=count).rev().map(row).collect()
 }
 
-async fn absence_counts_only_where_a_file_covers_it(site: &Site) {
+async fn absence_counts_only_where_a_file_covers_it(site: &TestArchive) {
     let (archive, (low, high)) = (site.open().await, IdRange::ALL.split(HALF).unwrap());
     let answer = async |id| archive.lookup(&id).await.unwrap();
     assert_eq!(answer(id(1, 2, EXPIRY)).await, Lookup::Unknown);
@@ -38,7 +38,7 @@ async fn absence_counts_only_where_a_file_covers_it(site: &Site) {
     assert_eq!(answer(id(HALF, 2, EXPIRY)).await, Lookup::NeverAccepted, "an old listing hides nothing");
 }
 
-async fn a_source_shard_and_its_halves_may_all_seal(site: &Site) {
+async fn a_source_shard_and_its_halves_may_all_seal(site: &TestArchive) {
     let (archive, (low, high)) = (site.open().await, IdRange::ALL.split(HALF).unwrap());
     let seal = |range, ids| archive.seal(range, EXPIRY..EXPIRY + PERIOD, ids);
     seal(IdRange::ALL, [rows(1, 5), rows(HALF, 5)].concat()).await.unwrap();

@@ -35,9 +35,9 @@ static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
     })
 });
 
-pub struct Server(pub Child);
+pub struct S3Server(pub Child);
 
-impl Drop for Server {
+impl Drop for S3Server {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
@@ -45,7 +45,7 @@ impl Drop for Server {
 }
 
 /// Serves the bucket `bucket` from `folder`, to the key `test` with the secret `secret`. Also returns its URL.
-pub fn start_s3(folder: &Path) -> (Server, String) {
+pub fn start_s3(folder: &Path) -> (S3Server, String) {
     let program = &*S3_SERVER;
     fs::create_dir(folder.join("bucket")).unwrap();
     // The server chooses its port. One that we reserved could linger in another test's child process.
@@ -53,7 +53,7 @@ pub fn start_s3(folder: &Path) -> (Server, String) {
     let mut command = Command::new(program);
     command.args(["--host", "127.0.0.1", "--port", "0", "--access-key", "test", "--secret-key", "secret"]);
     command.arg(folder).env("RUST_LOG", "s3s_fs=info").stdout(fs::File::create(&log).unwrap());
-    let mut server = Server(command.spawn().unwrap());
+    let mut server = S3Server(command.spawn().unwrap());
     let endpoint = loop {
         let text = fs::read_to_string(&log).unwrap();
         if let Some((url, _)) = text.split_once("running at ").and_then(|(_, rest)| rest.split_once('\n')) {

@@ -22,7 +22,7 @@ async fn serials_until(archive: &Archive, time: u64) -> Vec<(u32, u64)> {
     batches.iter().flat_map(|(shard, batch)| batch.iter().map(|payment| (*shard, payment.serial))).collect()
 }
 
-async fn two_leaders_with_different_ends_make_one_stream(site: &Site) {
+async fn two_leaders_with_different_ends_make_one_stream(site: &TestArchive) {
     let (old, new, spool) = (site.open().await, site.open().await, payments(1, 1..=10));
     let six = upload(&old, origin(), &spool[..6], 0).await;
 
@@ -48,7 +48,7 @@ async fn two_leaders_with_different_ends_make_one_stream(site: &Site) {
 /// Not on s3s-fs, which checks that a name is free and then writes it, in two steps.
 #[tokio::test]
 async fn racing_leaders_are_all_told_the_same_end() {
-    let site = Site::directory().await;
+    let site = TestArchive::directory().await;
     let (archive, mut from) = (site.open().await, origin());
     for _ in 0..10 {
         let offer = |count| archive.append(from, payments(1, from.serial + 1..=from.serial + count), 0);
@@ -64,7 +64,7 @@ async fn racing_leaders_are_all_told_the_same_end() {
     }
 }
 
-async fn a_split_ledger_is_cut_at_its_lowest_watermark(site: &Site) {
+async fn a_split_ledger_is_cut_at_its_lowest_watermark(site: &TestArchive) {
     let archive = site.open().await;
     let spool = [
         Record::Payment(payment(HALF, 1, 30)),
@@ -99,7 +99,7 @@ async fn a_split_ledger_is_cut_at_its_lowest_watermark(site: &Site) {
     assert_eq!(archive.fetch(&id(2, 3, EXPIRY), 3).await.unwrap(), None, "that serial is another payment's");
 }
 
-async fn lost_segments_are_found(site: &Site) {
+async fn lost_segments_are_found(site: &TestArchive) {
     let (archive, mut starts) = (site.open().await, vec![origin()]);
     for last in [10, 20, 30, 40] {
         starts.push(upload(&archive, starts[starts.len() - 1], &payments(1, last - 9..=last), last).await);
@@ -115,7 +115,7 @@ async fn lost_segments_are_found(site: &Site) {
     assert_eq!(survey.consistent_time(), 10);
 }
 
-async fn any_payment_of_a_long_stream_can_be_fetched(site: &Site) {
+async fn any_payment_of_a_long_stream_can_be_fetched(site: &TestArchive) {
     let archive = site.open().await;
     // The full segment starts with the last serial of a folder, so its end is the farthest from its name.
     let start = upload(&archive, origin(), &payments(1, 1..=8191), 0).await;
@@ -129,7 +129,7 @@ async fn any_payment_of_a_long_stream_can_be_fetched(site: &Site) {
     assert_eq!(archive.fetch(&id(1, 75_001, EXPIRY), 75_001).await.unwrap(), None);
 }
 
-async fn an_epoch_keeps_its_predecessor_only_up_to_the_cut(site: &Site) {
+async fn an_epoch_keeps_its_predecessor_only_up_to_the_cut(site: &TestArchive) {
     let old = site.open().await;
     upload(&old, origin(), &payments(1, 1..=10), 10).await;
     let dropped = AcceptedId { id: id(1, 9, EXPIRY), serial: 9, outputs: 1 };

@@ -21,12 +21,12 @@ macro_rules! on_both_stores {
         $(mod $test {
             #[tokio::test]
             async fn directory() {
-                super::$test(&crate::support::Site::directory().await).await;
+                super::$test(&crate::support::TestArchive::directory().await).await;
             }
 
             #[tokio::test]
             async fn s3() {
-                super::$test(&crate::support::Site::s3().await).await;
+                super::$test(&crate::support::TestArchive::s3().await).await;
             }
         })*
     };
@@ -35,14 +35,14 @@ pub(crate) use on_both_stores;
 
 /// A new archive with one shard. Both kinds of store keep objects as files under `root`, so a test can
 /// damage them.
-pub struct Site {
+pub struct TestArchive {
     pub store: Store,
     pub root: PathBuf,
-    pub server: Option<Server>,
+    pub server: Option<S3Server>,
     _folder: TempDir,
 }
 
-impl Site {
+impl TestArchive {
     pub async fn directory() -> Self {
         let folder = TempDir::new().unwrap();
         let (store, root) = (Store::directory(folder.path()).unwrap(), folder.path().into());

@@ -17,14 +17,14 @@ use crate::support::*;
 const STEPS: usize = 40;
 
 /// Runs `test` for each step at which the directory may go, and each at which it may come back.
-fn for_each_outage(test: impl AsyncFn(&Outage)) {
+fn for_each_outage(test: impl AsyncFn(&Unmount)) {
     // With one thread for files, a call can be held up after each of its operations on them.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     let runtime = runtime.unwrap();
     for from in 0..STEPS {
         for until in from + 1..=STEPS {
             let outage =
-                Outage { from, until, mount_point: TempDir::new().unwrap(), last_step: Cell::new(0) };
+                Unmount { from, until, mount_point: TempDir::new().unwrap(), last_step: Cell::new(0) };
             runtime.block_on(test(&outage));
             match outage.last_step.get() {
                 last if last < from => return,
@@ -36,7 +36,7 @@ fn for_each_outage(test: impl AsyncFn(&Outage)) {
 }
 
 #[derive(Debug)]
-struct Outage {
+struct Unmount {
     from: usize,
     until: usize,
     mount_point: TempDir,
@@ -44,7 +44,7 @@ struct Outage {
     last_step: Cell<usize>,
 }
 
-impl Outage {
+impl Unmount {
     fn exchange(&self, root: &Path) {
         renameat_with(CWD, root, CWD, self.mount_point.path(), RenameFlags::EXCHANGE).unwrap();
     }
@@ -76,7 +76,7 @@ impl Outage {
 #[test]
 fn a_spool_is_trimmed_only_to_a_segment_in_the_real_directory() {
     for_each_outage(async |outage| {
-        let site = Site::directory().await;
+        let site = TestArchive::directory().await;
         let archive = site.open().await;
         let appended = outage.during(&site.root, archive.append(origin(), payments(1, 1..=2), 2)).await;
         if let Ok(Appended::TrimTo(end)) = appended {
@@ -90,7 +90,7 @@ fn a_spool_is_trimmed_only_to_a_segment_in_the_real_directory() {
 #[test]
 fn a_segment_that_was_left_in_the_mount_point_is_not_taken_for_the_real_one() {
     for_each_outage(async |outage| {
-        let (site, hidden) = (Site::directory().await, Site::directory().await);
+        let (site, hidden) = (TestArchive::directory().await, TestArchive::directory().await);
         let archive = site.open().await;
         // An earlier outage caught an upload of two payments, and then another leader stored one.
         upload(&hidden.open().await, origin(), &payments(1, 1..=2), 2).await;
@@ -105,7 +105,7 @@ fn a_segment_that_was_left_in_the_mount_point_is_not_taken_for_the_real_one() {
 #[test]
 fn ids_count_as_sealed_only_in_the_real_directory() {
     for_each_outage(async |outage| {
-        let site = Site::directory().await;
+        let site = TestArchive::directory().await;
         let (archive, row) = (site.open().await, AcceptedId { id: id(1, 1, EXPIRY), serial: 1, outputs: 2 });
         let sealing = archive.seal(IdRange::ALL, EXPIRY..EXPIRY + PERIOD, vec![row]);
         if outage.during(&site.root, sealing).await.is_ok() {

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::row::Key;
+use super::row::HistoryKey;
 
 const BITS_PER_ROW: u64 = 16;
 
@@ -23,7 +23,7 @@ impl Filter {
         Self(vec![FilterBlock::default(); (rows * BITS_PER_ROW / 512 + 1) as usize])
     }
 
-    pub fn add(&mut self, keys: impl Iterator<Item = Key> + Clone) {
+    pub fn add(&mut self, keys: impl Iterator<Item = HistoryKey> + Clone) {
         // Reading the lines first, in a loop this short, lets the cache misses of a large filter overlap.
         std::hint::black_box(keys.clone().fold(0, |any, key| any ^ self.0[self.line_of(key)].0[0]));
         for key in keys {
@@ -34,7 +34,7 @@ impl Filter {
 
     /// Inlined and without branches, so that the cache misses of several filters can overlap.
     #[inline]
-    pub fn may_have(&self, key: Key) -> bool {
+    pub fn may_have(&self, key: HistoryKey) -> bool {
         let words = self.0[self.line_of(key)].0.iter();
         words.zip(bits_of(key)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
     }
@@ -43,13 +43,13 @@ impl Filter {
         size_of_val(&self.0[..])
     }
 
-    fn line_of(&self, key: Key) -> usize {
+    fn line_of(&self, key: HistoryKey) -> usize {
         ((u128::from(key[2]) * self.0.len() as u128) >> 64) as usize
     }
 }
 
 #[inline]
-fn bits_of(key: Key) -> [u64; 8] {
+fn bits_of(key: HistoryKey) -> [u64; 8] {
     key[1].to_le_bytes().map(|byte| 1 << (byte % 64))
 }
 
@@ -60,9 +60,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_knows_what_was_added_and_little_else() {
+    fn the_filter_has_no_false_negatives_and_few_false_positives() {
         let mut random = SmallRng::seed_from_u64(0);
-        let keys: Vec<Key> = (0..200_000).map(|_| [0, random.random(), random.random(), 0]).collect();
+        let keys: Vec<HistoryKey> = (0..200_000).map(|_| [0, random.random(), random.random(), 0]).collect();
         let (added, absent) = keys.split_at(100_000);
         let mut filter = Filter::new(added.len() as u64);
         filter.add(added.iter().copied());

@@ -36,10 +36,10 @@ use tollgate_topology::{GroupId, IdRange};
 
 pub use self::{
     recent::{Frozen, Recent},
-    row::{Row, key, lowest_id},
+    row::{HistoryRow, key, lowest_id},
 };
 use self::{
-    row::{Key, expiry, group_of, prefix},
+    row::{HistoryKey, expiry, group_of, prefix},
     run::Run,
     runs::{Forgotten, Runs},
 };
@@ -136,7 +136,7 @@ impl HistoryStore {
         self.edition.load(SeqCst)
     }
 
-    pub fn get(&self, key: Key) -> Result<Option<Row>> {
+    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
         self.runs.read().get(key)
     }
 
@@ -147,7 +147,7 @@ impl HistoryStore {
         from: PaymentId,
         expiries: Range<u64>,
         limit: usize,
-    ) -> Result<Vec<Row>> {
+    ) -> Result<Vec<HistoryRow>> {
         self.scan_while(range, from, expiries, |rows, _| rows.len() < limit)
     }
 
@@ -157,7 +157,7 @@ impl HistoryStore {
         range: IdRange,
         expiries: Range<u64>,
         limit: usize,
-    ) -> Result<(IdRange, Vec<Row>)> {
+    ) -> Result<(IdRange, Vec<HistoryRow>)> {
         let mut part = range;
         let rows = self.scan_while(range, lowest_id(range.first), expiries, |rows, next| {
             let is_over =
@@ -175,8 +175,8 @@ impl HistoryStore {
         range: IdRange,
         from: PaymentId,
         expiries: Range<u64>,
-        mut wants: impl FnMut(&[Row], Row) -> bool,
-    ) -> Result<Vec<Row>> {
+        mut wants: impl FnMut(&[HistoryRow], HistoryRow) -> bool,
+    ) -> Result<Vec<HistoryRow>> {
         let mut rows = Vec::new();
         self.runs.read().scan((range, key(&from.max(lowest_id(range.first)))), expiries, |row| {
             if !wants(&rows, row) {
@@ -194,11 +194,11 @@ impl HistoryStore {
 
     /// The bytes of rows written since the start, including those that were copied.
     pub fn written_bytes(&self) -> u64 {
-        self.written_rows.load(SeqCst) * Row::BYTES as u64
+        self.written_rows.load(SeqCst) * HistoryRow::BYTES as u64
     }
 
     /// Durably stores distinct rows, which are sorted by group and then by ID.
-    pub fn add(&self, rows: &[Row]) -> Result<()> {
+    pub fn add(&self, rows: &[HistoryRow]) -> Result<()> {
         let mut runs = self.runs.read().clone();
         for group in rows.chunk_by(|a, b| group_of(expiry(a.key)) == group_of(expiry(b.key))) {
             runs.add(self.write_run(group)?);
@@ -221,7 +221,7 @@ impl HistoryStore {
         self.compact_and_save(runs)
     }
 
-    fn write_run(&self, rows: &[Row]) -> Result<Run> {
+    fn write_run(&self, rows: &[HistoryRow]) -> Result<Run> {
         self.written_rows.fetch_add(rows.len() as u64, SeqCst);
         Run::write(&self.dir, self.next_number.fetch_add(1, SeqCst), rows)
     }

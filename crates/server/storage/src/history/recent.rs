@@ -8,7 +8,7 @@ use std::{collections::VecDeque, hash::BuildHasher, mem, sync::Arc};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 
-use super::row::{Key, Row, expiry, group_of};
+use super::row::{HistoryKey, HistoryRow, expiry, group_of};
 use crate::failure::Result;
 
 /// Buffers start this small and grow by this factor, so that a quiet lane takes little memory.
@@ -17,7 +17,7 @@ const GROWTH: usize = 4;
 const MAX_UNINDEXED_ROWS: usize = 256;
 
 struct Buffer {
-    rows: Vec<Row>,
+    rows: Vec<HistoryRow>,
     /// Indexes a prefix of `rows`. New rows are indexed lazily and in batches, so that their cache misses
     /// overlap.
     index: HashTable<u32>,
@@ -40,7 +40,7 @@ impl Buffer {
         }
     }
 
-    fn get(&self, hash: u64, key: Key) -> Option<Row> {
+    fn get(&self, hash: u64, key: HistoryKey) -> Option<HistoryRow> {
         self.index.find(hash, |&at| self.rows[at as usize].key == key).map(|&at| self.rows[at as usize])
     }
 }
@@ -51,7 +51,7 @@ pub struct Frozen(Mutex<VecDeque<Arc<Buffer>>>);
 
 impl Frozen {
     /// Gives the oldest buffer's rows to `store`, by group and then ascending, and only then frees it.
-    pub fn flush_oldest(&self, store: impl FnOnce(&[Row]) -> Result<()>) -> Result<()> {
+    pub fn flush_oldest(&self, store: impl FnOnce(&[HistoryRow]) -> Result<()>) -> Result<()> {
         let buffer = self.0.lock().front().cloned().expect("there is one flush for each freeze");
         let mut rows = buffer.rows.clone();
         rows.sort_unstable_by_key(|row| (group_of(expiry(row.key)), *row));
@@ -76,7 +76,7 @@ impl Recent {
         Self { hasher: DefaultHashBuilder::default(), active, frozen: Arc::default(), max_rows }
     }
 
-    pub fn get(&mut self, key: Key) -> Option<Row> {
+    pub fn get(&mut self, key: HistoryKey) -> Option<HistoryRow> {
         self.active.index_all(&self.hasher);
         let hash = self.hasher.hash_one(key);
         self.active
@@ -85,7 +85,7 @@ impl Recent {
     }
 
     /// Returns whether the buffer is now full, and must be frozen.
-    pub fn insert(&mut self, row: Row) -> bool {
+    pub fn insert(&mut self, row: HistoryRow) -> bool {
         self.active.rows.push(row);
         self.active.lowest_expiry = self.active.lowest_expiry.min(expiry(row.key));
         if self.active.rows.len() - self.active.index.len() >= MAX_UNINDEXED_ROWS {

@@ -4,20 +4,20 @@ use tollgate_multiraft::disk::HistoryRecord;
 use tollgate_payment::PaymentId;
 
 /// A payment ID as four numbers, which sort as its bytes do, only faster.
-pub type Key = [u64; 4];
+pub type HistoryKey = [u64; 4];
 
-pub fn key(id: &PaymentId) -> Key {
+pub fn key(id: &PaymentId) -> HistoryKey {
     let (words, _) = id.0.as_chunks();
     std::array::from_fn(|at| u64::from_be_bytes(words[at]))
 }
 
 /// The same value as [`PaymentId::prefix`].
-pub fn prefix(key: Key) -> u32 {
+pub fn prefix(key: HistoryKey) -> u32 {
     (key[0] >> 32) as u32
 }
 
 /// The same value as [`PaymentId::expiry`]. It is widened so that a bound can lie above every expiry.
-pub fn expiry(key: Key) -> u64 {
+pub fn expiry(key: HistoryKey) -> u64 {
     key[3] & u64::from(u32::MAX)
 }
 
@@ -34,13 +34,13 @@ pub fn lowest_id(prefix: u32) -> PaymentId {
 
 /// Rows sort by ID.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Row {
-    pub key: Key,
+pub struct HistoryRow {
+    pub key: HistoryKey,
     /// The serial in the upper 48 bits, and the number of outputs in the rest.
     record: u64,
 }
 
-impl Row {
+impl HistoryRow {
     pub const BYTES: usize = 40;
 
     pub fn new(id: &PaymentId, HistoryRecord { serial, outputs }: HistoryRecord) -> Self {

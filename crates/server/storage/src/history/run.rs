@@ -13,7 +13,7 @@ use tollgate_topology::IdRange;
 
 use super::{
     filter::Filter,
-    row::{Key, Row, expiry, prefix},
+    row::{HistoryKey, HistoryRow, expiry, prefix},
 };
 use crate::{
     FORMAT_VERSION,
@@ -22,14 +22,14 @@ use crate::{
 };
 
 const BLOCK_ROWS: u64 = 128;
-const BLOCK_BYTES: usize = BLOCK_ROWS as usize * Row::BYTES;
+const BLOCK_BYTES: usize = BLOCK_ROWS as usize * HistoryRow::BYTES;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RunSummary {
     number: u64,
     rows: u64,
     expiries: Range<u64>,
-    first_keys: Vec<Key>,
+    first_keys: Vec<HistoryKey>,
     filter: Filter,
 }
 
@@ -52,7 +52,7 @@ impl Run {
     }
 
     /// Writes distinct, ascending rows, of which there is at least one.
-    pub fn write(dir: &Path, number: u64, rows: &[Row]) -> Result<Self> {
+    pub fn write(dir: &Path, number: u64, rows: &[HistoryRow]) -> Result<Self> {
         let mut writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?;
         let (mut filter, mut bytes) = (Filter::new(rows.len() as u64), Vec::with_capacity(BLOCK_BYTES));
         for block in rows.chunks(BLOCK_ROWS as usize) {
@@ -96,20 +96,20 @@ impl Run {
     }
 
     #[inline]
-    pub fn may_have(&self, key: Key) -> bool {
+    pub fn may_have(&self, key: HistoryKey) -> bool {
         self.summary.filter.may_have(key)
     }
 
-    pub fn get(&self, key: Key) -> Result<Option<Row>> {
+    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
         let reader = self.read_from(key)?;
         Ok(reader.peek().filter(|row| row.key == key))
     }
 
     /// A reader whose next row is the first with this key or a higher one.
-    pub fn read_from(&self, key: Key) -> Result<RunReader<'_>> {
+    pub fn read_from(&self, key: HistoryKey) -> Result<RunReader<'_>> {
         let number = self.summary.first_keys.partition_point(|&first| first <= key).saturating_sub(1) as u64;
         let block = self.block(number)?;
-        let at = block.as_chunks().0.partition_point(|row| Row::from_bytes(row).key < key);
+        let at = block.as_chunks().0.partition_point(|row| HistoryRow::from_bytes(row).key < key);
         Ok(RunReader { run: self, number, block, at })
     }
 
@@ -124,7 +124,7 @@ impl Run {
             return Ok(Vec::new());
         }
         let offset = BODY_OFFSET + number * SealedFile::framed(BLOCK_BYTES);
-        self.file.read(offset..offset + SealedFile::framed(rows * Row::BYTES))
+        self.file.read(offset..offset + SealedFile::framed(rows * HistoryRow::BYTES))
     }
 }
 
@@ -136,7 +136,7 @@ pub struct RunReader<'a> {
 }
 
 impl RunReader<'_> {
-    pub fn next_row(&mut self) -> Result<Option<Row>> {
+    pub fn next_row(&mut self) -> Result<Option<HistoryRow>> {
         if self.peek().is_none() {
             self.number += 1;
             (self.block, self.at) = (self.run.block(self.number)?, 0);
@@ -145,7 +145,7 @@ impl RunReader<'_> {
     }
 
     /// The next row, unless it lies in the next block.
-    fn peek(&self) -> Option<Row> {
-        self.block.as_chunks().0.get(self.at).map(Row::from_bytes)
+    fn peek(&self) -> Option<HistoryRow> {
+        self.block.as_chunks().0.get(self.at).map(HistoryRow::from_bytes)
     }
 }

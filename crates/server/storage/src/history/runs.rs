@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::IdRange;
 
 use super::{
-    row::{Key, Row, expiry, group_of, key, lowest_id, prefix},
+    row::{HistoryKey, HistoryRow, expiry, group_of, key, lowest_id, prefix},
     run::Run,
 };
 use crate::failure::Result;
@@ -61,7 +61,7 @@ impl Runs {
         });
     }
 
-    pub fn get(&self, key: Key) -> Result<Option<Row>> {
+    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
         let group = self.groups.get(&group_of(expiry(key))).into_iter().flatten();
         for run in group.filter(|run| run.may_have(key)) {
             if let Some(row) = run.get(key)?.filter(|row| self.counts(run, row)) {
@@ -75,9 +75,9 @@ impl Runs {
     /// until it breaks off.
     pub fn scan(
         &self,
-        (range, from): (IdRange, Key),
+        (range, from): (IdRange, HistoryKey),
         expiries: Range<u64>,
-        mut each: impl FnMut(Row) -> ControlFlow<()>,
+        mut each: impl FnMut(HistoryRow) -> ControlFlow<()>,
     ) -> Result<()> {
         let overlaps =
             |run: &&Arc<Run>| run.expiries().start < expiries.end && expiries.start < run.expiries().end;
@@ -121,7 +121,7 @@ impl Runs {
     }
 
     /// The rows of these runs that are not forgotten, ascending and once each. It skips the forgotten ranges.
-    pub fn rows_left(&self, runs: &[Arc<Run>]) -> Result<Vec<Row>> {
+    pub fn rows_left(&self, runs: &[Arc<Run>]) -> Result<Vec<HistoryRow>> {
         let mut rows = Vec::new();
         for run in runs {
             for part in self.remembered(run, IdRange::ALL) {
@@ -158,7 +158,7 @@ impl Runs {
         left
     }
 
-    fn counts(&self, run: &Run, row: &Row) -> bool {
+    fn counts(&self, run: &Run, row: &HistoryRow) -> bool {
         !self
             .forgotten_in(run)
             .any(|it| it.range.contains_prefix(prefix(row.key)) && expiry(row.key) < it.below)

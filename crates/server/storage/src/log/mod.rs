@@ -7,7 +7,7 @@
 //!   terms;
 //! - the [`RegionTable`], which lists the groups, if that changed;
 //! - a digest of all summaries, which matches only if every group was recovered to the same write;
-//! - a [`Stamp`] with the write's number.
+//! - a [`WriteStamp`] with the write's number.
 //!
 //! These prove that the recovered log is a state that really existed. To prove that it is the *latest* state,
 //! the write's number must be no lower than the one that [`synced`] recorded, or than the one that can be
@@ -40,7 +40,7 @@ pub use writer::{LogJob, LogWriter};
 
 use self::{
     synced::SyncedFile,
-    torn::{Stamp, TornWrites},
+    torn::{TornWrites, WriteStamp},
 };
 use crate::{
     LOG, SYNCED, TORN, dir,

@@ -22,7 +22,7 @@ use crate::{
 
 /// A marker in every write, which can be found by searching bytes that no longer parse.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub struct Stamp {
+pub struct WriteStamp {
     /// Random for each log, so that no client can put a false stamp into a payment.
     secret: u64,
     /// Writes are numbered from one.
@@ -31,7 +31,7 @@ pub struct Stamp {
     secret_again: u64,
 }
 
-impl Stamp {
+impl WriteStamp {
     pub fn of_new_log() -> Self {
         let secret = rand::random();
         Self { secret, number: 0, secret_again: secret }
@@ -57,7 +57,7 @@ impl TornWrites {
 
     /// The number of the last write that the copies prove to have been synced. A write begins only after the
     /// previous one is synced, so that is one less than the highest stamp in them.
-    pub fn last_synced(&self, stamp: &Stamp) -> Result<u64> {
+    pub fn last_synced(&self, stamp: &WriteStamp) -> Result<u64> {
         let mut last_begun = 0;
         for path in if self.exist() { dir::list(&self.0)? } else { Vec::new() } {
             last_begun = last_begun.max(stamp.highest_in(&fs::read(&path).at(&path)?).unwrap_or(0));

@@ -14,7 +14,7 @@ use tollgate_multiraft::disk::{DiskDone, Entry, LogWrite};
 use tollgate_topology::GroupId;
 
 use super::{
-    DIGEST, HEAD, LogReader, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, Stamp,
+    DIGEST, HEAD, LogReader, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, WriteStamp,
     digest_of, load, purge::Purge, usage::LogUsage,
 };
 use crate::{
@@ -53,7 +53,7 @@ struct Region {
 #[derive(Default)]
 pub struct LogWriter {
     /// The stamp of the last write.
-    stamp: Stamp,
+    stamp: WriteStamp,
     region_table: RegionTable,
     regions: BTreeMap<u64, Region>,
     digest: u32,
@@ -73,7 +73,7 @@ impl LogWriter {
     pub(super) fn recover(log: &LogReader, is_new: bool, last_synced: u64) -> Result<Self> {
         let (engine, region_table) = (&log.engine, log.region_table.read().clone());
         let (first_file, active_file) = engine.file_span(LogQueue::Append);
-        let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(Stamp::of_new_log);
+        let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(WriteStamp::of_new_log);
         let last_synced = last_synced.max(log.torn.last_synced(&stamp)?);
         if stamp.number < last_synced {
             let message =

@@ -16,13 +16,13 @@ use super::{ExpectedLog, TestStorage, header, on_new_thread, rows, state};
 const CHECKPOINTED: GroupId = GroupId::DIRECTORY;
 
 /// All that was written.
-pub struct Sample {
+pub struct SampleData {
     log: ExpectedLog,
     pieces: Vec<Piece>,
     rows: Vec<(PaymentId, HistoryRecord)>,
 }
 
-impl Sample {
+impl SampleData {
     /// Leaves logs, both current and purged, a checkpoint, and history.
     pub fn write(dir: &Path) -> Self {
         let (node, mut random) = (TestStorage::open(dir).unwrap(), SmallRng::seed_from_u64(0));

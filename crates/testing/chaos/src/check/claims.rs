@@ -40,7 +40,7 @@ impl<'a> Claims<'a> {
     }
 
     pub fn watch(&mut self, exchange: &RecordedExchange) {
-        let RecordedRequest::Submit { payment, inputs, forged: false } = &exchange.question else { return };
+        let RecordedRequest::Submit { payment, inputs, forged: false } = &exchange.request else { return };
         let attempt =
             RecordedAttempt { payment: *payment, asked: exchange.asked, answered: exchange.answered };
         for coin in inputs.iter().filter(|coin| self.part.contested.contains(*coin)) {

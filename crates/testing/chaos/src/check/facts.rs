@@ -72,8 +72,8 @@ impl Facts {
         match entry {
             RecordEntry::Exchange(exchange) => part.learn(exchange),
             RecordEntry::Minted(mint) => {
-                let story = part.story(*mint);
-                (story.sent, story.acked) = (0, 0);
+                let history_of = part.history_of(*mint);
+                (history_of.sent, history_of.acked) = (0, 0);
             }
             RecordEntry::FaultsUnknown => part.faults_known = false,
             RecordEntry::Outage(outage) => part.outages.push(outage.clone()),
@@ -94,7 +94,7 @@ impl Facts {
     /// Needs every record to have been through [`Facts::learn`].
     pub fn learn_spends(&mut self, part: usize, entry: &RecordEntry, judgement: &mut Judgement) {
         let RecordEntry::Exchange(RecordedExchange {
-            question: RecordedRequest::Submit { payment, inputs, .. },
+            request: RecordedRequest::Submit { payment, inputs, .. },
             ..
         }) = entry
         else {
@@ -118,14 +118,18 @@ impl Facts {
     /// Checks that every payment ends up accepted, rejected, expired, or reported as not found after the faults ended.
     pub fn judge_doubts(&self, judgement: &mut Judgement) {
         for (index, part) in self.parts.iter().enumerate() {
-            for (payment, story) in part.payments.iter().filter(|(_, story)| (1..NEVER).contains(&story.sent))
+            for (payment, history_of) in
+                part.payments.iter().filter(|(_, history_of)| (1..NEVER).contains(&history_of.sent))
             {
                 let counted = self.parts[..index].iter().any(|earlier| earlier.sent(payment) != NEVER);
                 let accepted = self.is_accepted(payment);
                 judgement.accepted += u64::from(accepted && !counted);
-                let decided = story.acked.min(story.rejected).min(story.expired);
-                judgement.in_doubt += u64::from(story.sent < part.closing && part.closing <= decided);
-                if !accepted && decided == NEVER && story.last_not_found < part.closing.max(story.sent) {
+                let decided = history_of.acked.min(history_of.rejected).min(history_of.expired);
+                judgement.in_doubt += u64::from(history_of.sent < part.closing && part.closing <= decided);
+                if !accepted
+                    && decided == NEVER
+                    && history_of.last_not_found < part.closing.max(history_of.sent)
+                {
                     judgement.violation(Promise::Recovers, format_args!("{payment:?} is still in doubt"));
                 }
             }
@@ -140,26 +144,29 @@ impl Facts {
     /// The payments that some answer called accepted, once for each record in which one did.
     pub fn accepted(&self) -> impl Iterator<Item = &ShortId> {
         let payments = self.parts.iter().flat_map(|part| &part.payments);
-        payments.filter(|(_, story)| story.acked != NEVER).map(|(payment, _)| payment)
+        payments.filter(|(_, history_of)| history_of.acked != NEVER).map(|(payment, _)| payment)
     }
 
     /// When `part` first heard that it was accepted.
     pub fn acked(&self, part: usize, payment: &ShortId) -> Micros {
-        self.parts[part].payments.get(payment).map_or(NEVER, |story| story.acked)
+        self.parts[part].payments.get(payment).map_or(NEVER, |history_of| history_of.acked)
     }
 
     /// Whether the payment's outputs never exist, and the cluster can have known that at time `at` of `part`. Some
     /// answer said `expired` and none `accepted`, and nothing shows that the payment was still open at that time.
     pub fn had_lapsed(&self, part: usize, payment: &ShortId, at: Micros) -> bool {
         let was_open = self.called_spent_before_expiry.contains(payment)
-            || self.parts[part].payments.get(payment).is_some_and(|story| at < story.last_not_found);
+            || self.parts[part]
+                .payments
+                .get(payment)
+                .is_some_and(|history_of| at < history_of.last_not_found);
         let has_expired = (0..self.parts.len()).any(|part| self.expired(part, payment) != NEVER);
         has_expired && !was_open && !self.is_accepted(payment)
     }
 
     /// When `part` first heard that it had expired.
     pub fn expired(&self, part: usize, payment: &ShortId) -> Micros {
-        self.parts[part].payments.get(payment).map_or(NEVER, |story| story.expired)
+        self.parts[part].payments.get(payment).map_or(NEVER, |history_of| history_of.expired)
     }
 
     /// When `part` first knew that the coin was spent.
@@ -188,15 +195,15 @@ impl RecordFacts {
         if reply == RecordedReply::NotNow(RetryReason::NoMajority) {
             self.no_majority.insert(answered.next_multiple_of(100_000));
         }
-        match &exchange.question {
+        match &exchange.request {
             RecordedRequest::Submit { payment, inputs, forged: false } => {
-                let story = self.story(*payment);
-                lower(&mut story.sent, asked);
+                let history_of = self.history_of(*payment);
+                lower(&mut history_of.sent, asked);
                 match reply {
-                    RecordedReply::Accepted => lower(&mut story.acked, answered),
-                    RecordedReply::Expired => lower(&mut story.expired, answered),
+                    RecordedReply::Accepted => lower(&mut history_of.acked, answered),
+                    RecordedReply::Expired => lower(&mut history_of.expired, answered),
                     RecordedReply::Rejected(rejection) => {
-                        lower(&mut story.rejected, answered);
+                        lower(&mut history_of.rejected, answered);
                         let input = rejection.input.and_then(|position| inputs.get(usize::from(position)));
                         if let (RejectReason::SpentOrMissing, Some(coin)) = (rejection.reason, input) {
                             self.call_spent(*coin, answered);
@@ -207,28 +214,28 @@ impl RecordFacts {
                 }
             }
             RecordedRequest::Status(payment) if reply == RecordedReply::Accepted => {
-                lower(&mut self.story(*payment).acked, answered);
+                lower(&mut self.history_of(*payment).acked, answered);
             }
             RecordedRequest::Status(payment) if reply == RecordedReply::Expired => {
-                lower(&mut self.story(*payment).expired, answered);
+                lower(&mut self.history_of(*payment).expired, answered);
             }
             RecordedRequest::Status(payment) if reply == RecordedReply::NotFound => {
-                let story = self.story(*payment);
-                story.last_not_found = story.last_not_found.max(asked);
+                let history_of = self.history_of(*payment);
+                history_of.last_not_found = history_of.last_not_found.max(asked);
             }
             RecordedRequest::Coin(coin) if reply == RecordedReply::Spent => self.call_spent(*coin, answered),
             _ => {}
         }
     }
 
-    fn story(&mut self, payment: ShortId) -> &mut PaymentHistory {
+    fn history_of(&mut self, payment: ShortId) -> &mut PaymentHistory {
         let blank =
             PaymentHistory { sent: NEVER, acked: NEVER, rejected: NEVER, expired: NEVER, last_not_found: 0 };
         self.payments.entry(payment).or_insert(blank)
     }
 
     fn sent(&self, payment: &ShortId) -> Micros {
-        self.payments.get(payment).map_or(NEVER, |story| story.sent)
+        self.payments.get(payment).map_or(NEVER, |history_of| history_of.sent)
     }
 
     fn call_spent(&mut self, coin: ShortCoinId, at: Micros) {

@@ -7,10 +7,10 @@
 //! had sent yet. Those two tests compare times only within one record. All other tests ignore time, so they also hold
 //! across load machines whose clocks disagree.
 
-mod answers;
 mod archive;
 mod claims;
 mod facts;
+mod responses;
 #[cfg(test)]
 mod tests;
 
@@ -131,7 +131,7 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
         let mut claims = Claims::new(&facts.parts[part]);
         record::read(path, |entry| match entry {
             RecordEntry::Exchange(exchange) => {
-                answers::judge(&facts, part, exchange, &mut judgement);
+                responses::judge(&facts, part, exchange, &mut judgement);
                 claims.watch(exchange);
             }
             RecordEntry::Claim { from, until, needs } => {

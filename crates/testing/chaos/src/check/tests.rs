@@ -25,13 +25,13 @@ fn coin(parent: u8, index: u16) -> ShortCoinId {
 }
 
 /// Asked at second `at`, and answered half a second later.
-fn exchange(at: u64, question: RecordedRequest, reply: RecordedReply) -> RecordEntry {
+fn exchange(at: u64, request: RecordedRequest, reply: RecordedReply) -> RecordEntry {
     let asked = at * SECOND;
     RecordEntry::Exchange(RecordedExchange {
         asked,
         answered: asked + SECOND / 2,
         endpoint: 0,
-        question,
+        request,
         reply,
     })
 }
@@ -136,7 +136,7 @@ fn a_later_expiry_does_not_excuse_a_coin_that_was_called_missing_too_soon() {
 }
 
 #[test]
-fn a_lost_ack() {
+fn a_lost_ack_is_caught() {
     let ack = || pay(1, 1, &[A], Accepted);
     assert_breaks(&[ack(), status(100, 1, NotFound)], &[AckIsSaved]);
     assert_breaks(&[ack(), look(100, A, Unspent)], &[AckIsSaved]);
@@ -154,7 +154,7 @@ fn a_parent_that_was_never_sent_makes_no_coins() {
 }
 
 #[test]
-fn a_stale_read() {
+fn a_stale_read_is_caught() {
     assert_breaks(&[pay(1, 1, &[A], Accepted), status(2, 1, NotFound)], &[AckIsVisible]);
     assert_breaks(&[pay(1, 1, &[A], Lost), status(2, 1, Accepted), status(3, 1, NotFound)], &[AckIsVisible]);
     let revived = [pay(1, 1, &[A], Lost), look(2, A, Spent), look(3, A, Unspent), status(100, 1, Accepted)];
@@ -164,14 +164,14 @@ fn a_stale_read() {
 }
 
 #[test]
-fn a_double_spend_even_if_one_side_was_never_acked() {
+fn a_double_spend_is_caught_even_if_one_side_was_never_acked() {
     assert_breaks(&[pay(1, 1, &[A], Accepted), pay(1, 2, &[B, A], Accepted)], &[NoDoubleSpend]);
     let unacked = [pay(1, 1, &[A], Lost), pay(1, 2, &[A], Accepted), status(100, 1, Accepted)];
     assert_breaks(&unacked, &[NoDoubleSpend]);
 }
 
 #[test]
-fn half_a_payment() {
+fn a_half_applied_payment_is_caught() {
     let failed = [pay(1, 1, &[A, B], Lost), status(100, 1, NotFound)];
     for half in [look(101, B, Spent), look(101, coin(1, 0), Unspent), pay(101, 2, &[coin(1, 0)], Accepted)] {
         assert_breaks(&[&failed[..], &[half]].concat(), &[AllOrNothing]);
@@ -179,13 +179,13 @@ fn half_a_payment() {
 }
 
 #[test]
-fn a_final_answer_that_changes() {
+fn a_final_answer_that_changes_is_caught() {
     assert_breaks(&[pay(1, 1, &[A], Accepted), pay(2, 1, &[A], SPENT)], &[FinalAnswersStay]);
     assert_breaks(&[pay(1, 1, &[A], SPENT), pay(2, 1, &[A], Accepted)], &[FinalAnswersStay]);
 }
 
 #[test]
-fn a_rejection_without_a_cause() {
+fn a_rejection_without_a_cause_is_caught() {
     assert_breaks(&[pay(1, 1, &[A], SPENT)], &[RejectionsHaveCauses]);
     assert_breaks(&[pay(1, 1, &[A], FORGED)], &[RejectionsHaveCauses]);
     assert_breaks(&[pay(1, 1, &[A], SPENT), pay(2, 2, &[A], Accepted)], &[RejectionsHaveCauses]);
@@ -193,14 +193,14 @@ fn a_rejection_without_a_cause() {
 }
 
 #[test]
-fn a_payment_that_nobody_signed() {
+fn an_accepted_forgery_is_caught() {
     assert_breaks(&[forge(1, 1, &[A], Accepted)], &[OnlySignedPayments]);
     assert_breaks(&[forge(1, 1, &[A], FORGED), status(2, 1, Accepted)], &[OnlySignedPayments]);
     assert_breaks(&[status(2, 1, Accepted)], &[OnlySignedPayments]);
 }
 
 #[test]
-fn an_answer_without_a_majority() {
+fn an_answer_without_a_majority_is_caught() {
     let down = || outage(1, 5, &[MINT], true);
     assert_breaks(&[down(), pay(2, 1, &[A], Accepted)], &[NeverGuesses]);
     assert_breaks(&[down(), look(2, A, Unspent)], &[NeverGuesses]);
@@ -219,7 +219,7 @@ fn a_wrong_amount_is_a_cause_only_where_one_was_sent() {
 }
 
 #[test]
-fn a_coin_that_rivals_keep_from_its_owner() {
+fn a_coin_that_rivals_keep_from_its_owner_is_caught() {
     let refused_every = |step, until| {
         let rival = (0..30).map(|at| pay(at, 1, &[A], Lost));
         let owner = (1..=until).step_by(step).map(|at| pay(at, 2, &[A], HELD));
@@ -233,7 +233,7 @@ fn a_coin_that_rivals_keep_from_its_owner() {
 }
 
 #[test]
-fn a_claim_that_outlives_its_time() {
+fn a_claim_that_outlives_its_limit_is_caught() {
     let refused_at = |at| {
         let end = [pay(90, 2, &[A], Accepted), status(100, 1, NotFound)];
         [&[pay(1, 1, &[A], Lost), pay(at, 2, &[A], HELD)][..], &end].concat()
@@ -258,7 +258,7 @@ fn a_claim_that_outlives_its_time() {
 }
 
 #[test]
-fn a_doubt_that_is_never_settled() {
+fn a_payment_that_stays_in_doubt_is_caught() {
     assert_breaks(&[pay(1, 1, &[A], Lost), status(2, 1, NotFound), status(100, 1, Lost)], &[Recovers]);
 }
 
@@ -285,8 +285,8 @@ fn a_record_that_is_cut_short_fails() {
 fn the_archive_must_hold_each_accepted_payment_once_and_no_other() {
     let with_archive = |names: &[u8]| {
         let archived = names.iter().map(|&name| RecordEntry::Archived(tag(name)));
-        let answers = [pay(1, 1, &[A], Accepted), pay(2, 2, &[A], SPENT)];
-        Vec::from_iter(answers.into_iter().chain(archived).chain([RecordEntry::ArchiveRead]))
+        let responses = [pay(1, 1, &[A], Accepted), pay(2, 2, &[A], SPENT)];
+        Vec::from_iter(responses.into_iter().chain(archived).chain([RecordEntry::ArchiveRead]))
     };
     assert_breaks(&with_archive(&[MINT, 1]), &[]);
     assert_breaks(&with_archive(&[MINT]), &[EveryPaymentKept]);
@@ -295,7 +295,7 @@ fn the_archive_must_hold_each_accepted_payment_once_and_no_other() {
 }
 
 #[test]
-fn so_must_the_feed() {
+fn the_feed_must_hold_each_accepted_payment_once_and_no_other() {
     let with_feed = |names: &[u8]| {
         let fed = names.iter().map(|&name| RecordEntry::Fed(tag(name)));
         Vec::from_iter(

@@ -23,11 +23,11 @@ const FINISH_WITHIN: Duration = Duration::from_secs(90);
 pub(super) struct CrashingReader {
     /// It stops once it has stored everything up to this timestamp.
     stop_at: watch::Sender<u64>,
-    task: JoinHandle<Result<Readings>>,
+    task: JoinHandle<Result<FeedReadings>>,
 }
 
 #[derive(Default)]
-struct Readings {
+struct FeedReadings {
     stored: Vec<PaymentId>,
     /// Whatever was given in any life, stored or not.
     seen: HashSet<PaymentId>,
@@ -64,8 +64,8 @@ async fn read(
     endpoints: Vec<Endpoint>,
     mut random: Xoshiro256PlusPlus,
     stop_at: watch::Receiver<u64>,
-) -> Result<Readings> {
-    let (mut readings, mut stored_cursor) = (Readings::default(), FeedCursor::default().to_bytes());
+) -> Result<FeedReadings> {
+    let (mut readings, mut stored_cursor) = (FeedReadings::default(), FeedCursor::default().to_bytes());
     loop {
         readings.lives += 1;
         let count = if random.random_bool(0.5) { 1 } else { endpoints.len() };
@@ -92,7 +92,7 @@ async fn read(
     }
 }
 
-impl Readings {
+impl FeedReadings {
     fn check(&mut self, before: &FeedCursor, payments: &[Accepted], after: &FeedCursor) -> Result<()> {
         ensure!(before.complete_until() <= after.complete_until(), "the feed's watermark has fallen");
         let is_in_order = payments.is_sorted_by(|a, b| a.serial + 1 == b.serial && a.timestamp < b.timestamp);

@@ -5,7 +5,7 @@
 
 mod archive;
 mod feed;
-mod harm;
+mod inject;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -36,7 +36,7 @@ use crate::traffic::{LoadArgs, RecordedLoad};
 const WARM_UP_S: f64 = 2.0;
 /// Node settings that make even a short run write checkpoints, truncate logs, catch replicas up by snapshot and
 /// upload often.
-const HURRY: [(&str, &str); 3] =
+const FREQUENT_UPKEEP: [(&str, &str); 3] =
     [("checkpoint_after", "64KiB"), ("log_file_size", "2MiB"), ("archive_interval_s", "2")];
 
 pub struct Harness {
@@ -62,11 +62,12 @@ pub struct Harness {
 /// Plays one scenario on a cluster of its own, and judges the record.
 pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport> {
     let machine = std::thread::available_parallelism()?.get();
-    let hurry = HURRY.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
+    let frequent_upkeep =
+        FREQUENT_UPKEEP.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
     let nodes = if scenario.is_large { args.nodes.into() } else { scenario.nodes };
     let mut spec = Spec {
         proxied: !scenario.is_timed && !scenario.is_large,
-        settings: hurry.chain(args.node_settings.clone()).collect(),
+        settings: frequent_upkeep.chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
         binary: crate::server_binary(&std::env::current_exe()?)?,
         ..Spec::new(nodes)

@@ -51,7 +51,7 @@ impl Harness {
     /// Ends all faults, and waits until every node is ready and every group has all its replicas.
     pub async fn recover(&mut self) -> Result<f64> {
         self.end_faults()?;
-        let seconds = self.wait_until(Self::ailment).await?;
+        let seconds = self.wait_until(Self::health_problem).await?;
         self.note("healthy");
         Ok(seconds)
     }
@@ -59,7 +59,7 @@ impl Harness {
     /// Waits until the cluster is healthy and has nothing more to split or move.
     pub async fn settle(&mut self) -> Result<f64> {
         let unsettled = async |harness: &Self| match harness.operator.status().await {
-            Ok(status) if status.settled => harness.ailment().await,
+            Ok(status) if status.settled => harness.health_problem().await,
             Ok(status) => Some(format!("{} moves are left: {:?}", status.moves_left, status.moves)),
             Err(error) => Some(format!("{error:#}")),
         };
@@ -96,17 +96,17 @@ impl Harness {
         None
     }
 
-    async fn ailment(&self) -> Option<String> {
+    async fn health_problem(&self) -> Option<String> {
         if let Some(unready) = self.unready(&self.running()).await {
             return Some(unready);
         }
         match self.operator.status().await {
-            Ok(status) => self.ailment_in(&status).await,
+            Ok(status) => self.health_problem_in(&status).await,
             Err(error) => Some(format!("{error:#}")),
         }
     }
 
-    async fn ailment_in(&self, status: &ClusterStatus) -> Option<String> {
+    async fn health_problem_in(&self, status: &ClusterStatus) -> Option<String> {
         // A node that came back empty has a new ID, and its old one must not pass for it.
         let present: Vec<u32> = self.operator.all_stats().await.iter().map(|stats| stats.id).collect();
         let well = |id: u32| {

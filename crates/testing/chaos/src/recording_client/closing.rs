@@ -14,7 +14,7 @@ use hashbrown::HashMap;
 use tokio::task::JoinSet;
 use tollgate_payment::{ClientRequest, CoinId, Expiry, Input, Payment};
 
-use super::{RecordingClient, memory::SeenPayments, outputs};
+use super::{RecordingClient, outputs, seen_payments::SeenPayments};
 use crate::check::Promise;
 use crate::record::{RecordEntry, RecordedReply};
 
@@ -34,11 +34,11 @@ impl RecordingClient {
     /// sample of the others. `rate` is that of the load, and so what the cluster is known to bear.
     pub async fn close(self: &Arc<Self>, rate: u64) {
         self.record.write(&RecordEntry::Closing(self.record.now()));
-        let SeenPayments { acked, in_doubt, troubled, calm, misstated, .. } =
-            mem::take(&mut *self.memory.lock());
+        let SeenPayments { acked, in_doubt, rejected_or_retried, accepted_at_once, misstated, .. } =
+            mem::take(&mut *self.seen_payments.lock());
         let mut coins = HashMap::new();
         coins.extend(in_doubt.values().flat_map(|payment| coins_of(payment, usize::MAX)));
-        let sampled = troubled.payments.iter().chain(&calm.payments);
+        let sampled = rejected_or_retried.payments.iter().chain(&accepted_at_once.payments);
         coins.extend(sampled.flat_map(|payment| coins_of(payment, MOST_SAMPLED_COINS)));
         coins.extend(misstated.into_iter().map(|truth| (truth.coin, truth)));
 
@@ -69,21 +69,21 @@ impl Closing {
         }
         if matches!(found, RecordedReply::Spent | RecordedReply::Unspent) {
             let (_, reply) =
-                self.recording_client.insist_on_new(|| self.recording_client.take([input])).await;
-            self.demand_an_answer(reply, reply.is_open() || reply == RecordedReply::Expired);
+                self.recording_client.submit_signing_again(|| self.recording_client.take([input])).await;
+            self.fail_if_stuck(reply, reply.is_open() || reply == RecordedReply::Expired);
         }
     }
 
-    async fn ask(&self, question: ClientRequest<Bytes>) -> RecordedReply {
+    async fn ask(&self, request: ClientRequest<Bytes>) -> RecordedReply {
         if self.stuck.load(Relaxed) {
             return RecordedReply::Lost;
         }
-        let reply = self.recording_client.insist(question).await;
-        self.demand_an_answer(reply, reply.is_open());
+        let reply = self.recording_client.ask_until_final(request).await;
+        self.fail_if_stuck(reply, reply.is_open());
         reply
     }
 
-    fn demand_an_answer(&self, reply: RecordedReply, is_stuck: bool) {
+    fn fail_if_stuck(&self, reply: RecordedReply, is_stuck: bool) {
         if is_stuck && !self.stuck.swap(true, Relaxed) {
             let description = format!("a closing question was still answered {reply:?} after a minute");
             self.recording_client.fail(Promise::Recovers, description);

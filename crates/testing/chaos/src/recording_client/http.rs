@@ -37,13 +37,13 @@ impl Http {
     pub async fn ask(
         &self,
         endpoint: usize,
-        question: &ClientRequest<Bytes>,
+        request: &ClientRequest<Bytes>,
     ) -> Result<Option<ClientResponse>> {
         let (endpoint, room) = &self.endpoints[endpoint];
         let (_room, url) = (room.acquire().await?, endpoint.url());
-        let in_batch = matches!(question, ClientRequest::Submit(_)) && rand::random();
+        let in_batch = matches!(request, ClientRequest::Submit(_)) && rand::random();
         let encoded = |bytes| json!({ "encoded": hex::encode(bytes) });
-        let request = match question {
+        let http_request = match request {
             ClientRequest::Submit(bytes) if in_batch => {
                 self.client.post(format!("{url}/v1/batches")).json(&json!({ "payments": [encoded(bytes)] }))
             }
@@ -55,31 +55,32 @@ impl Http {
                 self.client.get(format!("{url}/v1/coins/{coin}?owner={owner}&amount={amount}"))
             }
         };
-        let Ok(response) = request.send().await else { return Ok(None) };
-        let (code, names_delay) = (response.status().as_u16(), response.headers().contains_key(RETRY_AFTER));
-        let Ok(body) = response.bytes().await else { return Ok(None) };
+        let Ok(http_response) = http_request.send().await else { return Ok(None) };
+        let (code, names_delay) =
+            (http_response.status().as_u16(), http_response.headers().contains_key(RETRY_AFTER));
+        let Ok(body) = http_response.bytes().await else { return Ok(None) };
         let body: Value = serde_json::from_slice(&body)?;
-        let answer = match code {
-            200 if in_batch => outcome(question, &body["outcomes"][0]),
-            200 => success(question, &body),
+        let response = match code {
+            200 if in_batch => outcome(request, &body["outcomes"][0]),
+            200 => success(request, &body),
             422 if !in_batch => rejection(&body),
-            503 if !in_batch && names_delay => deferral(question, &body),
+            503 if !in_batch && names_delay => deferral(request, &body),
             _ => bail!("an HTTP response was {code} {body}"),
         };
-        answer.map(Some).with_context(|| format!("an HTTP response was {code} {body}"))
+        response.map(Some).with_context(|| format!("an HTTP response was {code} {body}"))
     }
 }
 
-fn outcome(question: &ClientRequest<Bytes>, outcome: &Value) -> Result<ClientResponse> {
+fn outcome(request: &ClientRequest<Bytes>, outcome: &Value) -> Result<ClientResponse> {
     match outcome["status"].as_str() {
         Some("rejected") => rejection(&outcome["error"]),
-        Some("retry") => deferral(question, &outcome["error"]),
-        _ => success(question, outcome),
+        Some("retry") => deferral(request, &outcome["error"]),
+        _ => success(request, outcome),
     }
 }
 
-fn success(question: &ClientRequest<Bytes>, body: &Value) -> Result<ClientResponse> {
-    Ok(match (question, body["status"].as_str()) {
+fn success(request: &ClientRequest<Bytes>, body: &Value) -> Result<ClientResponse> {
+    Ok(match (request, body["status"].as_str()) {
         (ClientRequest::Submit(_), Some("accepted")) => ClientResponse::Submit(Verdict::Accepted),
         (ClientRequest::Status(_), Some("accepted")) => ClientResponse::Status(PaymentStatus::Accepted),
         (ClientRequest::Status(_), Some("not_found")) => ClientResponse::Status(PaymentStatus::NotFound),
@@ -103,9 +104,9 @@ fn rejection(error: &Value) -> Result<ClientResponse> {
     Ok(ClientResponse::Submit(Verdict::Rejected(Rejection { reason, input })))
 }
 
-fn deferral(question: &ClientRequest<Bytes>, error: &Value) -> Result<ClientResponse> {
+fn deferral(request: &ClientRequest<Bytes>, error: &Value) -> Result<ClientResponse> {
     ensure!(error["retry"] == true, "the outcome is open");
     let (reason, after_ms) =
         (from_value(error["code"].clone())?, from_value(error["retry_after_ms"].clone())?);
-    Ok(question.deferred(Retry { reason, after_ms }))
+    Ok(request.deferred(Retry { reason, after_ms }))
 }

@@ -1,10 +1,10 @@
 //! A client that records every request and response: its own, and those of the load.
 
 mod closing;
-mod deserters;
 mod http;
-mod memory;
+mod one_shot;
 mod probes;
+mod seen_payments;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use tollgate_payment::{
 };
 
 pub use self::http::Http;
-use self::memory::SeenPayments;
+use self::seen_payments::SeenPayments;
 use crate::check::Promise;
 use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedRequest, Recorder};
 
@@ -46,7 +46,7 @@ pub struct RecordingClient {
     /// How long after it is signed a payment expires, the load's too.
     pub lifetime: Duration,
     trusts_clocks: AtomicBool,
-    memory: Mutex<SeenPayments>,
+    seen_payments: Mutex<SeenPayments>,
 }
 
 impl RecordingClient {
@@ -68,7 +68,7 @@ impl RecordingClient {
             issuer,
             lifetime,
             trusts_clocks: true.into(),
-            memory: Mutex::default(),
+            seen_payments: Mutex::default(),
         })
     }
 
@@ -79,12 +79,12 @@ impl RecordingClient {
     pub fn observe(&self, exchanges: &[tollgate_bench::Exchange]) {
         let (mut payments, mut expired, mut parents_of_spent) = (Vec::new(), Vec::new(), Vec::new());
         self.record.write_all(exchanges.iter().map(|seen| {
-            let reply = RecordedReply::from(seen.answer);
-            let question = match seen.question {
+            let reply = RecordedReply::from(seen.response);
+            let request = match seen.request {
                 ClientRequest::Submit(bytes) => {
                     let signed =
                         SignedPayment::decode(bytes.clone()).expect("clients here send only payments");
-                    let question = RecordedRequest::submit(signed.payment(), seen.forged);
+                    let request = RecordedRequest::submit(signed.payment(), seen.forged);
                     expired.extend((reply == RecordedReply::Expired).then_some(signed.id()));
                     if let RecordedReply::Rejected(Rejection {
                         reason: RejectReason::SpentOrMissing,
@@ -95,7 +95,7 @@ impl RecordingClient {
                         parents_of_spent.extend(blamed.map(|input| input.coin.payment));
                     }
                     payments.extend((!seen.forged).then(|| (signed.into_payment(), reply)));
-                    question
+                    request
                 }
                 ClientRequest::Status(payment) => {
                     expired.extend((reply == RecordedReply::Expired).then_some(*payment));
@@ -111,7 +111,7 @@ impl RecordingClient {
                 asked,
                 answered,
                 endpoint: seen.endpoint as u16,
-                question,
+                request,
                 reply,
             })
         }));
@@ -126,8 +126,8 @@ impl RecordingClient {
             self.fail(Promise::RejectionsHaveCauses, format!("{id} was called expired before its expiry"));
         }
         if !payments.is_empty() {
-            let mut memory = self.memory.lock();
-            payments.into_iter().for_each(|(payment, reply)| memory.note(payment, reply));
+            let mut seen_payments = self.seen_payments.lock();
+            payments.into_iter().for_each(|(payment, reply)| seen_payments.note(payment, reply));
         }
     }
 
@@ -139,7 +139,7 @@ impl RecordingClient {
     /// Records that the payment states a wrong amount for a coin, of which this is the `truth`.
     pub fn note_misstated(&self, payment: &SignedPayment, truth: Input) {
         self.record.write(&RecordEntry::Misstated(payment.id().into(), truth.coin.into()));
-        self.memory.lock().misstated.push(truth);
+        self.seen_payments.lock().misstated.push(truth);
     }
 
     /// Records a violation that shows in no exchange.
@@ -148,7 +148,7 @@ impl RecordingClient {
     }
 
     /// Records the violations that a load found by itself.
-    pub fn heed(&self, tally: &Tally) {
+    pub fn record_violations(&self, tally: &Tally) {
         if tally.left_open > 0 {
             let description =
                 format!("{} questions had no final answer a minute after the load", tally.left_open);
@@ -160,18 +160,18 @@ impl RecordingClient {
     }
 
     /// One try at one endpoint. It is recorded even if the caller stops waiting.
-    pub async fn ask(&self, endpoint: usize, question: ClientRequest<Bytes>) -> RecordedReply {
+    pub async fn ask(&self, endpoint: usize, request: ClientRequest<Bytes>) -> RecordedReply {
         let mut open =
-            OpenExchange { recording_client: self, endpoint, question, asked: Instant::now(), answer: None };
+            OpenExchange { recording_client: self, endpoint, request, asked: Instant::now(), response: None };
         let http = self.http.lock().clone();
-        open.answer = match http {
-            None => self.clients[endpoint].ask_once(open.question.clone()).await.ok(),
-            Some(http) => http.ask(endpoint, &open.question).await.unwrap_or_else(|misfit| {
-                self.fail(Promise::NeverGuesses, format!("{misfit:#}"));
+        open.response = match http {
+            None => self.clients[endpoint].ask_once(open.request.clone()).await.ok(),
+            Some(http) => http.ask(endpoint, &open.request).await.unwrap_or_else(|invalid| {
+                self.fail(Promise::NeverGuesses, format!("{invalid:#}"));
                 None
             }),
         };
-        open.answer.into()
+        open.response.into()
     }
 
     /// Switches later requests to this HTTP client, or back to gRPC if there is none.
@@ -180,14 +180,14 @@ impl RecordingClient {
     }
 
     /// Tries one endpoint after another for up to a minute, until the reply is not [open](RecordedReply::is_open).
-    pub async fn insist(&self, question: ClientRequest<Bytes>) -> RecordedReply {
-        self.insist_since(Instant::now(), question).await
+    pub async fn ask_until_final(&self, request: ClientRequest<Bytes>) -> RecordedReply {
+        self.ask_until_final_since(Instant::now(), request).await
     }
 
-    async fn insist_since(&self, began: Instant, question: ClientRequest<Bytes>) -> RecordedReply {
+    async fn ask_until_final_since(&self, began: Instant, request: ClientRequest<Bytes>) -> RecordedReply {
         let mut endpoint = self.next_endpoint();
         loop {
-            let reply = self.ask(endpoint, question.clone()).await;
+            let reply = self.ask(endpoint, request.clone()).await;
             if !reply.is_open() || began.elapsed() > PERSIST_FOR {
                 return reply;
             }
@@ -196,13 +196,16 @@ impl RecordingClient {
         }
     }
 
-    /// Like [`RecordingClient::insist`], for a payment that is signed again whenever it expires. The one minute
+    /// Like [`RecordingClient::ask_until_final`], for a payment that is signed again whenever it expires. The one minute
     /// covers all its signings.
-    pub async fn insist_on_new(&self, sign: impl Fn() -> SignedPayment) -> (SignedPayment, RecordedReply) {
+    pub async fn submit_signing_again(
+        &self,
+        sign: impl Fn() -> SignedPayment,
+    ) -> (SignedPayment, RecordedReply) {
         let (began, mut signings) = (Instant::now(), 0);
         loop {
             let payment = sign();
-            let reply = self.insist_since(began, submit(&payment)).await;
+            let reply = self.ask_until_final_since(began, submit(&payment)).await;
             signings += 1;
             if reply != RecordedReply::Expired || signings == MOST_SIGNINGS || began.elapsed() > PERSIST_FOR {
                 return (payment, reply);
@@ -250,7 +253,7 @@ impl RecordingClient {
     pub async fn mint(&self, coins: usize, amount: u64) -> Result<Vec<Input>> {
         let mint = async |_| {
             let draft = Draft::mint(rand::random(), vec![self.output(amount)]);
-            let (mint, reply) = self.insist_on_new(|| self.sign(&draft)).await;
+            let (mint, reply) = self.submit_signing_again(|| self.sign(&draft)).await;
             ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
             Ok(mint.payment().spend(0))
         };
@@ -279,22 +282,22 @@ pub async fn at_once<I, F: Future>(
 struct OpenExchange<'a> {
     recording_client: &'a RecordingClient,
     endpoint: usize,
-    question: ClientRequest<Bytes>,
+    request: ClientRequest<Bytes>,
     asked: Instant,
-    answer: Option<tollgate_payment::ClientResponse>,
+    response: Option<tollgate_payment::ClientResponse>,
 }
 
 impl Drop for OpenExchange<'_> {
     fn drop(&mut self) {
-        let Self { recording_client, endpoint, ref question, asked, answer } = *self;
+        let Self { recording_client, endpoint, ref request, asked, response } = *self;
         let ended = Instant::now();
         recording_client.observe(&[tollgate_bench::Exchange {
             endpoint,
-            question,
+            request,
             forged: false,
             asked,
             ended,
-            answer,
+            response,
         }]);
     }
 }

@@ -24,7 +24,7 @@ impl RecordingClient {
         // closing questions have begun.
         let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
         let acks = ticks.enumerate().flat_map(|(tick, _)| {
-            let recent = &self.memory.lock().recent;
+            let recent = &self.seen_payments.lock().recent;
             let earlier = recent.get(rand::random_range(0..recent.len().max(1)));
             let chosen = [recent.back().cloned(), earlier.cloned()];
             stream::iter(chosen.into_iter().flatten().map(move |payment| (payment, tick)))
@@ -36,12 +36,12 @@ impl RecordingClient {
     async fn probe(&self, payment: Payment, tick: usize) {
         let input = payment.inputs().last();
         let coins = input.into_iter().chain((payment.output_count() > 0).then(|| payment.spend(0)));
-        let questions: Vec<_> =
+        let requests: Vec<_> =
             coins.map(ClientRequest::Coin).chain([ClientRequest::Status(payment.id())]).collect();
         let mut asking = Vec::new();
         for step in 0..self.endpoints().min(MOST_ENDPOINTS) {
             let endpoint = (tick + step) % self.endpoints();
-            asking.extend(questions.iter().map(|question| self.ask(endpoint, question.clone())));
+            asking.extend(requests.iter().map(|request| self.ask(endpoint, request.clone())));
         }
         asking.extend(input.map(|input| self.ask(tick % self.endpoints(), submit(&self.take([input])))));
         join_all(asking).await;

@@ -49,7 +49,7 @@ async fn during_outage(harness: &mut Harness) -> Result<()> {
     let client = harness.recording_client.clone();
     for _ in 0..WIDE_MINTS {
         let mint = client.sign(&Draft::mint(rand::random(), vec![client.output(1); MAX_OUTPUTS]));
-        let reply = client.insist(submit(&mint)).await;
+        let reply = client.ask_until_final(submit(&mint)).await;
         ensure!(reply == RecordedReply::Accepted, "during the outage, a mint was answered {reply:?}");
     }
     loop {

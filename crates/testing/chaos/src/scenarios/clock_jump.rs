@@ -78,7 +78,7 @@ async fn jump_one(harness: &mut Harness, clocks: &ShiftedClocks, offset_s: i64) 
 
 async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
     let [accepted, unsent] = [(); 2].map(|()| short_lived_mint(harness));
-    let reply = harness.recording_client.insist(submit(&accepted)).await;
+    let reply = harness.recording_client.ask_until_final(submit(&accepted)).await;
     ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
 
     harness.recording_client.distrust_clocks();
@@ -99,7 +99,7 @@ async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
     // By true time neither has expired yet. The answers must hold all the same, now that the clocks are back.
     for (payment, expected) in [(accepted, RecordedReply::Accepted), (unsent, RecordedReply::Expired)] {
         for request in [ClientRequest::Status(payment.id()), submit(&payment)] {
-            let reply = harness.recording_client.insist(request).await;
+            let reply = harness.recording_client.ask_until_final(request).await;
             ensure!(reply == expected, "{} was answered {reply:?}, and not {expected:?}", payment.id());
         }
     }

@@ -46,10 +46,10 @@ async fn cut_off_one(harness: &mut Harness) -> Result<()> {
     let coins = recording_client.mint(RecordingClient::SCATTERED_INPUTS, 1).await?;
     let (payment, rival) = (recording_client.scatter(&coins), recording_client.take(coins.clone()));
     harness.isolate(&[node]);
-    let reply = recording_client.insist(submit(&payment)).await;
+    let reply = recording_client.ask_until_final(submit(&payment)).await;
     ensure!(reply == RecordedReply::Accepted, "a payment was answered {reply:?}");
 
-    let questions = [
+    let requests = [
         ClientRequest::Status(payment.id()),
         ClientRequest::Status(UNKNOWN),
         ClientRequest::Coin(coins[0]),
@@ -58,14 +58,14 @@ async fn cut_off_one(harness: &mut Harness) -> Result<()> {
         submit(&payment),
         submit(&rival),
     ];
-    let replies = ask_all(&recording_client, node, &questions).await;
+    let replies = ask_all(&recording_client, node, &requests).await;
     let is_unavailable = |reply: &RecordedReply| matches!(reply, RecordedReply::NotNow(_));
     ensure!(replies.iter().all(is_unavailable), "a node that was cut off answered {replies:?}");
 
     harness.recover().await?;
     for node in harness.running() {
         let has_no_answer = async |_: &Harness| {
-            let replies = ask_all(&recording_client, node, &questions).await;
+            let replies = ask_all(&recording_client, node, &requests).await;
             replies.iter().any(|reply| reply.is_open()).then(|| format!("a node answers {replies:?}"))
         };
         harness.wait_until(has_no_answer).await?;
@@ -84,7 +84,7 @@ async fn part_the_zones(harness: &mut Harness) -> Result<()> {
 async fn ask_all(
     recording_client: &RecordingClient,
     node: usize,
-    questions: &[ClientRequest<Bytes>],
+    requests: &[ClientRequest<Bytes>],
 ) -> Vec<RecordedReply> {
-    join_all(questions.iter().map(|question| recording_client.ask(node, question.clone()))).await
+    join_all(requests.iter().map(|request| recording_client.ask(node, request.clone()))).await
 }

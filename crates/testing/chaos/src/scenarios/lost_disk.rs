@@ -67,7 +67,7 @@ async fn hard_case(harness: &mut Harness, disk: DiskLoss) -> Result<()> {
     harness.wait(3.0).await;
     let coins = recording_client.mint(200, 1).await?;
     let payments: Vec<_> = coins.iter().map(|coin| recording_client.take([*coin])).collect();
-    let replies = at_once(&payments, |payment| recording_client.insist(submit(payment))).await;
+    let replies = at_once(&payments, |payment| recording_client.ask_until_final(submit(payment))).await;
     ensure!(
         replies.iter().all(|reply| *reply == RecordedReply::Accepted),
         "two of three nodes did not serve"

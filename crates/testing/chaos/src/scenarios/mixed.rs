@@ -64,11 +64,11 @@ async fn play(harness: &mut Harness) -> Result<()> {
         }
         harness.end_faults()?;
         harness.wait_until_ready(&victims).await?;
-        let troubled = began..harness.now();
+        let rejected_or_retried = began..harness.now();
         harness.recover().await?;
         // Replicas may have moved meanwhile.
         for status in [before, harness.operator.status().await?] {
-            harness.possible_outage(troubled.clone(), &ranges_on(&status, &victims, 2));
+            harness.possible_outage(rejected_or_retried.clone(), &ranges_on(&status, &victims, 2));
         }
         harness.wait(1.0).await;
         if round >= 3 && !harness.goes_on() {

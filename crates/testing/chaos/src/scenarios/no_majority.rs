@@ -47,7 +47,7 @@ async fn take_a_majority(harness: &mut Harness) -> Result<()> {
     harness.wait(TEST_OTHERS_AFTER_S).await;
     let payments: Vec<SignedPayment> = spared.into_iter().map(|coin| recording_client.take([coin])).collect();
     let began = harness.now();
-    let replies = at_once(&payments, |payment| recording_client.insist(submit(payment))).await;
+    let replies = at_once(&payments, |payment| recording_client.ask_until_final(submit(payment))).await;
     harness.report.worst("other_shards_answer_s", harness.seconds_since(began));
     harness.report.figure("shards_without_majority", dead.len() as f64);
     harness.wait(OUTAGE_S - harness.seconds_since(killed)).await;

@@ -24,7 +24,7 @@ const DOWN_S: f64 = 3.0;
 const INVENTED_IDS: usize = 20_000;
 
 /// A payment that was accepted, and a rival for its inputs that was never sent.
-struct Kept {
+struct AcceptedWithRival {
     payment: SignedPayment,
     rival: SignedPayment,
     /// As it was read back at once.
@@ -77,7 +77,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let invented = |_| {
         ClientRequest::Status(PaymentId(rand::random()).with_expiry(Expiry(rand::random_range(0..expiry.0))))
     };
-    let replies = at_once((0..INVENTED_IDS).map(invented), |question| client.insist(question)).await;
+    let replies = at_once((0..INVENTED_IDS).map(invented), |request| client.ask_until_final(request)).await;
     ensure!(
         replies.iter().all(|reply| *reply == RecordedReply::Expired),
         "an invented old ID had not expired"
@@ -92,45 +92,47 @@ async fn lowest_horizon(harness: &Harness) -> Result<u32> {
     Ok(harness.operator.status().await?.shards.iter().map(|shard| shard.horizon).min().unwrap_or(0))
 }
 
-async fn keep(client: &RecordingClient, reader: &Client) -> Result<Kept> {
+async fn keep(client: &RecordingClient, reader: &Client) -> Result<AcceptedWithRival> {
     let inputs = client.mint(2, 10).await?;
-    let (payment, reply) = client.insist_on_new(|| client.take(inputs.clone())).await;
+    let (payment, reply) = client.submit_signing_again(|| client.take(inputs.clone())).await;
     ensure!(reply == RecordedReply::Accepted, "a new payment was answered {reply:?}");
     let found = reader.payment(payment.id()).await?;
     ensure!(
         matches!(&found, FoundPayment::Accepted { signed, .. } if **signed == payment),
         "it read back as {found:?}"
     );
-    Ok(Kept { payment, rival: client.take(inputs), found })
+    Ok(AcceptedWithRival { payment, rival: client.take(inputs), found })
 }
 
 /// Nothing can be said of an old payment, but its coins are what they were.
-async fn without_archive(client: &RecordingClient, Kept { payment, rival, .. }: &Kept) -> Result<()> {
-    for question in [ClientRequest::Status(payment.id()), submit(payment), ClientRequest::Status(rival.id())]
-    {
-        let reply = client.ask(client.next_endpoint(), question).await;
+async fn without_archive(
+    client: &RecordingClient,
+    AcceptedWithRival { payment, rival, .. }: &AcceptedWithRival,
+) -> Result<()> {
+    for request in [ClientRequest::Status(payment.id()), submit(payment), ClientRequest::Status(rival.id())] {
+        let reply = client.ask(client.next_endpoint(), request).await;
         ensure!(reply.is_open(), "without the archive, an old payment was answered {reply:?}");
     }
-    let (_, reply) = client.insist_on_new(|| client.take([payment.payment().spend(0)])).await;
+    let (_, reply) = client.submit_signing_again(|| client.take([payment.payment().spend(0)])).await;
     ensure!(reply == RecordedReply::Accepted, "spending an old output was answered {reply:?}");
-    match client.insist_on_new(|| client.take([payment.payment().input(0)])).await.1 {
+    match client.submit_signing_again(|| client.take([payment.payment().input(0)])).await.1 {
         RecordedReply::Rejected(rejection) if rejection.reason == RejectReason::SpentOrMissing => Ok(()),
         reply => bail!("spending an old coin again was answered {reply:?}"),
     }
 }
 
-async fn with_archive(client: &RecordingClient, reader: &Client, kept: &Kept) -> Result<()> {
-    let Kept { payment, rival, found } = kept;
-    for (question, expected) in [
+async fn with_archive(client: &RecordingClient, reader: &Client, kept: &AcceptedWithRival) -> Result<()> {
+    let AcceptedWithRival { payment, rival, found } = kept;
+    for (request, expected) in [
         (submit(payment), RecordedReply::Accepted),
         (ClientRequest::Status(payment.id()), RecordedReply::Accepted),
         (ClientRequest::Status(rival.id()), RecordedReply::Expired),
         (ClientRequest::Coin(payment.payment().spend(0)), RecordedReply::Spent),
     ] {
-        let reply = client.insist(question.clone()).await;
-        ensure!(reply == expected, "{question:?} was answered {reply:?}");
+        let reply = client.ask_until_final(request.clone()).await;
+        ensure!(reply == expected, "{request:?} was answered {reply:?}");
     }
-    let reply = client.insist(submit(rival)).await;
+    let reply = client.ask_until_final(submit(rival)).await;
     ensure!(
         matches!(reply, RecordedReply::Expired | RecordedReply::Rejected(_)),
         "an old rival was answered {reply:?}"

@@ -26,7 +26,7 @@ const LOOK_EVERY_S: f64 = 0.05;
 const STRIKES_PER_CHANGE: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
-enum Target {
+enum Victim {
     Receiver,
     /// The group's leader, which sends the snapshot.
     Donor,
@@ -43,7 +43,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         .operator
         .configure(|settings| (settings.split_coins, settings.moves_per_node) = (split_coins, 1))
         .await?;
-    let mut targets = VecDeque::from([Target::Receiver, Target::Donor, Target::Directory, Target::Leaver]);
+    let mut targets = VecDeque::from([Victim::Receiver, Victim::Donor, Victim::Directory, Victim::Leaver]);
 
     let (founders, newcomers) = ([0, 1, 2], [3, 4, 5]);
     harness.bring_back(&newcomers)?;
@@ -78,14 +78,14 @@ async fn old_payments(harness: &Harness) -> Result<Vec<SignedPayment>> {
 /// Also tries to spend their inputs again, in case a replay revived them.
 async fn replay(harness: &Harness, payments: &[SignedPayment]) {
     let recording_client = &harness.recording_client;
-    at_once(payments, |payment| recording_client.insist(submit(payment))).await;
+    at_once(payments, |payment| recording_client.ask_until_final(submit(payment))).await;
     let rivals = payments.iter().map(|payment| recording_client.take(payment.payment().inputs()));
-    at_once(rivals, |rival| recording_client.insist(submit(&rival))).await;
+    at_once(rivals, |rival| recording_client.ask_until_final(submit(&rival))).await;
 }
 
 async fn strike_moves(
     harness: &mut Harness,
-    targets: &mut VecDeque<Target>,
+    targets: &mut VecDeque<Victim>,
     old: &[SignedPayment],
 ) -> Result<usize> {
     let (mut strikes, mut last_busy) = (0, harness.now());
@@ -108,14 +108,14 @@ async fn strike_moves(
     Ok(strikes)
 }
 
-fn aim(status: &ClusterStatus, target: Target) -> Option<usize> {
+fn aim(status: &ClusterStatus, target: Victim) -> Option<usize> {
     let moving = status.moves.first()?;
     let mut groups = status.shards.iter().chain([&status.directory]);
     let node = match target {
-        Target::Receiver => moving.to,
-        Target::Donor => groups.find(|group| group.group == moving.group)?.leader?,
-        Target::Directory => status.directory.leader?,
-        Target::Leaver => moving.from?,
+        Victim::Receiver => moving.to,
+        Victim::Donor => groups.find(|group| group.group == moving.group)?.leader?,
+        Victim::Directory => status.directory.leader?,
+        Victim::Leaver => moving.from?,
     };
     numbers(status, [node]).pop()
 }

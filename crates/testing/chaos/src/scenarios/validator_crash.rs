@@ -74,7 +74,7 @@ async fn crash(harness: &mut Harness, moment: CrashPoint) -> Result<()> {
     // touches the others until their time is up, and the checker takes a refusal then for a violation.
     let (wanted, ignored) = left.split_at(left.len() / 2);
     let take = async |payment: &SignedPayment| {
-        recording_client.insist(submit(&recording_client.take(payment.payment().inputs()))).await;
+        recording_client.ask_until_final(submit(&recording_client.take(payment.payment().inputs()))).await;
     };
     at_once(wanted, take).await;
     recording_client.record.write(&RecordEntry::Claim { from: killed, until: harness.now(), needs: None });

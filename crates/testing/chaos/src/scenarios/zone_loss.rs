@@ -51,7 +51,7 @@ async fn watch_backlog(harness: &mut Harness) -> f64 {
 /// So many mints reach every shard, and spending them in pairs takes claims between shards.
 async fn demand_service(Harness { recording_client, .. }: &Harness) -> Result<()> {
     let coins = recording_client.mint(1000, 1).await.context("a shard does not serve without the zone")?;
-    let spend = |pair: &[_]| recording_client.insist(submit(&recording_client.take(pair.to_vec())));
+    let spend = |pair: &[_]| recording_client.ask_until_final(submit(&recording_client.take(pair.to_vec())));
     for reply in at_once(coins.chunks(2), spend).await {
         ensure!(reply == RecordedReply::Accepted, "without the zone, a payment was answered {reply:?}");
     }

@@ -3,7 +3,6 @@
 //! Every attack stays within the system's fault assumptions, and the usual checkers watch it. It ends as a random run
 //! does, so the cluster must recover afterwards. Planted bugs show that the attacks can fail.
 
-mod crowd;
 mod elections;
 mod moves;
 mod old_views;
@@ -12,6 +11,7 @@ mod script;
 mod snapshots;
 mod splits;
 mod twins;
+mod waiting_payments;
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ use tollgate_directory::Settings;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
-use self::crowd::LeaderEvent;
 use self::script::{AttackScript, MOMENT, SHARD};
+use self::waiting_payments::LeaderEvent;
 use crate::{
     mix::Mix,
     network::{Cut, NetworkConditions},
@@ -155,7 +155,7 @@ impl Attack {
         };
         let mut drawn = Mix::draw(rng);
         if matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit) {
-            crowd::make_room(&mut drawn);
+            waiting_payments::make_room(&mut drawn);
         }
         if matches!(self, Self::LateBirth | Self::SlowCheckpoint) {
             snapshots::slow_down_checkpoints(&mut drawn);
@@ -199,7 +199,7 @@ impl Attack {
             log_delay: rng.millis(0.1..=5.0),
             storm: Duration::MAX,
             directory_down: false,
-            quitter_share: 0.0,
+            no_retry_share: 0.0,
             ..drawn
         }
     }
@@ -239,9 +239,9 @@ impl Attack {
             Self::LostTransfer => moves::lost_transfer(&mut script),
             Self::ReplayedRead => replayed_read(&mut script),
             Self::SelfGreeting => self_greeting(&mut script),
-            Self::CrowdedCrash => crowd::play(&mut script, LeaderEvent::Crash),
-            Self::CrowdedStepDown => crowd::play(&mut script, LeaderEvent::StepDown),
-            Self::CrowdedSplit => crowd::play(&mut script, LeaderEvent::Split),
+            Self::CrowdedCrash => waiting_payments::play(&mut script, LeaderEvent::Crash),
+            Self::CrowdedStepDown => waiting_payments::play(&mut script, LeaderEvent::StepDown),
+            Self::CrowdedSplit => waiting_payments::play(&mut script, LeaderEvent::Split),
             Self::Revival => revival(&mut script),
             Self::RevivalInTheDark => revival_in_the_dark(&mut script),
             Self::StrandedTail => stranded_tail(&mut script),

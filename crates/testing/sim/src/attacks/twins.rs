@@ -7,7 +7,7 @@ use tollgate_payment::{ClientRequest, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
-use crate::clock::Clock;
+use crate::clock::SimClock;
 use crate::disk::Drive;
 use crate::network::Cut;
 use crate::server::Process;
@@ -236,7 +236,7 @@ pub fn vouched(script: &mut AttackScript) {
     script.link_only(&[(hung, laggard)]);
     hung_process.wake(script);
     let (server, now) = (script.world.server_of(hung).unwrap(), script.world.event_queue.now());
-    script.world.servers[server].process.as_mut().unwrap().clock.set_pace(now, Clock::TRUE_PACE);
+    script.world.servers[server].process.as_mut().unwrap().clock.set_pace(now, SimClock::TRUE_PACE);
     script.keep_asking_status(&[hung, laggard], payment);
 }
 

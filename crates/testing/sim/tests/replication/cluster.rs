@@ -19,15 +19,15 @@ const STEP: Duration = Duration::from_millis(5);
 /// Far longer than any timeout, so that whatever has not happened by then never will.
 const SETTLE_TIME: Duration = Duration::from_secs(120);
 
-type Process = MultiRaft<Words, SimDisk>;
+type RaftProcess = MultiRaft<Words, SimDisk>;
 
 /// A disk, and the process that runs on it, if any.
-struct Machine {
+struct ScriptNode {
     disk: SimDisk,
-    process: Option<Process>,
+    process: Option<RaftProcess>,
 }
 
-impl Machine {
+impl ScriptNode {
     fn new(image: DiskImage) -> Self {
         let disk = SimDisk { drive: Default::default(), lane: 0, lanes: 1 };
         disk.drive.borrow_mut().restore(image);
@@ -45,8 +45,8 @@ pub struct Cluster {
     tuning: ReplicaTuning,
     /// Each start of a node takes the next number as its incarnation and its seed.
     last_start: u64,
-    machines: BTreeMap<NodeId, Machine>,
-    hung: BTreeMap<NodeId, Machine>,
+    machines: BTreeMap<NodeId, ScriptNode>,
+    hung: BTreeMap<NodeId, ScriptNode>,
     backups: BTreeMap<NodeId, DiskImage>,
     isolated: BTreeSet<NodeId>,
     /// With their senders and receivers.
@@ -67,7 +67,8 @@ impl Cluster {
 
     pub fn form(&mut self, nodes: u32) {
         self.shards.insert(FIRST_SHARD, founding_route());
-        self.machines = (1..=nodes).map(|node| (NodeId(node), Machine::new(DiskImage::default()))).collect();
+        self.machines =
+            (1..=nodes).map(|node| (NodeId(node), ScriptNode::new(DiskImage::default()))).collect();
         (1..=nodes).for_each(|node| self.start(NodeId(node)));
         self.run_until(|_| false);
     }
@@ -97,7 +98,7 @@ impl Cluster {
     }
 
     pub fn stop(&mut self, node: NodeId) {
-        self.machines.insert(node, Machine::new(self.machines[&node].image()));
+        self.machines.insert(node, ScriptNode::new(self.machines[&node].image()));
     }
 
     pub fn back_up(&mut self, node: NodeId) {
@@ -106,12 +107,12 @@ impl Cluster {
 
     pub fn restore(&mut self, node: NodeId) {
         assert!(self.machines[&node].process.is_none(), "{node} is still running");
-        self.machines.insert(node, Machine::new(self.backups[&node].clone()));
+        self.machines.insert(node, ScriptNode::new(self.backups[&node].clone()));
     }
 
     /// If no process of this node is hung, the node is left with an empty machine.
     pub fn swap_with_hung(&mut self, node: NodeId) {
-        let hung = self.hung.entry(node).or_insert_with(|| Machine::new(DiskImage::default()));
+        let hung = self.hung.entry(node).or_insert_with(|| ScriptNode::new(DiskImage::default()));
         mem::swap(hung, self.machines.get_mut(&node).expect("the node exists"));
     }
 
@@ -164,7 +165,7 @@ impl Cluster {
             vec![format!("shard {} {leader}, with {}", letters(shard.range), members(&shard.membership))];
         for (node, machine) in &self.machines {
             let status =
-                machine.process.iter().flat_map(Process::statuses).find(|it| it.group == shard.group);
+                machine.process.iter().flat_map(RaftProcess::statuses).find(|it| it.group == shard.group);
             let state = match (&machine.process, status) {
                 (Some(process), Some(status)) => {
                     let words =
@@ -188,11 +189,11 @@ impl Cluster {
         lines
     }
 
-    fn processes(&self) -> impl Iterator<Item = (NodeId, &Process)> {
+    fn processes(&self) -> impl Iterator<Item = (NodeId, &RaftProcess)> {
         self.machines.iter().filter_map(|(node, machine)| Some((*node, machine.process.as_ref()?)))
     }
 
-    fn leader(&mut self, group: GroupId) -> Option<&mut Process> {
+    fn leader(&mut self, group: GroupId) -> Option<&mut RaftProcess> {
         self.machines.values_mut().filter_map(|it| it.process.as_mut()).find(|process| process.leads(group))
     }
 

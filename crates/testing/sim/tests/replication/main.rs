@@ -33,27 +33,27 @@ pub enum Command {
         until: Option<String>,
     },
     /// Cuts a node's power.
-    Stop(Node),
-    Start(Node),
+    Stop(NodeName),
+    Start(NodeName),
     /// Copies a node's disk.
-    Backup(Node),
+    Backup(NodeName),
     /// Gives a node that is not running a disk with the contents of its backup.
-    Restore(Node),
+    Restore(NodeName),
     /// Sets a node's process aside with its disk, so that another can start as the same node.
-    Hang(Node),
+    Hang(NodeName),
     /// Resumes the hung process. If its replacement is running, that hangs instead.
-    Wake(Node),
+    Wake(NodeName),
     /// Drops all messages to and from a node.
-    Isolate(Node),
-    Reconnect(Node),
+    Isolate(NodeName),
+    Reconnect(NodeName),
     /// Gives the operator's word that a node's disk has lost nothing.
-    Vouch(Node),
+    Vouch(NodeName),
     /// Orders the first shard to move a replica, as the directory would.
     Move {
         #[arg(key)]
-        from: Node,
+        from: NodeName,
         #[arg(key)]
-        to: Node,
+        to: NodeName,
     },
     /// Orders the first shard to hand the words from this letter on to a new shard.
     Split {
@@ -63,9 +63,9 @@ pub enum Command {
 }
 
 /// A node's name, such as `n1`.
-pub struct Node(NodeId);
+pub struct NodeName(NodeId);
 
-impl std::str::FromStr for Node {
+impl std::str::FromStr for NodeName {
     type Err = std::num::ParseIntError;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
@@ -81,15 +81,15 @@ impl goldenscript::Runner for Cluster {
             Command::Write(ref word) => return Ok(self.write(word)),
             Command::Run { ref until } => return Ok(self.settle(until.as_deref())),
             Command::Cluster(nodes) => self.form(nodes),
-            Command::Stop(Node(node)) => self.stop(node),
-            Command::Start(Node(node)) => self.start(node),
-            Command::Backup(Node(node)) => self.back_up(node),
-            Command::Restore(Node(node)) => self.restore(node),
-            Command::Hang(Node(node)) | Command::Wake(Node(node)) => self.swap_with_hung(node),
-            Command::Isolate(Node(node)) => self.set_isolated(node, true),
-            Command::Reconnect(Node(node)) => self.set_isolated(node, false),
-            Command::Vouch(Node(node)) => self.vouch(node),
-            Command::Move { from: Node(from), to: Node(to) } => {
+            Command::Stop(NodeName(node)) => self.stop(node),
+            Command::Start(NodeName(node)) => self.start(node),
+            Command::Backup(NodeName(node)) => self.back_up(node),
+            Command::Restore(NodeName(node)) => self.restore(node),
+            Command::Hang(NodeName(node)) | Command::Wake(NodeName(node)) => self.swap_with_hung(node),
+            Command::Isolate(NodeName(node)) => self.set_isolated(node, true),
+            Command::Reconnect(NodeName(node)) => self.set_isolated(node, false),
+            Command::Vouch(NodeName(node)) => self.vouch(node),
+            Command::Move { from: NodeName(from), to: NodeName(to) } => {
                 self.order(ChangeKind::Move { from: Some(from), to })
             }
             Command::Split { at } => self.order(ChangeKind::Split(words::prefix(at))),

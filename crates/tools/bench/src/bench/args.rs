@@ -9,7 +9,7 @@ use tollgate_payment::DEFAULT_LIFETIME;
 use tollgate_trace::Sampling;
 
 use super::report;
-use crate::Part;
+use crate::LoadPart;
 
 /// Measure throughput and latency under a workload, and check every answer
 ///
@@ -131,8 +131,8 @@ pub(super) struct RemoteArgs {
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub import_expiry: Option<u32>,
     /// This machine's share of the coins, when several make the load: 1/4 to 4/4
-    #[arg(long, default_value_t = Part::WHOLE, value_name = "I/N", requires_all = ["seed", "import_expiry", "endpoints"])]
-    pub part: Part,
+    #[arg(long, default_value_t = LoadPart::WHOLE, value_name = "I/N", requires_all = ["seed", "import_expiry", "endpoints"])]
+    pub part: LoadPart,
     /// Import this part's share of the coins, and stop
     #[arg(long, requires_all = ["seed", "import_expiry", "endpoints"], conflicts_with = "skip_import")]
     pub import_only: bool,

@@ -11,11 +11,11 @@ use tollgate_payment::Expiry;
 use tollgate_trace::Sampling;
 
 use super::Plan;
-use super::purses::Purses;
+use super::generator::{OutOfCoins, PaymentGenerator};
+use super::owner_coins::OwnerCoins;
 use super::schedule::Schedule;
-use super::script::{OutOfCoins, PaymentGenerator};
 use super::tally::{SampledPayment, Second, Tally};
-use super::traffic::{Decision, LoadTracker};
+use super::tracker::{Decision, LoadTracker};
 
 /// The payments that are due within this interval go out as one batch. The wait counts as latency.
 const TICK: Duration = Duration::from_millis(1);
@@ -39,10 +39,10 @@ pub(super) struct SharedProgress {
 }
 
 pub(super) struct Driver {
-    script: PaymentGenerator,
-    traffic: LoadTracker,
+    generator: PaymentGenerator,
+    tracker: LoadTracker,
     schedule: Schedule,
-    board: Arc<SharedProgress>,
+    shared: Arc<SharedProgress>,
     sent: u64,
     decided: u64,
     accepted: u64,
@@ -56,19 +56,19 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn new(
-        script: PaymentGenerator,
-        traffic: LoadTracker,
+        generator: PaymentGenerator,
+        tracker: LoadTracker,
         schedule: Schedule,
-        board: Arc<SharedProgress>,
+        shared: Arc<SharedProgress>,
         sampling: Sampling,
     ) -> Self {
         let (sent, decided, accepted, window, latest, sampled) = Default::default();
         let second_ends = schedule.start + Duration::from_secs(1);
         Self {
-            script,
-            traffic,
+            generator,
+            tracker,
             schedule,
-            board,
+            shared,
             sent,
             decided,
             accepted,
@@ -84,31 +84,31 @@ impl Driver {
     pub fn run(
         mut self,
         Plan { patience, lifetime, retries_take_turns, .. }: Plan,
-    ) -> Result<(Purses, Tally), OutOfCoins> {
+    ) -> Result<(OwnerCoins, Tally), OutOfCoins> {
         let mut is_sending = true;
-        while !self.board.abandoned.load(Relaxed) {
+        while !self.shared.abandoned.load(Relaxed) {
             let now = Instant::now();
-            let end = self.schedule.start_of(self.board.seconds.load(Relaxed));
+            let end = self.schedule.start_of(self.shared.seconds.load(Relaxed));
             let due = self.schedule.turns_before(now.min(end));
-            self.traffic.collect().into_iter().for_each(|decision| self.count(decision));
-            for payment in self.traffic.take_newly_expired() {
+            self.tracker.collect().into_iter().for_each(|decision| self.count(decision));
+            for payment in self.tracker.take_newly_expired() {
                 self.decided += 1;
-                self.script.take_back(&payment);
+                self.generator.take_back(&payment);
             }
             if retries_take_turns {
-                self.sent += self.traffic.take_retries();
+                self.sent += self.tracker.take_retries();
             }
             if now >= self.second_ends {
                 self.close_second(due);
             }
 
             // Turns that a swamped cluster has left no room or time for stay unsent, and count as unanswered.
-            let may_catch_up = !retries_take_turns && self.traffic.undecided() < MOST_UNDECIDED;
+            let may_catch_up = !retries_take_turns && self.tracker.undecided() < MOST_UNDECIDED;
             is_sending &= now < end || now < end + patience / 2 && may_catch_up;
             let to_send = if is_sending { due.saturating_sub(self.sent) } else { 0 };
             let played = self.play(to_send.min(MOST_TURNS_AT_ONCE), now, Expiry::after(lifetime))?;
-            self.traffic.dispatch();
-            if now >= end && (to_send == 0 && self.traffic.open() == 0 || now >= end + patience) {
+            self.tracker.dispatch();
+            if now >= end && (to_send == 0 && self.tracker.open() == 0 || now >= end + patience) {
                 break;
             }
             if played < MOST_TURNS_AT_ONCE {
@@ -125,16 +125,16 @@ impl Driver {
     fn play(&mut self, turns: u64, now: Instant, expiry: Expiry) -> Result<u64, OutOfCoins> {
         let first = self.sent;
         if turns == 0
-            || self.traffic.undecided() >= MOST_UNDECIDED
-            || self.traffic.expired().len() >= MOST_EXPIRED
+            || self.tracker.undecided() >= MOST_UNDECIDED
+            || self.tracker.expired().len() >= MOST_EXPIRED
         {
             return Ok(0);
         }
         let lag_ms = (now - self.schedule.time_of(first)).as_secs_f64() * 1e3;
         while self.sent < first + turns {
             let planned = self.schedule.time_of(self.sent);
-            let turn = self.script.next_turn(expiry, self.traffic.expired())?;
-            self.traffic.play(turn, planned);
+            let turn = self.generator.next_turn(expiry, self.tracker.expired())?;
+            self.tracker.play(turn, planned);
             self.sent += 1;
         }
         if let Some(second) = self.second_at(now) {
@@ -169,9 +169,9 @@ impl Driver {
         }
         self.second_ends += Duration::from_secs(1);
         self.accepted += self.latest.accepted;
-        self.board.accepted.fetch_add(self.latest.accepted, Relaxed);
+        self.shared.accepted.fetch_add(self.latest.accepted, Relaxed);
         let latest = Second { backlog, ..mem::take(&mut self.latest) };
-        self.board.latest.lock()[self.schedule.thread as usize] = (latest, self.traffic.violations());
+        self.shared.latest.lock()[self.schedule.thread as usize] = (latest, self.tracker.violations());
     }
 
     fn second_at(&mut self, time: Instant) -> Option<&mut Second> {
@@ -182,21 +182,21 @@ impl Driver {
         Some(&mut self.window[second])
     }
 
-    fn finish(mut self) -> (Purses, Tally) {
-        let (mut purses, mix) = self.script.finish();
-        if self.traffic.undecided() > 0 || self.traffic.violations() > 0 || !self.traffic.expired().is_empty()
+    fn finish(mut self) -> (OwnerCoins, Tally) {
+        let (mut owner_coins, mix) = self.generator.finish();
+        if self.tracker.undecided() > 0 || self.tracker.violations() > 0 || !self.tracker.expired().is_empty()
         {
-            purses.forget_earned();
+            owner_coins.forget_earned();
         }
-        let mut tally = Tally { seconds: self.window, sampled: self.sampled.into(), ..self.traffic.finish() };
+        let mut tally = Tally { seconds: self.window, sampled: self.sampled.into(), ..self.tracker.finish() };
         tally.mix += mix;
         tally.accepted = self.accepted + self.latest.accepted;
-        tally.seconds.resize_with(self.board.seconds.load(Relaxed) as usize, Second::default);
+        tally.seconds.resize_with(self.shared.seconds.load(Relaxed) as usize, Second::default);
         let mut turns_before = |second| self.schedule.turns_before(self.schedule.start_of(second));
         for (second, number) in tally.seconds.iter_mut().zip(0..) {
             let earlier = turns_before(number);
             second.planned = turns_before(number + 1) - earlier;
         }
-        (purses, tally)
+        (owner_coins, tally)
     }
 }

@@ -3,17 +3,17 @@
 //! The loop is open. A payment is due at its planned time whatever became of those before it, and its
 //! latency runs from then until its final answer, through every retry and failover.
 //!
-//! Each thread has coins of its own and shares nothing. Its `script` makes payments from its `purses`, its
-//! `signer` signs them, its `driver` keeps to the `schedule`, and `traffic` checks the answers.
+//! Each thread has coins of its own and shares nothing. Its `generator` makes payments from its `owner_coins`, its
+//! `signer` signs them, its `driver` keeps to the `schedule`, and `tracker` checks the answers.
 
 mod driver;
+mod generator;
+mod owner_coins;
 mod poisson;
-mod purses;
 mod schedule;
-mod script;
 mod signer;
 mod tally;
-mod traffic;
+mod tracker;
 
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -28,14 +28,14 @@ use tollgate_payment::{DEFAULT_LIFETIME, Expiry, LedgerId};
 use tollgate_trace::Sampling;
 
 use self::driver::{Driver, SharedProgress};
+use self::generator::{OutOfCoins, PaymentGenerator};
+use self::owner_coins::OwnerCoins;
 use self::poisson::Poisson;
-use self::purses::Purses;
 use self::schedule::Schedule;
-use self::script::{OutOfCoins, PaymentGenerator};
 pub use self::tally::{Latencies, NEVER_MS, SampledPayment, Second, SentMix, Tally};
-use self::traffic::LoadTracker;
-pub use self::traffic::is_premature;
-use crate::{Observer, Part, Stock, Workload};
+use self::tracker::LoadTracker;
+pub use self::tracker::is_premature;
+use crate::{LoadPart, Observer, Stock, Workload};
 use tollgate_bulk::{BulkClient, Senders};
 
 /// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
@@ -46,7 +46,7 @@ pub struct Load {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
     /// For each thread.
-    purses: Vec<Purses>,
+    owner_coins: Vec<OwnerCoins>,
     runs: u64,
 }
 
@@ -83,8 +83,8 @@ pub struct RunningLoad {
     /// Without its purses, which the drivers have.
     load: Load,
     window_starts: Instant,
-    board: AbandonOnDrop,
-    drivers: Vec<JoinHandle<Result<(Purses, Tally), OutOfCoins>>>,
+    shared: AbandonOnDrop,
+    drivers: Vec<JoinHandle<Result<(OwnerCoins, Tally), OutOfCoins>>>,
 }
 
 struct AbandonOnDrop(Arc<SharedProgress>);
@@ -118,34 +118,37 @@ impl Plan {
 impl Load {
     /// Spends `part` of a stock that has been [imported](crate::mint_stock) and is untouched. One of the
     /// `threads` can send about 150,000 payments a second.
-    pub fn new(workload: Workload, stock: Arc<Stock>, part: Part, threads: usize) -> Result<Self> {
+    pub fn new(workload: Workload, stock: Arc<Stock>, part: LoadPart, threads: usize) -> Result<Self> {
         let threads = threads.min(part.among(stock.owners().into()) as usize / 2);
         ensure!(threads > 0, "there are too few coins to divide into so many parts");
         let most_earned = part.among(stock.coins()).min(MOST_EARNED_COINS) / threads as u64;
-        let purses = part.divide(threads).map(|part| Purses::new(&stock, part, most_earned)).collect();
-        Ok(Self { workload: workload.into(), stock, purses, runs: 0 })
+        let owner_coins =
+            part.divide(threads).map(|part| OwnerCoins::new(&stock, part, most_earned)).collect();
+        Ok(Self { workload: workload.into(), stock, owner_coins, runs: 0 })
     }
 
     /// Writes down which coins are left, so that another process can go on from here.
     pub fn save(&self, to: impl Write) -> Result<()> {
-        Ok(borsh::to_writer(to, &(self.identity(), self.runs, &self.purses))?)
+        Ok(borsh::to_writer(to, &(self.identity(), self.runs, &self.owner_coins))?)
     }
 
     /// Takes over the coins of a saved load.
     pub fn resume(&mut self, mut from: impl Read) -> Result<()> {
-        let (identity, runs, purses): ((_, _, _, _, _), _, Vec<Purses>) = borsh::from_reader(&mut from)?;
+        let (identity, runs, owner_coins): ((_, _, _, _, _), _, Vec<OwnerCoins>) =
+            borsh::from_reader(&mut from)?;
         ensure!(
             identity == self.identity(),
             "it was saved for another ledger, seed, import expiry, or number of coins or owners"
         );
-        (self.runs, self.purses) = (runs, purses);
+        (self.runs, self.owner_coins) = (runs, owner_coins);
         Ok(())
     }
 
     /// Makes a load of its own from one thread in every `one_in`, and their coins.
     pub fn split_off(&mut self, one_in: usize) -> Self {
-        let purses = self.purses.split_off(self.purses.len() - self.purses.len().div_ceil(one_in));
-        Self { workload: self.workload.clone(), stock: self.stock.clone(), purses, runs: self.runs }
+        let owner_coins =
+            self.owner_coins.split_off(self.owner_coins.len() - self.owner_coins.len().div_ceil(one_in));
+        Self { workload: self.workload.clone(), stock: self.stock.clone(), owner_coins, runs: self.runs }
     }
 
     /// Runs it to the end.
@@ -157,16 +160,16 @@ impl Load {
     pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<RunningLoad> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
         let leaders = (plan.routing == Some(Routing::Home)).then(|| Leaders::follow(endpoints));
-        let connect = |purses: &Purses| {
+        let connect = |owner_coins: &OwnerCoins| {
             let senders = plan.routing.map(|_| match self.workload.gateways {
                 Some(gateways) => {
-                    Senders::weighted(endpoints.len(), &gateways.weights(purses.part()), leaders.clone())
+                    Senders::weighted(endpoints.len(), &gateways.weights(owner_coins.part()), leaders.clone())
                 }
                 None => Senders::equal(endpoints.len(), leaders.clone()),
             });
             BulkClient::connect_as(senders, endpoints, plan.observer.clone())
         };
-        let bulk_clients = join_all(self.purses.iter().map(connect)).await;
+        let bulk_clients = join_all(self.owner_coins.iter().map(connect)).await;
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
@@ -174,9 +177,9 @@ impl Load {
             None => Duration::from_millis(10),
         };
 
-        let threads = self.purses.len();
+        let threads = self.owner_coins.len();
         let (start, Plan { rate, seconds, warm_up_s, .. }) = (Instant::now() + wait, plan.clone());
-        let board = Arc::new(SharedProgress {
+        let shared = Arc::new(SharedProgress {
             seconds: seconds.into(),
             abandoned: false.into(),
             accepted: 0.into(),
@@ -184,23 +187,28 @@ impl Load {
         });
         let mut drivers = Vec::new();
         self.runs += 1;
-        for ((purses, bulk_client), thread) in self.purses.drain(..).zip(bulk_clients).zip(0..) {
-            let seed = self.stock.seed() ^ (self.runs << 48) ^ (purses.part().nth(0) << 32);
+        for ((owner_coins, bulk_client), thread) in self.owner_coins.drain(..).zip(bulk_clients).zip(0..) {
+            let seed = self.stock.seed() ^ (self.runs << 48) ^ (owner_coins.part().nth(0) << 32);
             let turns_per_s = rate as f64 / threads as f64;
-            let script =
-                PaymentGenerator::new(self.workload.clone(), self.stock.clone(), purses, turns_per_s, seed);
+            let generator = PaymentGenerator::new(
+                self.workload.clone(),
+                self.stock.clone(),
+                owner_coins,
+                turns_per_s,
+                seed,
+            );
             let poisson =
                 self.workload.arrivals.map(|it| Poisson::new(it, turns_per_s, !seed, self.stock.seed()));
             let poisson = poisson.map(|poisson| [poisson.clone(), poisson]);
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s, poisson };
-            let traffic =
+            let tracker =
                 LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client, plan.trusts_clocks);
-            let driver = Driver::new(script, traffic, schedule, board.clone(), plan.sampling);
+            let driver = Driver::new(generator, tracker, schedule, shared.clone(), plan.sampling);
             let plan = plan.clone();
             drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));
         }
         let window_starts = start + Duration::from_secs(warm_up_s);
-        Ok(RunningLoad { load: self, window_starts, board: AbandonOnDrop(board), drivers })
+        Ok(RunningLoad { load: self, window_starts, shared: AbandonOnDrop(shared), drivers })
     }
 
     fn identity(&self) -> (LedgerId, u64, Expiry, u64, u32) {
@@ -221,10 +229,10 @@ impl RunningLoad {
     }
 
     pub fn progress(&self) -> Progress {
-        let board = &self.board.0;
+        let shared = &self.shared.0;
         let mut progress =
-            Progress { accepted: board.accepted.load(Relaxed), violations: 0, latest: Second::default() };
-        for (latest, violations) in board.latest.lock().iter() {
+            Progress { accepted: shared.accepted.load(Relaxed), violations: 0, latest: Second::default() };
+        for (latest, violations) in shared.latest.lock().iter() {
             progress.latest += latest;
             progress.violations += violations;
         }
@@ -240,7 +248,7 @@ impl RunningLoad {
     pub async fn stop(self) -> Result<(Load, Tally)> {
         let notice = Instant::now() + Duration::from_millis(200);
         let seconds = (notice - self.window_starts).as_secs() + 1;
-        self.board.0.seconds.fetch_min(seconds, Relaxed);
+        self.shared.0.seconds.fetch_min(seconds, Relaxed);
         self.finish().await
     }
 
@@ -248,8 +256,8 @@ impl RunningLoad {
     pub async fn finish(mut self) -> Result<(Load, Tally)> {
         let mut whole = Tally::default();
         for driver in self.drivers {
-            let (purses, tally) = driver.await??;
-            self.load.purses.push(purses);
+            let (owner_coins, tally) = driver.await??;
+            self.load.owner_coins.push(owner_coins);
             whole += &tally;
         }
         Ok((self.load, whole))

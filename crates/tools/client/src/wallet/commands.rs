@@ -9,7 +9,7 @@ use tollgate_payment::{
     Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Output, Payment, PaymentId, SecretKey,
 };
 
-use super::{Event, Wallet, read_key};
+use super::{Wallet, WalletEvent, read_key};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
 const EXAMPLE: &str = "\
@@ -256,11 +256,11 @@ fn history(wallet: &Wallet) -> WalletReport {
     let mut lines = Vec::new();
     for event in wallet.history() {
         match event {
-            Event::Sent { id, reference, coins } => {
+            WalletEvent::Sent { id, reference, coins } => {
                 lines.push(format!("sent {id}  {}", reference.escape_debug()));
                 lines.extend(coins.iter().map(|coin| made(coin, wallet)));
             }
-            Event::Received { coin: Input { coin, amount, .. }, invoice } => {
+            WalletEvent::Received { coin: Input { coin, amount, .. }, invoice } => {
                 lines.push(format!("received {coin}  {amount}  {}", invoice.as_deref().unwrap_or_default()));
             }
         }

@@ -82,7 +82,7 @@ impl From<SignError> for WalletError {
 /// One line of a wallet's history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-pub enum Event {
+pub enum WalletEvent {
     /// A payment of this wallet's was accepted, and made these coins.
     Sent {
         id: PaymentId,
@@ -100,7 +100,7 @@ pub enum Event {
 struct Holdings {
     coins: Vec<Input>,
     #[serde(default)]
-    history: Vec<Event>,
+    history: Vec<WalletEvent>,
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
@@ -114,7 +114,7 @@ pub struct Wallet {
     key: SecretKey,
     path: PathBuf,
     coins: Vec<Input>,
-    history: Vec<Event>,
+    history: Vec<WalletEvent>,
     in_doubt: Option<SignedPayment>,
     _lock: File,
 }
@@ -163,7 +163,7 @@ impl Wallet {
     }
 
     /// Oldest first.
-    pub fn history(&self) -> &[Event] {
+    pub fn history(&self) -> &[WalletEvent] {
         &self.history
     }
 
@@ -194,7 +194,7 @@ impl Wallet {
             return Err(WalletError::Underpaid { paid: amount, due });
         }
         self.coins.push(coin);
-        self.history.push(Event::Received { coin, invoice: invoice.map(String::from) });
+        self.history.push(WalletEvent::Received { coin, invoice: invoice.map(String::from) });
         self.save()
     }
 
@@ -276,8 +276,8 @@ impl Wallet {
         issuer: Option<&SecretKey>,
     ) -> Result<Payment, WalletError> {
         let draft = draft.expiring(self.client.expiry().await?);
-        let invoice_key = |event: &Event| match event {
-            Event::Received { coin, invoice: Some(invoice) } if draft.inputs.contains(coin) => {
+        let invoice_key = |event: &WalletEvent| match event {
+            WalletEvent::Received { coin, invoice: Some(invoice) } if draft.inputs.contains(coin) => {
                 Some(self.key.for_invoice(invoice))
             }
             _ => None,
@@ -321,7 +321,7 @@ impl Wallet {
         accepted.inputs().for_each(|input| self.forget(input));
         self.coins.extend(coins.iter().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
-        self.history.push(Event::Sent { id: accepted.id(), reference, coins });
+        self.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
         self.in_doubt = None;
     }
 

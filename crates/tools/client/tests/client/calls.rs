@@ -120,7 +120,7 @@ fn an_endpoint_needs_a_scheme_and_never_shows_its_token() {
 }
 
 #[tokio::test]
-async fn a_doubt_keeps_the_reason_that_a_node_gave_though_later_tries_met_silence() {
+async fn a_payment_in_doubt_keeps_the_last_retry_reason_though_later_tries_timed_out() {
     let script =
         |asked| if asked == 0 { StubAction::Defer(RetryReason::LedgerFull, 1) } else { StubAction::Ignore };
     let client = client(&[StubCluster::default().endpoint(script).await]).with_deadline(3 * PATIENCE);

@@ -51,8 +51,8 @@ struct StubLedger {
 }
 
 impl StubLedger {
-    fn answer(&mut self, question: &ClientRequest<Bytes>) -> ClientResponse {
-        match question {
+    fn answer(&mut self, request: &ClientRequest<Bytes>) -> ClientResponse {
+        match request {
             ClientRequest::Submit(bytes) => {
                 ClientResponse::Submit(self.submit(SignedPayment::decode(bytes.clone()).unwrap()))
             }
@@ -120,7 +120,7 @@ enum StubAction {
 type StubScript = Box<dyn Fn(usize) -> StubAction + Send + Sync>;
 
 struct StubNode {
-    books: Arc<Mutex<StubLedger>>,
+    ledger_state: Arc<Mutex<StubLedger>>,
     script: StubScript,
     batch_sizes: Mutex<Vec<usize>>,
 }
@@ -134,22 +134,22 @@ impl Service for StubNode {
         token.map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() }), |_| Err(Denied::Unknown))
     }
 
-    fn ask(&self, _: Caller, questions: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
-        let (mut books, mut batch_sizes) = (self.books.lock(), self.batch_sizes.lock());
+    fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
+        let (mut ledger_state, mut batch_sizes) = (self.ledger_state.lock(), self.batch_sizes.lock());
         let asked_before = batch_sizes.iter().sum();
-        batch_sizes.push(questions.len());
-        let mut answers = Vec::new();
-        for (number, (tag, question)) in (asked_before..).zip(questions) {
+        batch_sizes.push(requests.len());
+        let mut responses = Vec::new();
+        for (number, (tag, request)) in (asked_before..).zip(requests) {
             match (self.script)(number) {
-                StubAction::Answer => answers.push((tag, books.answer(&question))),
+                StubAction::Answer => responses.push((tag, ledger_state.answer(&request))),
                 StubAction::Defer(reason, after_ms) => {
-                    answers.push((tag, question.deferred(Retry { reason, after_ms })))
+                    responses.push((tag, request.deferred(Retry { reason, after_ms })))
                 }
                 StubAction::Ignore => {}
-                StubAction::ActSilently => _ = books.answer(&question),
+                StubAction::ActSilently => _ = ledger_state.answer(&request),
             }
         }
-        replier.send(answers);
+        replier.send(responses);
     }
 }
 
@@ -163,7 +163,7 @@ impl StubCluster {
     ) -> (Endpoint, Arc<StubNode>) {
         let (endpoint, listener) = listen().await;
         let node = Arc::new(StubNode {
-            books: self.0.clone(),
+            ledger_state: self.0.clone(),
             script: Box::new(script),
             batch_sizes: Mutex::default(),
         });

@@ -28,7 +28,7 @@ fn assert_complete(cluster: &StubCluster, swept: Swept) {
 }
 
 #[tokio::test]
-async fn links_are_sent_without_waiting_and_one_ack_speaks_for_all_before_it() {
+async fn links_are_sent_without_waiting_and_one_ack_covers_all_earlier_links() {
     let cluster = StubCluster::default();
     let (head, receipts) = coins(&cluster);
     let only_the_last = |asked| if asked < LINKS - 1 { StubAction::ActSilently } else { StubAction::Answer };

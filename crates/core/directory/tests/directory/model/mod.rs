@@ -128,12 +128,12 @@ impl SimulatedCluster {
 
     pub fn join(&mut self, profile: NodeProfile) -> Result<NodeId, CommandError> {
         let token = self.random.random();
-        let CommandReply::Joined(welcome) = self.command(DirectoryCommand::Join { profile, token })? else {
+        let CommandReply::Joined(join_info) = self.command(DirectoryCommand::Join { profile, token })? else {
             panic!("no welcome")
         };
-        self.saved_views.insert(welcome.node, welcome.view);
-        self.start(welcome.node.0);
-        Ok(welcome.node)
+        self.saved_views.insert(join_info.node, join_info.view);
+        self.start(join_info.node.0);
+        Ok(join_info.node)
     }
 
     /// Adds nodes, which take their zones in turn.

@@ -14,7 +14,7 @@ use tokio::time::sleep_until;
 use tollgate_bench::{Second, Tally};
 use tollgate_payment::Input;
 
-use super::{coins::HotSlot, crowd::HotClients, quantile_ms};
+use super::{clients::HotClients, coins::HotSlot, quantile_ms};
 use crate::harness::Harness;
 
 const QUIET_S: u64 = 3;
@@ -46,11 +46,11 @@ impl BackgroundClients {
 
     /// The neighbours use only these endpoints.
     pub async fn watch_at(harness: &Harness, slot: &mut HotSlot, nodes: &[usize]) -> Result<Self> {
-        let crowd = HotClients::gather_at(harness, nodes).await?;
-        let coins = slot.coins(&crowd, NEIGHBOURS as usize, 1).await?;
+        let clients = HotClients::connect_to(harness, nodes).await?;
+        let coins = slot.coins(&clients, NEIGHBOURS as usize, 1).await?;
         let (now, is_over) = (Instant::now(), Arc::<AtomicBool>::default());
         let settle = |(coin, n)| {
-            neighbour(crowd.clone(), coin, now + Duration::from_secs(1) * n / NEIGHBOURS, is_over.clone())
+            neighbour(clients.clone(), coin, now + Duration::from_secs(1) * n / NEIGHBOURS, is_over.clone())
         };
         let mut background = Self {
             began: harness.traffic.run().context("the load is not running")?.window_starts(),
@@ -64,10 +64,10 @@ impl BackgroundClients {
     }
 
     /// Begins the trouble with the next whole second, and counts every second that it reaches into.
-    pub async fn during<T>(&mut self, figures: FigureNames, trouble: impl Future<Output = T>) -> T {
+    pub async fn during<T>(&mut self, figures: FigureNames, attack: impl Future<Output = T>) -> T {
         let first = self.second_of(Instant::now()) + 1;
         sleep_until((self.began + Duration::from_secs(first as u64)).into()).await;
-        let outcome = trouble.await;
+        let outcome = attack.await;
         let last = self.second_of(Instant::now());
         self.seconds.entry(figures).or_default().extend(first..=last);
         outcome
@@ -104,7 +104,7 @@ impl BackgroundClients {
 }
 
 async fn neighbour(
-    crowd: HotClients,
+    clients: HotClients,
     mut coin: Input,
     mut due: Instant,
     is_over: Arc<AtomicBool>,
@@ -112,9 +112,9 @@ async fn neighbour(
     let mut payments = Vec::new();
     while !is_over.load(Relaxed) {
         sleep_until(due.into()).await;
-        let payment = crowd.recording_client.take([coin]);
+        let payment = clients.recording_client.take([coin]);
         coin = payment.payment().spend(0);
-        payments.push((due, crowd.insist(&[payment]).await[0].ended - due));
+        payments.push((due, clients.submit_until_final(&[payment]).await[0].ended - due));
         due += Duration::from_secs(1);
     }
     payments

@@ -14,8 +14,8 @@ use tollgate_client::{Client, Endpoint, Timeouts};
 use tollgate_payment::{ClientResponse, Expiry, Input, SignedPayment, Verdict};
 
 use super::background::{BackgroundClients, USUAL};
+use super::clients::HotClients;
 use super::coins::{HotSlot, scattered};
-use super::crowd::HotClients;
 use super::{HELD, HotPace, Scenario, quantile_ms, scenario, shard_of};
 use crate::harness::Harness;
 use crate::recording_client::{RecordingClient, submit};
@@ -29,11 +29,11 @@ pub const SCENARIO: Scenario =
 type Links = Vec<(Instant, Instant)>;
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let (crowd, mut slot) =
-        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
-    let (pace, heads) = (HotPace::of(harness), slot.coins(&crowd, 2, 1).await?);
+    let (clients, mut slot) =
+        (HotClients::connect(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (pace, heads) = (HotPace::of(harness), slot.coins(&clients, 2, 1).await?);
     let (recording_client, endpoints) = (harness.recording_client.clone(), harness.traffic.endpoints.clone());
-    let receipts = scattered(&crowd, pace.total() + pace.briefly().total()).await?;
+    let receipts = scattered(&clients, pace.total() + pace.briefly().total()).await?;
     let (receipts, later_receipts) = receipts.split_at(pace.total());
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
@@ -73,14 +73,14 @@ async fn sweep(
     });
     let accepted = |link: &SignedPayment| {
         let asked = due_times.borrow_mut().pop_front().expect("a link has a receipt");
-        let (ended, answer) = (Instant::now(), Some(ClientResponse::Submit(Verdict::Accepted)));
+        let (ended, response) = (Instant::now(), Some(ClientResponse::Submit(Verdict::Accepted)));
         recording_client.observe(&[Exchange {
             endpoint: 0,
-            question: &submit(link),
+            request: &submit(link),
             forged: false,
             asked,
             ended,
-            answer,
+            response,
         }]);
         links.push((asked, ended));
     };

@@ -1,12 +1,12 @@
 //! Hot coins, chains, early children and overload: what clients can do to a cluster in which nothing is broken.
 //!
-//! In each scenario the hot clients (`crowd`) attack, while the workload goes on at half of capacity. The background
+//! In each scenario the hot clients (`clients`) attack, while the workload goes on at half of capacity. The background
 //! clients should hardly notice. A wrong outcome is a violation, and a slow one is a missed aim.
 
 mod background;
 pub mod chain;
+mod clients;
 mod coins;
-mod crowd;
 pub mod early_children;
 pub mod hostile;
 pub mod overload;

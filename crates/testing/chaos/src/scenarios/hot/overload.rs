@@ -12,8 +12,8 @@ use tollgate_bench::{Load, Observer, Plan, Second, Tally};
 use tollgate_payment::{ClientRequest, ClientResponse, Input, PaymentId, Verdict};
 
 use super::background::{BackgroundClients, FigureNames};
+use super::clients::{HotClients, TimedResponse};
 use super::coins::{HotSlot, scattered};
-use super::crowd::{HotClients, TimedResponse};
 use super::sampler::StatsSampler;
 use super::{HELD, HotPace, Scenario, scenario, shard_of};
 use crate::check::Promise;
@@ -42,7 +42,7 @@ const SLOW_SHARD: FigureNames = [None, Some("slow_shard_bystanders_p99_ms")];
 
 const NORMAL_WITHIN_S: usize = 2;
 /// A flood repeats this many questions.
-const REPERTOIRE: usize = 4096;
+const FLOOD_REQUESTS: usize = 4096;
 /// A client that keeps its window full has this many batches open at each endpoint, of so many questions each.
 const WINDOW: (usize, usize) = (32, 256);
 /// A slow node is stopped for this long at a time, which is too short for an election.
@@ -59,7 +59,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let briefly = |per_s| HotPace { per_s, seconds }.briefly();
 
     let mut slot = HotSlot::choose(&harness.recording_client).await?;
-    let (_, leader) = shard_of(harness, &slot.purse).await?;
+    let (_, leader) = shard_of(harness, &slot.source_coin).await?;
     let slow_node = harness.any_of(&harness.all_but(&[leader]));
     let mut background =
         BackgroundClients::watch_at(harness, &mut slot, &harness.all_but(&[slow_node])).await?;
@@ -75,30 +75,32 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.fault("a greedy client at one endpoint");
     background.during(GREEDY, push(harness, excess, 1, briefly(capacity))).await?;
 
-    let mut crowd = HotClients::gather(harness).await?;
-    let unknown = Vec::from_iter((0..REPERTOIRE).map(|_| ClientRequest::Status(PaymentId(rand::random()))));
+    let mut clients = HotClients::connect(harness).await?;
+    let unknown =
+        Vec::from_iter((0..FLOOD_REQUESTS).map(|_| ClientRequest::Status(PaymentId(rand::random()))));
     harness.fault("a flood of status queries");
-    background.during(STATUSES, flood(&crowd, &unknown, briefly(3 * capacity))).await;
+    background.during(STATUSES, flood(&clients, &unknown, briefly(3 * capacity))).await;
 
-    let payer = HotClients::gather(harness).await?;
+    let payer = HotClients::connect(harness).await?;
     let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
     harness.fault("a client that keeps its window full, beside one that pays in bursts");
-    let both = join(keep_asking(&crowd, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
+    let both =
+        join(keep_asking(&clients, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
     let ((), slowest) = background.during(FULL_WINDOW, both).await;
     harness.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
     harness.fault("a client that does not read");
-    background.during(SLOW_READER, flood_unread(&crowd, &unknown, briefly(capacity))).await;
+    background.during(SLOW_READER, flood_unread(&clients, &unknown, briefly(capacity))).await;
 
-    let forgeries = forge(&crowd, &mut slot).await?;
-    crowd.forges = true;
+    let forgeries = forge(&clients, &mut slot).await?;
+    clients.forges = true;
     harness.fault("a flood of forgeries");
-    background.during(FORGERIES, flood(&crowd, &forgeries, briefly(2 * capacity))).await;
+    background.during(FORGERIES, flood(&clients, &forgeries, briefly(2 * capacity))).await;
     sampler.report_memory(harness);
     sampler.report_leaders(harness);
 
     harness.fault(format_args!("the shards that {} leads are slow", harness.names(&[slow_node])));
-    background.during(SLOW_SHARD, stutter(harness, slow_node, briefly(0).seconds)).await;
+    background.during(SLOW_SHARD, pause_repeatedly(harness, slow_node, briefly(0).seconds)).await;
 
     let (tally, normal_ms) = background.report(harness).await?;
     let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
@@ -134,7 +136,7 @@ async fn push(
         recording_client.observe(exchanges);
         let (submissions, refusals) = &mut *counts.lock();
         for exchange in exchanges {
-            let Some(ClientResponse::Submit(verdict)) = exchange.answer else { continue };
+            let Some(ClientResponse::Submit(verdict)) = exchange.response else { continue };
             *submissions += u64::from((exchange.asked - began).as_secs() < pace.seconds);
             if let Verdict::Retry(retry) = verdict {
                 refusals.planned += 1;
@@ -148,29 +150,29 @@ async fn push(
     let plan =
         Plan { retries_take_turns: true, observer: Some(observer), ..Plan::new(pace.per_s, pace.seconds) };
     let (load, tally) = load.run(&harness.traffic.endpoints[..endpoints], plan).await?;
-    harness.recording_client.heed(&tally);
+    harness.recording_client.record_violations(&tally);
     let (submissions, refusals) = seen.lock().clone();
     Ok((load, OverloadResult { began, tally, submissions, refusals }))
 }
 
-async fn flood(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], pace: HotPace) {
+async fn flood(clients: &HotClients, requests: &[ClientRequest<Bytes>], pace: HotPace) {
     let ask = |turn| {
-        let batch = repertoire.iter().cycle().skip(turn % repertoire.len()).take(pace.batch_size());
-        let (crowd, batch) = (crowd.clone(), batch.cloned().collect());
-        async move { _ = crowd.ask(turn, batch).await }
+        let batch = requests.iter().cycle().skip(turn % requests.len()).take(pace.batch_size());
+        let (clients, batch) = (clients.clone(), batch.cloned().collect());
+        async move { _ = clients.ask(turn, batch).await }
     };
     pace.spread(pace.batches(), ask).await;
 }
 
 /// Asks again as soon as it is answered, so it is greedy without ever being refused.
-async fn keep_asking(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], seconds: u64) {
+async fn keep_asking(clients: &HotClients, requests: &[ClientRequest<Bytes>], seconds: u64) {
     let (began, mut askers) = (Instant::now(), JoinSet::new());
-    for endpoint in 0..crowd.endpoints() {
-        for batch in repertoire.chunks(WINDOW.1).cycle().take(WINDOW.0) {
-            let (crowd, batch) = (crowd.clone(), batch.to_vec());
+    for endpoint in 0..clients.endpoints() {
+        for batch in requests.chunks(WINDOW.1).cycle().take(WINDOW.0) {
+            let (clients, batch) = (clients.clone(), batch.to_vec());
             askers.spawn(async move {
                 while began.elapsed().as_secs() < seconds {
-                    crowd.ask(endpoint, batch.clone()).await;
+                    clients.ask(endpoint, batch.clone()).await;
                 }
             });
         }
@@ -179,36 +181,37 @@ async fn keep_asking(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], se
 }
 
 /// Spends all the coins at once, every second. Returns how long the slowest payment took, with all its retries.
-async fn pay_in_bursts(crowd: &HotClients, mut coins: Vec<Input>, seconds: u64) -> Duration {
+async fn pay_in_bursts(clients: &HotClients, mut coins: Vec<Input>, seconds: u64) -> Duration {
     let (began, mut slowest) = (Instant::now(), Duration::ZERO);
     while began.elapsed().as_secs() < seconds {
-        let payments = Vec::from_iter(coins.iter().map(|&coin| crowd.recording_client.take([coin])));
+        let payments = Vec::from_iter(coins.iter().map(|&coin| clients.recording_client.take([coin])));
         coins = payments.iter().map(|payment| payment.payment().spend(0)).collect();
-        let (heard, ()) = join(crowd.insist(&payments), tokio::time::sleep(Duration::from_secs(1))).await;
-        slowest = heard.iter().map(TimedResponse::latency).fold(slowest, Duration::max);
+        let (results, ()) =
+            join(clients.submit_until_final(&payments), tokio::time::sleep(Duration::from_secs(1))).await;
+        slowest = results.iter().map(TimedResponse::latency).fold(slowest, Duration::max);
     }
     slowest
 }
 
-async fn flood_unread(crowd: &HotClients, repertoire: &[ClientRequest<Bytes>], pace: HotPace) {
-    let deafness = crowd.stop_reading().await;
-    let relent = async move {
+async fn flood_unread(clients: &HotClients, requests: &[ClientRequest<Bytes>], pace: HotPace) {
+    let read_pause = clients.stop_reading().await;
+    let resume_reading = async move {
         tokio::time::sleep(Duration::from_secs(pace.seconds)).await;
-        drop(deafness);
+        drop(read_pause);
     };
-    tokio::join!(flood(crowd, repertoire, pace), relent);
+    tokio::join!(flood(clients, requests, pace), resume_reading);
 }
 
 /// Payments of real coins, each with a good signature of something else.
-async fn forge(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<ClientRequest<Bytes>>> {
+async fn forge(clients: &HotClients, slot: &mut HotSlot) -> Result<Vec<ClientRequest<Bytes>>> {
     let forge = |coin| {
-        let [payment, other] = [(); 2].map(|()| crowd.recording_client.take([coin]));
+        let [payment, other] = [(); 2].map(|()| clients.recording_client.take([coin]));
         Ok(submit(&payment.payment().with_signatures(other.signatures())?))
     };
-    slot.coins(crowd, REPERTOIRE, 1).await?.into_iter().map(forge).collect()
+    slot.coins(clients, FLOOD_REQUESTS, 1).await?.into_iter().map(forge).collect()
 }
 
-async fn stutter(harness: &mut Harness, node: usize, seconds: u64) {
+async fn pause_repeatedly(harness: &mut Harness, node: usize, seconds: u64) {
     let (node, began) = (harness.cluster.node_mut(node), Instant::now());
     while began.elapsed().as_secs() < seconds {
         node.pause();

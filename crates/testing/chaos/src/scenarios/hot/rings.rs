@@ -7,8 +7,8 @@ use anyhow::Result;
 use tollgate_payment::Input;
 
 use super::background::{BackgroundClients, USUAL};
+use super::clients::{HotClients, TimedResponse};
 use super::coins::{HotSlot, pay_anywhere, scattered};
-use super::crowd::{HotClients, TimedResponse};
 use super::{HotPace, Scenario, quantile_ms, scenario};
 use crate::harness::Harness;
 
@@ -22,22 +22,25 @@ const ONE_RING_IN: u64 = 50;
 const LARGEST_RING: usize = 16;
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let (crowd, mut slot) =
-        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (clients, mut slot) =
+        (HotClients::connect(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let pace = HotPace { per_s: harness.hot_rate / ONE_RING_IN, ..HotPace::of(harness) };
     // Every ring passes through the hot shard.
-    let clasps = slot.coins(&crowd, pace.total(), 1).await?;
-    let others = scattered(&crowd, pace.total() * LARGEST_RING).await?;
+    let hot_coins = slot.coins(&clients, pace.total(), 1).await?;
+    let others = scattered(&clients, pace.total() * LARGEST_RING).await?;
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     harness.fault(format_args!("{} rings a second", pace.per_s));
-    let rings = pace.spread(clasps.iter().zip(others.chunks(LARGEST_RING)), |(&clasp, others)| {
-        contend(crowd.clone(), [&[clasp], &others[..rand::random_range(1..LARGEST_RING)], &[clasp]].concat())
+    let rings = pace.spread(hot_coins.iter().zip(others.chunks(LARGEST_RING)), |(&hot_coin, others)| {
+        contend(
+            clients.clone(),
+            [&[hot_coin], &others[..rand::random_range(1..LARGEST_RING)], &[hot_coin]].concat(),
+        )
     });
-    let heard = background.during(USUAL, rings).await.concat();
-    let latencies = || heard.iter().map(TimedResponse::latency);
-    harness.report.figure("ring_payments", heard.len() as f64);
-    harness.report.figure("ring_winners", heard.iter().filter(|it| it.is_accepted()).count() as f64);
+    let results = background.during(USUAL, rings).await.concat();
+    let latencies = || results.iter().map(TimedResponse::latency);
+    harness.report.figure("ring_payments", results.len() as f64);
+    harness.report.figure("ring_winners", results.iter().filter(|it| it.is_accepted()).count() as f64);
     harness.report.figure("rings_p50_ms", quantile_ms(latencies(), 0.5));
     harness.report.figure("rings_p99_ms", quantile_ms(latencies(), 0.99));
     // If a payment had to wait until a shard resolved its rival's claim by timeout, the ring was deadlocked.
@@ -45,7 +48,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     background.report(harness).await.map(drop)
 }
 
-async fn contend(crowd: HotClients, coins: Vec<Input>) -> Vec<TimedResponse> {
-    let ring: Vec<_> = coins.windows(2).map(|pair| pay_anywhere(&crowd.recording_client, pair)).collect();
-    crowd.release(&ring, ring.len()).await
+async fn contend(clients: HotClients, coins: Vec<Input>) -> Vec<TimedResponse> {
+    let ring: Vec<_> = coins.windows(2).map(|pair| pay_anywhere(&clients.recording_client, pair)).collect();
+    clients.submit_in_parallel(&ring, ring.len()).await
 }

@@ -12,8 +12,8 @@ use tokio::time::{interval, sleep, timeout};
 use tollgate_payment::{Amount, Draft, Input, RetryReason, SignedPayment};
 
 use super::background::{BackgroundClients, USUAL};
+use super::clients::{HotClients, TimedResponse};
 use super::coins::{HotSlot, pay_anywhere, scattered};
-use super::crowd::{HotClients, TimedResponse};
 use super::{HotPace, Scenario, quantile_ms, scenario};
 use crate::harness::Harness;
 use crate::record::RecordedReply;
@@ -52,13 +52,13 @@ const CONTESTS: [(&[Flaw], usize, usize); 6] = [
     (&[Flaw::NoParent, Flaw::Spent, Flaw::Misstated], MANY, 5),
 ];
 
-struct Contest {
+struct ContestedSpend {
     valid: SignedPayment,
     rivals: Vec<SignedPayment>,
 }
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let (owner, attacker) = (HotClients::gather(harness).await?, HotClients::gather(harness).await?);
+    let (owner, attacker) = (HotClients::connect(harness).await?, HotClients::connect(harness).await?);
     let (mut slot, pace) = (HotSlot::choose(&harness.recording_client).await?, HotPace::of(harness));
     let mut rounds = Vec::new();
     for _ in 0..pace.seconds.div_ceil(HEAD_START.as_secs()) {
@@ -70,7 +70,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.fault(format_args!("{per_s} doomed rivals a second"));
     let batch = (per_s as f64 * SEND_EVERY.as_secs_f64() / CONTESTS.len() as f64).ceil() as usize;
     let head_start = HEAD_START.min(Duration::from_secs(pace.seconds));
-    let trouble = async {
+    let attack = async {
         let mut outcomes = Vec::new();
         for round in &rounds {
             outcomes
@@ -78,16 +78,16 @@ async fn play(harness: &mut Harness) -> Result<()> {
         }
         outcomes
     };
-    let (waits, heard): (Vec<_>, Vec<_>) = background.during(USUAL, trouble).await.into_iter().unzip();
-    let (spent, heard) = (Vec::from_iter(waits.iter().flatten().copied()), heard.concat());
+    let (waits, results): (Vec<_>, Vec<_>) = background.during(USUAL, attack).await.into_iter().unzip();
+    let (spent, results) = (Vec::from_iter(waits.iter().flatten().copied()), results.concat());
 
-    harness.report.figure("doomed_rivals", heard.len() as f64);
+    harness.report.figure("doomed_rivals", results.len() as f64);
     harness.report.figure("valid_spends", spent.len() as f64);
     harness.report.figure("valid_spends_p50_ms", quantile_ms(spent.clone(), 0.5));
     harness.report.figure("valid_spends_slowest_ms", quantile_ms(spent.clone(), 1.0));
-    let misled =
-        heard.iter().filter(|it| it.reply() == RecordedReply::NotNow(RetryReason::NoMajority)).count();
-    harness.report.at_most("told_no_majority", misled as f64, 0.0);
+    let wrong_reasons =
+        results.iter().filter(|it| it.reply() == RecordedReply::NotNow(RetryReason::NoMajority)).count();
+    harness.report.at_most("told_no_majority", wrong_reasons as f64, 0.0);
     let (tally, _) = background.report(harness).await?;
 
     let starved = waits.len() - spent.len();
@@ -96,30 +96,30 @@ async fn play(harness: &mut Harness) -> Result<()> {
         "{starved} of {} valid spends were not accepted within {DECIDED_WITHIN:?}",
         waits.len()
     );
-    ensure!(!heard.iter().any(TimedResponse::is_accepted), "a doomed rival was accepted");
+    ensure!(!results.iter().any(TimedResponse::is_accepted), "a doomed rival was accepted");
     ensure!(tally.window().unanswered() == 0, "other clients lost payments");
     Ok(())
 }
 
 /// Every contest has a coin on the hot shard. The other inputs of all payments lie anywhere.
-async fn prepare_round(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<Contest>> {
-    let (recording_client, coins) = (&crowd.recording_client, scattered(crowd, 2 * MANY).await?);
+async fn prepare_round(clients: &HotClients, slot: &mut HotSlot) -> Result<Vec<ContestedSpend>> {
+    let (recording_client, coins) = (&clients.recording_client, scattered(clients, 2 * MANY).await?);
     let (spent, unspent) = coins.split_at(MANY);
     ensure!(
-        crowd.insist(&[pay_anywhere(recording_client, spent)]).await[0].is_accepted(),
+        clients.submit_until_final(&[pay_anywhere(recording_client, spent)]).await[0].is_accepted(),
         "spending coins failed"
     );
 
     let mut contests = Vec::new();
     for (flaws, rivals, width) in CONTESTS {
-        let mut wanted = slot.coins(crowd, 1, 1).await?;
+        let mut wanted = slot.coins(clients, 1, 1).await?;
         if width > 1 {
-            wanted.extend(scattered(crowd, width - 1).await?);
+            wanted.extend(scattered(clients, width - 1).await?);
         }
         let rival = |number: usize| {
             let flaw = flaws[number % flaws.len()];
             let other = match flaw {
-                Flaw::NoParent => unborn_coin(recording_client),
+                Flaw::NoParent => coin_of_unsent_parent(recording_client),
                 Flaw::Spent => spent[number],
                 Flaw::Misstated => {
                     Input { amount: Amount::new(2).expect("it is positive"), ..unspent[number] }
@@ -137,7 +137,7 @@ async fn prepare_round(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<Con
             }
             rival
         };
-        contests.push(Contest {
+        contests.push(ContestedSpend {
             rivals: (0..rivals).map(rival).collect(),
             valid: pay_anywhere(recording_client, &wanted),
         });
@@ -145,11 +145,11 @@ async fn prepare_round(crowd: &HotClients, slot: &mut HotSlot) -> Result<Vec<Con
     Ok(contests)
 }
 
-fn unborn_coin(recording_client: &RecordingClient) -> Input {
+fn coin_of_unsent_parent(recording_client: &RecordingClient) -> Input {
     recording_client.sign(&Draft::mint(rand::random(), vec![recording_client.output(1)])).payment().spend(0)
 }
 
-impl Contest {
+impl ContestedSpend {
     /// Returns how long the valid payment took, if it was accepted in time, and all that the rivals heard.
     async fn play(
         &self,
@@ -172,7 +172,7 @@ impl Contest {
         let mut spend = tokio::spawn(async move {
             sleep(head_start.mul_f64(rand::random_range(0.3..1.0))).await;
             let began = Instant::now();
-            owner.insist(&[valid]).await[0].is_accepted().then(|| began.elapsed())
+            owner.submit_until_final(&[valid]).await[0].is_accepted().then(|| began.elapsed())
         });
         let in_time = tokio::select! {
             () = attack => unreachable!("the attack has no end"),

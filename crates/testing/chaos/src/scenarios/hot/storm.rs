@@ -10,8 +10,8 @@ use tollgate_payment::{Input, SignedPayment};
 use tollgate_topology::IdRange;
 
 use super::background::{BackgroundClients, FigureNames, USUAL};
+use super::clients::{HotClients, TimedResponse};
 use super::coins::{HotSlot, scattered};
-use super::crowd::{HotClients, TimedResponse};
 use super::{Scenario, quantile_ms, scenario, shard_of};
 use crate::harness::Harness;
 use crate::recording_client::RecordingClient;
@@ -22,14 +22,14 @@ pub const SCENARIO: Scenario =
 const WITH_CLAIMS: FigureNames =
     [Some("claims_bystanders_p99_ms"), Some("claims_hot_shard_bystanders_p99_ms")];
 const OWN_INPUTS: usize = 2;
-const HANDS_PER_ENDPOINT: usize = 4;
+const BATCHES_PER_ENDPOINT: usize = 4;
 /// Of the losers, this many try their own coins again. More would be a storm of another kind.
 const LOSERS_WHO_RETURN: usize = 2000;
 
 struct Storm {
     rivals: Vec<SignedPayment>,
     /// For each of the first rivals, a payment of its own coins alone.
-    second_thoughts: Vec<SignedPayment>,
+    fallback_payments: Vec<SignedPayment>,
     hot_range: IdRange,
 }
 
@@ -41,19 +41,19 @@ struct Timings {
 }
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let (crowd, mut slot) =
-        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (clients, mut slot) =
+        (HotClients::connect(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     loop {
-        let storm = Storm::brew(harness, &crowd, &mut slot, 0).await?;
+        let storm = Storm::prepare(harness, &clients, &mut slot, 0).await?;
         harness.fault(format_args!("{} rivals", storm.rivals.len()));
-        let timings = background.during(USUAL, storm.break_out(&crowd)).await?;
+        let timings = background.during(USUAL, storm.send_all(&clients)).await?;
         harness.report.at_most("release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
 
-        let storm = Storm::brew(harness, &crowd, &mut slot, OWN_INPUTS).await?;
+        let storm = Storm::prepare(harness, &clients, &mut slot, OWN_INPUTS).await?;
         harness.fault(format_args!("{} rivals with coins of their own", storm.rivals.len()));
-        let timings = background.during(WITH_CLAIMS, storm.break_out(&crowd)).await?;
+        let timings = background.during(WITH_CLAIMS, storm.send_all(&clients)).await?;
         harness.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);
         harness.report.at_most("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
@@ -65,9 +65,9 @@ async fn play(harness: &mut Harness) -> Result<()> {
 
     // Only with the load stopped can the rivals' requests be told from all the others in the log.
     for (figure, own_inputs) in [("log_requests", 0), ("claims_log_requests", OWN_INPUTS)] {
-        let storm = Storm::brew(harness, &crowd, &mut slot, own_inputs).await?;
+        let storm = Storm::prepare(harness, &clients, &mut slot, own_inputs).await?;
         let before = log_requests(harness, storm.hot_range).await?;
-        storm.break_out(&crowd).await?;
+        storm.send_all(&clients).await?;
         let added = log_requests(harness, storm.hot_range).await?.saturating_sub(before);
         harness.report.at_most(figure, added as f64, 99.0);
     }
@@ -75,47 +75,47 @@ async fn play(harness: &mut Harness) -> Result<()> {
 }
 
 impl Storm {
-    async fn brew(
+    async fn prepare(
         harness: &Harness,
-        crowd: &HotClients,
+        clients: &HotClients,
         slot: &mut HotSlot,
         own_inputs: usize,
     ) -> Result<Self> {
         let (count, recording_client) = (harness.hot_rate as usize * 2 / 5, &harness.recording_client);
-        let prize = slot.coins(crowd, 1, 1).await?[0];
-        let (hot_range, _) = shard_of(harness, &prize).await?;
+        let contested_coin = slot.coins(clients, 1, 1).await?[0];
+        let (hot_range, _) = shard_of(harness, &contested_coin).await?;
         let mut own = Vec::new();
         while own.len() < count * own_inputs {
-            own.extend(scattered(crowd, count).await?);
+            own.extend(scattered(clients, count).await?);
             own.retain(|input| !hot_range.contains(&input.coin.payment));
         }
         let own_of = |rival: usize| &own[rival * own_inputs..][..own_inputs];
         let returning = if own_inputs > 0 { LOSERS_WHO_RETURN.min(count) } else { 0 };
         Ok(Self {
-            rivals: (0..count).map(|n| rival(recording_client, prize, own_of(n))).collect(),
-            second_thoughts: (0..returning)
+            rivals: (0..count).map(|n| rival(recording_client, contested_coin, own_of(n))).collect(),
+            fallback_payments: (0..returning)
                 .map(|n| recording_client.take(own_of(n * count / returning).to_vec()))
                 .collect(),
             hot_range,
         })
     }
 
-    async fn break_out(&self, crowd: &HotClients) -> Result<Timings> {
-        let (heard, spread) = crowd.burst(&self.rivals, HANDS_PER_ENDPOINT * crowd.endpoints()).await;
-        let winners = heard.iter().filter(|it| it.is_accepted()).count();
+    async fn send_all(&self, clients: &HotClients) -> Result<Timings> {
+        let (results, spread) = clients.burst(&self.rivals, BATCHES_PER_ENDPOINT * clients.endpoints()).await;
+        let winners = results.iter().filter(|it| it.is_accepted()).count();
         ensure!(winners == 1, "{winners} rivals won");
-        let again = match self.second_thoughts.as_slice() {
+        let again = match self.fallback_payments.as_slice() {
             [] => Vec::new(),
-            payments => crowd.release(payments, crowd.endpoints()).await,
+            payments => clients.submit_in_parallel(payments, clients.endpoints()).await,
         };
         let refused = again.iter().filter(|it| !it.is_accepted()).count();
         ensure!(refused <= winners, "{refused} rivals could not spend their own coins");
 
-        let began = heard.iter().map(|it| it.asked).min().expect("there are rivals");
+        let began = results.iter().map(|it| it.asked).min().expect("there are rivals");
         let last_ms = |all: &[TimedResponse]| quantile_ms(all.iter().map(|it| it.ended - began), 1.0);
         Ok(Timings {
             released_ms: spread.as_secs_f64() * 1e3,
-            answered_ms: last_ms(&heard),
+            answered_ms: last_ms(&results),
             spent_again_ms: last_ms(&again),
         })
     }
@@ -123,9 +123,9 @@ impl Storm {
 
 /// The contested coin may be any of a rival's inputs, so some rivals commit at the hot shard and the others claim
 /// there.
-fn rival(recording_client: &RecordingClient, prize: Input, own: &[Input]) -> SignedPayment {
+fn rival(recording_client: &RecordingClient, contested_coin: Input, own: &[Input]) -> SignedPayment {
     let mut inputs = own.to_vec();
-    inputs.insert(rand::random_range(0..=own.len()), prize);
+    inputs.insert(rand::random_range(0..=own.len()), contested_coin);
     recording_client.take(inputs)
 }
 

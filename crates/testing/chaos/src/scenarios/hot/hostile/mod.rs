@@ -3,18 +3,18 @@
 //! The cluster has TLS and credentials. The attacks come one after another, and grow with `--hot-rate`. Other clients
 //! must lose no payment, and should hardly notice.
 
+mod anonymous;
 mod payer;
-mod strangers;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tollgate_client::{Client, Endpoint};
 
-use self::strangers::{Attack, Strangers};
+use self::anonymous::{AnonymousAttackers, PortAttack};
 use super::background::{BackgroundClients, FigureNames};
+use super::clients::HotClients;
 use super::coins::HotSlot;
-use super::crowd::HotClients;
 use super::sampler::StatsSampler;
 use super::{HotPace, Scenario, scenario};
 use crate::check::Promise;
@@ -37,41 +37,41 @@ const DUST: FigureNames = [Some("dust_bystanders_p99_ms"), Some("dust_hot_shard_
 const NO_LIMIT: [&str; 2] = ["--rate-limit", "1000000000"];
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let (crowd, mut slot) =
-        (HotClients::gather(harness).await?, HotSlot::choose(&harness.recording_client).await?);
+    let (clients, mut slot) =
+        (HotClients::connect(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let metrics_token = issue(harness, "monitor", &["--scope", "metrics"])?;
-    let unread = Attack::unread(&issue(harness, "hoarder", &[])?);
+    let unread = PortAttack::unread(&issue(harness, "hoarder", &[])?);
     let (limited, unlimited) =
         (payer(harness, "limited", &[]).await?, payer(harness, "unlimited", &NO_LIMIT).await?);
     let time = Duration::from_secs(HotPace::of(harness).briefly().seconds);
-    let (strangers, nodes) = (Strangers::new(harness)?, harness.running());
+    let (anonymous, nodes) = (AnonymousAttackers::new(harness)?, harness.running());
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
-    let floods = Attack::floods(&metrics_token);
+    let floods = PortAttack::floods(&metrics_token);
     let per_node = floods.len().max(harness.hot_rate as usize / 400);
     harness.fault(format_args!("floods on {per_node} connections to each node"));
-    background.during(FLOOD, strangers.attack(&nodes, &floods, per_node, time)).await?;
+    background.during(FLOOD, anonymous.attack(&nodes, &floods, per_node, time)).await?;
 
     let (connections, sampler) = (harness.hot_rate as usize / 50, StatsSampler::watch(harness).await);
     harness.fault(format_args!("{connections} connections to one node that read no responses"));
-    background.during(UNREAD, strangers.attack(&nodes[..1], &unread, connections, time)).await?;
+    background.during(UNREAD, anonymous.attack(&nodes[..1], &unread, connections, time)).await?;
     if !sampler.report_memory(harness) {
         harness.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
     }
     drop(sampler);
 
-    let family = payer::Family::prepare(harness, &crowd, &mut slot).await?;
+    let linked = payer::ChainWithChildren::prepare(harness, &clients, &mut slot).await?;
     harness.fault("children that each wait for 2,048 parents");
-    background.during(CHILDREN, family.send(&unlimited)).await?;
+    background.during(CHILDREN, linked.send(&unlimited)).await?;
 
-    let purses = slot.coins(&crowd, 2, 1 << 40).await?;
-    background.during(DUST, payer::outrun_rate_limit(harness, &limited, purses[0], time)).await;
-    background.during(DUST, payer::crowd_one_slot(harness, &unlimited, purses[1])).await?;
+    let source_coins = slot.coins(&clients, 2, 1 << 40).await?;
+    background.during(DUST, payer::outrun_rate_limit(harness, &limited, source_coins[0], time)).await;
+    background.during(DUST, payer::crowd_one_slot(harness, &unlimited, source_coins[1])).await?;
 
     let (tally, _) = background.report(harness).await?;
     harness.demand_no_failed_payments(&tally);
     // A full node rightly refuses other clients too, so this comes after the load.
-    payer::overfill_a_node(harness, &crowd).await
+    payer::overfill_a_node(harness, &clients).await
 }
 
 /// As an operator would, so that the token gets the defaults.
@@ -93,7 +93,7 @@ async fn payer(harness: &mut Harness, name: &str, flags: &[&str]) -> Result<HotC
         };
         harness.wait_until(is_unknown).await?;
     }
-    HotClients::gather_through(harness, endpoints.iter().enumerate())
+    HotClients::connect_through(harness, endpoints.iter().enumerate())
         .await
         .context("opening the attacker's streams")
 }

@@ -8,8 +8,8 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_payment::{Draft, Input, MAX_INPUTS, Placement, RetryReason, SignedPayment};
 
+use super::super::clients::{HotClients, TimedResponse};
 use super::super::coins::{HotSlot, WIDE, pay};
-use super::super::crowd::{HotClients, TimedResponse};
 use crate::check::Promise;
 use crate::harness::Harness;
 use crate::operator::ranges_on;
@@ -32,22 +32,22 @@ const MOST_TRIES: usize = 600;
 const TRY_EVERY: Duration = Duration::from_millis(100);
 
 /// A chain of payments, and rival children that each spend one output of every link.
-pub struct Family {
+pub struct ChainWithChildren {
     chain: Vec<SignedPayment>,
     children: Vec<SignedPayment>,
 }
 
-impl Family {
-    pub async fn prepare(harness: &Harness, crowd: &HotClients, slot: &mut HotSlot) -> Result<Self> {
-        let mut rest = slot.coins(crowd, 1, MAX_INPUTS as u64 + 1).await?[0];
+impl ChainWithChildren {
+    pub async fn prepare(harness: &Harness, clients: &HotClients, slot: &mut HotSlot) -> Result<Self> {
+        let mut rest = slot.coins(clients, 1, MAX_INPUTS as u64 + 1).await?[0];
         let link = |_| {
-            let link = pay(&crowd.recording_client, Placement::Follow, &[rest], [rest.amount.get() - 1, 1]);
+            let link = pay(&clients.recording_client, Placement::Follow, &[rest], [rest.amount.get() - 1, 1]);
             rest = link.payment().spend(0);
             link
         };
         let chain: Vec<_> = (0..MAX_INPUTS).map(link).collect();
         let inputs: Vec<_> = chain.iter().map(|link| link.payment().spend(1)).collect();
-        let child = |_| pay(&crowd.recording_client, Placement::Follow, &inputs, [MAX_INPUTS as u64]);
+        let child = |_| pay(&clients.recording_client, Placement::Follow, &inputs, [MAX_INPUTS as u64]);
         Ok(Self { children: (0..harness.hot_rate.div_ceil(500)).map(child).collect(), chain })
     }
 
@@ -60,7 +60,7 @@ impl Family {
         };
         tokio::join!(join_all(children), attacker.submit(0, &self.chain[1..]), first_link);
         ensure!(
-            attacker.insist(&self.chain).await.iter().all(TimedResponse::is_accepted),
+            attacker.submit_until_final(&self.chain).await.iter().all(TimedResponse::is_accepted),
             "the chain was refused"
         );
         Ok(())
@@ -68,16 +68,26 @@ impl Family {
 }
 
 /// It follows the purse, so all its coins stay in one slot. The first output is the new purse.
-fn dust(recording_client: &RecordingClient, purse: Input) -> SignedPayment {
-    let change = purse.amount.get() - DUST_PER_PAYMENT as u64;
-    pay(recording_client, Placement::Follow, &[purse], once(change).chain(repeat_n(1, DUST_PER_PAYMENT)))
+fn dust(recording_client: &RecordingClient, source_coin: Input) -> SignedPayment {
+    let change = source_coin.amount.get() - DUST_PER_PAYMENT as u64;
+    pay(
+        recording_client,
+        Placement::Follow,
+        &[source_coin],
+        once(change).chain(repeat_n(1, DUST_PER_PAYMENT)),
+    )
 }
 
 /// Makes dust as fast as a token with the default rate limit can, at every node, and obeys no delay.
-pub async fn outrun_rate_limit(harness: &mut Harness, attacker: &HotClients, purse: Input, time: Duration) {
+pub async fn outrun_rate_limit(
+    harness: &mut Harness,
+    attacker: &HotClients,
+    source_coin: Input,
+    time: Duration,
+) {
     harness.fault("dust under the default rate limit");
     let (began, mut coins) = (Instant::now(), 0);
-    let mut payment = dust(&attacker.recording_client, purse);
+    let mut payment = dust(&attacker.recording_client, source_coin);
     let most_coins = || {
         attacker.endpoints() as f64 * MOST_LIMITED_DUST_PER_NODE_PER_S * (began.elapsed().as_secs_f64() + 1.0)
     };
@@ -97,7 +107,11 @@ pub async fn outrun_rate_limit(harness: &mut Harness, attacker: &HotClients, pur
 }
 
 /// Fills one slot with dust, and then has its shard split, which writes a checkpoint of all of it.
-pub async fn crowd_one_slot(harness: &mut Harness, attacker: &HotClients, mut purse: Input) -> Result<()> {
+pub async fn crowd_one_slot(
+    harness: &mut Harness,
+    attacker: &HotClients,
+    mut source_coin: Input,
+) -> Result<()> {
     let batches = (100 * harness.hot_rate as usize).div_ceil(DUST_PER_BATCH * DUST_PER_PAYMENT);
     let coins = (batches * DUST_PER_BATCH * DUST_PER_PAYMENT) as u64;
     let usual_split_coins = harness.operator.status().await?.settings.split_coins;
@@ -107,19 +121,22 @@ pub async fn crowd_one_slot(harness: &mut Harness, attacker: &HotClients, mut pu
     for _ in 0..batches {
         let next_batch = Instant::now() + DUST_BATCH_EVERY;
         let link = |_| {
-            let link = dust(&attacker.recording_client, purse);
-            purse = link.payment().spend(0);
+            let link = dust(&attacker.recording_client, source_coin);
+            source_coin = link.payment().spend(0);
             link
         };
         let links: Vec<_> = (0..DUST_PER_BATCH).map(link).collect();
-        ensure!(attacker.insist(&links).await.iter().all(TimedResponse::is_accepted), "dust was refused");
+        ensure!(
+            attacker.submit_until_final(&links).await.iter().all(TimedResponse::is_accepted),
+            "dust was refused"
+        );
         sleep_until(next_batch).await;
     }
 
     harness.note("a checkpoint of the crowded slot");
     let before = checkpoint_bytes(harness).await.context("a node has no metrics")?;
     let status = harness.operator.status().await?;
-    let crowded = status.shards.iter().find(|shard| shard.range.contains(&purse.coin.payment));
+    let crowded = status.shards.iter().find(|shard| shard.range.contains(&source_coin.coin.payment));
     let crowded = crowded.context("no shard holds the dust")?.range;
     harness.operator.configure(|settings| settings.split_coins = coins * 3 / 4).await?;
     let enough = before + u64::from(status.replication) * coins * CHECKPOINT_BYTES_PER_COIN;
@@ -159,7 +176,7 @@ pub async fn overfill_a_node(harness: &mut Harness, attacker: &HotClients) -> Re
             .map(|draft| recording_client.sign(&draft))
             .find(|mint| is_on_victim == on_victim.iter().any(|range| range.contains(&mint.id())));
         let mint = [mint.context("a node holds every shard, or none")?];
-        ensure!(attacker.insist(&mint).await[0].is_accepted(), "making coins failed");
+        ensure!(attacker.submit_until_final(&mint).await[0].is_accepted(), "making coins failed");
         Ok(Vec::from_iter(outputs(mint[0].payment())))
     };
     let anchor = mint(true, &[1 << 20]).await?[0];
@@ -194,13 +211,18 @@ async fn restart(harness: &mut Harness, node: usize) -> Result<()> {
 }
 
 /// Splits one coin after another off the purse, until that is refused. Returns the purse.
-async fn grow_until_full(attacker: &HotClients, mut purse: Input) -> Result<Input> {
+async fn grow_until_full(attacker: &HotClients, mut source_coin: Input) -> Result<Input> {
     for _ in 0..MOST_TRIES {
-        let split = pay(&attacker.recording_client, Placement::Follow, &[purse], [purse.amount.get() - 1, 1]);
+        let split = pay(
+            &attacker.recording_client,
+            Placement::Follow,
+            &[source_coin],
+            [source_coin.amount.get() - 1, 1],
+        );
         if !is_let_in(attacker, 0, &split).await? {
-            return Ok(purse);
+            return Ok(source_coin);
         }
-        purse = split.payment().spend(0);
+        source_coin = split.payment().spend(0);
         sleep(TRY_EVERY).await;
     }
     bail!("a node that is over its memory limit goes on taking coins")

@@ -5,11 +5,11 @@ use tollgate_payment::{RejectReason, Rejection, RetryReason};
 use super::{Facts, Judgement, Promise};
 use crate::record::{Micros, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
-type Ruling = Result<(), (Promise, &'static str)>;
+type CheckResult = Result<(), (Promise, &'static str)>;
 
 pub fn judge(facts: &Facts, part: usize, exchange: &RecordedExchange, judgement: &mut Judgement) {
     let case = ExchangeCheck { facts, part, exchange };
-    let ruling = match &exchange.question {
+    let ruling = match &exchange.request {
         RecordedRequest::Submit { payment, inputs, forged: false } => case.submission(payment, inputs),
         RecordedRequest::Submit { payment, inputs, forged: true } => case.forgery(payment, inputs),
         RecordedRequest::Status(payment) => {
@@ -32,7 +32,7 @@ struct ExchangeCheck<'a> {
 }
 
 impl ExchangeCheck<'_> {
-    fn submission(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> Ruling {
+    fn submission(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> CheckResult {
         match self.exchange.reply {
             RecordedReply::Accepted => {
                 let is_false = self.facts.misstated.contains_key(payment);
@@ -53,11 +53,11 @@ impl ExchangeCheck<'_> {
                 forbid(all_made, self.forgetting(), "every parent had been acked")
             }
             RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
-            RecordedReply::NotFound | RecordedReply::Unspent | RecordedReply::Spent => Err(MISFIT),
+            RecordedReply::NotFound | RecordedReply::Unspent | RecordedReply::Spent => Err(WRONG_KIND),
         }
     }
 
-    fn forgery(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> Ruling {
+    fn forgery(&self, payment: &ShortId, inputs: &[ShortCoinId]) -> CheckResult {
         match self.exchange.reply {
             RecordedReply::Accepted => {
                 let genuine = self.was_sent(payment) && self.facts.is_accepted(payment);
@@ -72,14 +72,14 @@ impl ExchangeCheck<'_> {
     }
 
     /// The record has no expiries. The recording client checks that this answer does not come too early.
-    fn expiry(&self, payment: &ShortId) -> Ruling {
+    fn expiry(&self, payment: &ShortId) -> CheckResult {
         forbid(self.facts.is_accepted(payment), Promise::FinalAnswersStay, "accepted and expired")
     }
 
     /// Checks that a rejection has a cause. The only invalid payments that these clients send are forgeries and wrong
     /// amounts, and both are recorded. Any other rejection needs another payment to have spent the input, or the
     /// input's parent to have expired.
-    fn rejection(&self, payment: &ShortId, inputs: &[ShortCoinId], rejection: Rejection) -> Ruling {
+    fn rejection(&self, payment: &ShortId, inputs: &[ShortCoinId], rejection: Rejection) -> CheckResult {
         let blamed = rejection.input.and_then(|position| inputs.get(usize::from(position)));
         let is_false = blamed.is_some_and(|coin| self.facts.misstated.get(payment) == Some(coin));
         if is_false && rejection.reason == RejectReason::WrongAmount {
@@ -92,7 +92,7 @@ impl ExchangeCheck<'_> {
         forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }
 
-    fn status(&self, payment: &ShortId) -> Ruling {
+    fn status(&self, payment: &ShortId) -> CheckResult {
         match self.exchange.reply {
             RecordedReply::Accepted => {
                 forbid(!self.was_sent(payment), Promise::OnlySignedPayments, "it was not sent")
@@ -106,11 +106,11 @@ impl ExchangeCheck<'_> {
                 self.had_majority(payment, self.exchange.asked)
             }
             RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
-            RecordedReply::Rejected(_) | RecordedReply::Unspent | RecordedReply::Spent => Err(MISFIT),
+            RecordedReply::Rejected(_) | RecordedReply::Unspent | RecordedReply::Spent => Err(WRONG_KIND),
         }
     }
 
-    fn coin(&self, coin: &ShortCoinId) -> Ruling {
+    fn coin(&self, coin: &ShortCoinId) -> CheckResult {
         match self.exchange.reply {
             RecordedReply::Spent => {
                 let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
@@ -130,12 +130,12 @@ impl ExchangeCheck<'_> {
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
             RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
-            RecordedReply::Accepted | RecordedReply::Rejected(_) | RecordedReply::Expired => Err(MISFIT),
+            RecordedReply::Accepted | RecordedReply::Rejected(_) | RecordedReply::Expired => Err(WRONG_KIND),
         }
     }
 
     /// The shard of `id` must have had a majority at some moment between `since` and the answer.
-    fn had_majority(&self, id: &ShortId, since: Micros) -> Ruling {
+    fn had_majority(&self, id: &ShortId, since: Micros) -> CheckResult {
         let guessed = self.facts.parts[self.part].outages.iter().any(|outage| {
             outage.is_certain
                 && outage.from < since
@@ -166,8 +166,8 @@ impl ExchangeCheck<'_> {
     }
 }
 
-const MISFIT: (Promise, &str) = (Promise::NeverGuesses, "the answer belongs to another kind of question");
+const WRONG_KIND: (Promise, &str) = (Promise::NeverGuesses, "the answer belongs to another kind of question");
 
-fn forbid(broken: bool, promise: Promise, why: &'static str) -> Ruling {
+fn forbid(broken: bool, promise: Promise, why: &'static str) -> CheckResult {
     if broken { Err((promise, why)) } else { Ok(()) }
 }

@@ -22,7 +22,7 @@ use crate::harness::Harness;
 const ADDRESSES: usize = 4;
 const RECONNECT_AFTER: Duration = Duration::from_millis(10);
 /// Nearly as many requests as a node lets one connection have under way.
-const VOLLEY: usize = 250;
+const REQUESTS_PER_BURST: usize = 250;
 const OPENAPI: &str = "/v1/openapi.json";
 
 const DATA: u8 = 0;
@@ -36,7 +36,7 @@ const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
 
 #[derive(Clone)]
-pub enum Attack {
+pub enum PortAttack {
     /// Sends the request in volleys, and reads the responses. With a message, it is a gRPC call.
     Requests {
         method: &'static str,
@@ -56,11 +56,11 @@ pub enum Attack {
     },
 }
 
-impl Attack {
+impl PortAttack {
     /// As many requests as HTTP/2 allows, with and without a token, and few enough for an anonymous connection to be
     /// kept open.
     pub fn unread(pay_token: &str) -> [Self; 3] {
-        [(VOLLEY, ""), (VOLLEY, pay_token), (30, "")]
+        [(REQUESTS_PER_BURST, ""), (REQUESTS_PER_BURST, pay_token), (30, "")]
             .map(|(requests, token)| Self::Unread { requests, token: token.into() })
     }
 
@@ -91,13 +91,13 @@ impl Attack {
 }
 
 #[derive(Clone)]
-pub struct Strangers {
+pub struct AnonymousAttackers {
     tls: TlsConnector,
     nodes: Arc<[SocketAddr]>,
     handshakes: Arc<AtomicUsize>,
 }
 
-impl Strangers {
+impl AnonymousAttackers {
     pub fn new(harness: &Harness) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(harness.cluster.ca_path())?)?;
@@ -114,18 +114,18 @@ impl Strangers {
     pub async fn attack(
         &self,
         nodes: &[usize],
-        attacks: &[Attack],
+        attacks: &[PortAttack],
         per_node: usize,
         time: Duration,
     ) -> Result<()> {
         self.handshakes.store(0, Relaxed);
         let mut attackers = JoinSet::new();
         for (node, number) in nodes.iter().flat_map(|&node| (0..per_node).map(move |number| (node, number))) {
-            let (strangers, attack) = (self.clone(), attacks[number % attacks.len()].clone());
+            let (anonymous, attack) = (self.clone(), attacks[number % attacks.len()].clone());
             let from = Ipv4Addr::new(127, 0, 1, 1 + (number / attacks.len() % ADDRESSES) as u8);
             attackers.spawn(async move {
                 loop {
-                    let _ = strangers.attack_once(from, node, &attack).await;
+                    let _ = anonymous.attack_once(from, node, &attack).await;
                     sleep(RECONNECT_AFTER).await;
                 }
             });
@@ -136,7 +136,7 @@ impl Strangers {
         Ok(())
     }
 
-    async fn attack_once(&self, from: Ipv4Addr, node: usize, attack: &Attack) -> Result<()> {
+    async fn attack_once(&self, from: Ipv4Addr, node: usize, attack: &PortAttack) -> Result<()> {
         let (socket, to) = (TcpSocket::new_v4()?, self.nodes[node]);
         socket.bind((from, 0).into())?;
         // Closed connections must not linger, and use up the address's ports.
@@ -144,27 +144,27 @@ impl Strangers {
         let socket = self.tls.connect(to.ip().into(), socket.connect(to).await?).await?;
         self.handshakes.fetch_add(1, Relaxed);
         let mut http2 = Http2 { socket: BufReader::new(socket), out: Vec::new(), next_stream: 1 };
-        http2.greet(if matches!(attack, Attack::Unread { .. }) { 0 } else { 1 << 20 });
+        http2.send_preface(if matches!(attack, PortAttack::Unread { .. }) { 0 } else { 1 << 20 });
         loop {
             let awaited = match attack {
-                Attack::Handshakes => return Ok(()),
-                Attack::Requests { method, path, token, message } => {
-                    (0..VOLLEY).for_each(|_| _ = http2.request(method, path, token, *message));
-                    VOLLEY
+                PortAttack::Handshakes => return Ok(()),
+                PortAttack::Requests { method, path, token, message } => {
+                    (0..REQUESTS_PER_BURST).for_each(|_| _ = http2.request(method, path, token, *message));
+                    REQUESTS_PER_BURST
                 }
-                Attack::Resets => {
-                    for _ in 0..VOLLEY {
+                PortAttack::Resets => {
+                    for _ in 0..REQUESTS_PER_BURST {
                         let stream = http2.request("GET", OPENAPI, "", None);
                         http2.frame(RESET, 0, stream, &8u32.to_be_bytes());
                     }
                     http2.frame(PING, 0, 0, &[0; 8]);
                     1
                 }
-                Attack::Pings => {
-                    (0..VOLLEY).for_each(|_| http2.frame(PING, 0, 0, &[0; 8]));
-                    VOLLEY
+                PortAttack::Pings => {
+                    (0..REQUESTS_PER_BURST).for_each(|_| http2.frame(PING, 0, 0, &[0; 8]));
+                    REQUESTS_PER_BURST
                 }
-                Attack::Unread { requests, token } => {
+                PortAttack::Unread { requests, token } => {
                     (0..*requests).for_each(|_| _ = http2.request("GET", OPENAPI, token, None));
                     usize::MAX
                 }
@@ -181,7 +181,7 @@ struct Http2 {
 }
 
 impl Http2 {
-    fn greet(&mut self, stream_window: u32) {
+    fn send_preface(&mut self, stream_window: u32) {
         self.out.extend(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
         self.frame(SETTINGS, 0, 0, &[&[0, 4], &stream_window.to_be_bytes()[..]].concat());
         self.frame(SETTINGS, ACK, 0, &[]);

@@ -1,6 +1,6 @@
 //! What the API and the SDK cost by themselves, with a service that accepts everything at once. For Linux.
 //!
-//! `cargo run --release -p tollgate-api --example door_cost`
+//! `cargo run --release -p tollgate-api --example api_cost`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};

@@ -15,7 +15,7 @@ impl RecordingClient {
     pub const SCATTERED_INPUTS: usize = 5;
 
     /// Passes coins on to itself with a `pause` between payments, until it is dropped.
-    pub async fn desert(self: Arc<Self>, pause: Duration) {
+    pub async fn send_one_shot_payments(self: Arc<Self>, pause: Duration) {
         loop {
             let Ok(mut coins) = self.mint(Self::SCATTERED_INPUTS, 1).await else { continue };
             loop {
@@ -28,7 +28,7 @@ impl RecordingClient {
             }
             // Being refused for these coins is how a client learns how long their claims last.
             if rand::random() {
-                self.insist(submit(&self.take(coins))).await;
+                self.ask_until_final(submit(&self.take(coins))).await;
             }
         }
     }

@@ -7,25 +7,25 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng, RngExt};
 
 use crate::stock::{Owner, StockCoin};
-use crate::{Part, Stock};
+use crate::{LoadPart, Stock};
 
 /// How many owners are drawn at random, before the search turns to those who have earned the most coins.
 const EVEN_DRAWS: u32 = 4;
 const MOST_DRAWS: u32 = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Purses {
+pub(super) struct OwnerCoins {
     /// The owners whose starting coins are ours. Earned coins are ours whoever owns them.
-    part: Part,
-    purses: Vec<Purse>,
-    earned: Vec<Earned>,
+    part: LoadPart,
+    queues: Vec<CoinQueue>,
+    earned: Vec<EarnedCoin>,
     vacant: Vec<u32>,
     /// Earned coins beyond this many are forgotten, and stay unspent.
     most_earned: u64,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Purse {
+struct CoinQueue {
     starting: u32,
     earned: u32,
     oldest: u32,
@@ -33,18 +33,18 @@ struct Purse {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Earned {
+struct EarnedCoin {
     coin: StockCoin,
     next: u32,
 }
 
-impl Purses {
-    pub fn new(stock: &Stock, part: Part, most_earned: u64) -> Self {
-        let mut purses = vec![Purse::default(); stock.owners() as usize];
+impl OwnerCoins {
+    pub fn new(stock: &Stock, part: LoadPart, most_earned: u64) -> Self {
+        let mut queues = vec![CoinQueue::default(); stock.owners() as usize];
         for owner in (0..part.among(stock.owners().into())).map(|n| part.nth(n)) {
-            purses[owner as usize].starting = stock.held_by(owner as Owner);
+            queues[owner as usize].starting = stock.held_by(owner as Owner);
         }
-        Self { part, purses, earned: Vec::new(), vacant: Vec::new(), most_earned }
+        Self { part, queues, earned: Vec::new(), vacant: Vec::new(), most_earned }
     }
 
     /// Growing the table in mid-run would copy it, and stop the sending for tens of milliseconds.
@@ -52,7 +52,7 @@ impl Purses {
         self.earned.reserve_exact(self.most_earned as usize - self.earned.len());
     }
 
-    pub fn part(&self) -> Part {
+    pub fn part(&self) -> LoadPart {
         self.part
     }
 
@@ -61,13 +61,13 @@ impl Purses {
     }
 
     pub fn held_by(&self, owner: Owner) -> u32 {
-        let purse = &self.purses[owner as usize];
-        purse.starting + purse.earned
+        let queue = &self.queues[owner as usize];
+        queue.starting + queue.earned
     }
 
     /// A random owner of `coins` coins or more, or failing that the richest that the search met.
     pub fn find_payer(&self, coins: u32, except: Option<Owner>, random: &mut impl Rng) -> Option<Owner> {
-        let own_owners = self.part.among(self.purses.len() as u64);
+        let own_owners = self.part.among(self.queues.len() as u64);
         let mut richest = (0, None);
         for draw in 0..MOST_DRAWS {
             let owner = if draw < EVEN_DRAWS || draw % 2 == 0 || self.earned.is_empty() {
@@ -87,20 +87,20 @@ impl Purses {
 
     /// The owner's oldest coin.
     pub fn take(&mut self, stock: &Stock, owner: Owner) -> Option<StockCoin> {
-        let purse = &mut self.purses[owner as usize];
-        if purse.starting > 0 {
-            purse.starting -= 1;
-            return Some(stock.coin(owner, purse.starting));
+        let queue = &mut self.queues[owner as usize];
+        if queue.starting > 0 {
+            queue.starting -= 1;
+            return Some(stock.coin(owner, queue.starting));
         }
-        purse.earned = purse.earned.checked_sub(1)?;
-        let Earned { coin, next } = self.earned[purse.oldest as usize];
-        self.vacant.push(purse.oldest);
-        purse.oldest = next;
+        queue.earned = queue.earned.checked_sub(1)?;
+        let EarnedCoin { coin, next } = self.earned[queue.oldest as usize];
+        self.vacant.push(queue.oldest);
+        queue.oldest = next;
         Some(coin)
     }
 
     pub fn put(&mut self, coin: StockCoin) {
-        let entry = Earned { coin, next: 0 };
+        let entry = EarnedCoin { coin, next: 0 };
         let place = if let Some(place) = self.vacant.pop() {
             self.earned[place as usize] = entry;
             place
@@ -110,18 +110,18 @@ impl Purses {
         } else {
             return;
         };
-        let purse = &mut self.purses[coin.owner as usize];
-        match purse.earned {
-            0 => purse.oldest = place,
-            _ => self.earned[purse.newest as usize].next = place,
+        let queue = &mut self.queues[coin.owner as usize];
+        match queue.earned {
+            0 => queue.oldest = place,
+            _ => self.earned[queue.newest as usize].next = place,
         }
-        purse.newest = place;
-        purse.earned += 1;
+        queue.newest = place;
+        queue.earned += 1;
     }
 
     /// Forgets the earned coins, for when it is not known which of their payments were accepted.
     pub fn forget_earned(&mut self) {
-        self.purses.iter_mut().for_each(|purse| purse.earned = 0);
+        self.queues.iter_mut().for_each(|queue| queue.earned = 0);
         self.earned.clear();
         self.vacant.clear();
     }

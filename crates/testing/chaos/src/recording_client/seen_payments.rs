@@ -21,16 +21,16 @@ pub struct SeenPayments {
     /// Every payment whose last reply left the outcome open.
     pub in_doubt: HashMap<PaymentId, Payment>,
     /// A sample of the payments that were rejected, or that were retried because of a fault.
-    pub troubled: Sample,
+    pub rejected_or_retried: PaymentSample,
     /// A sample of all other payments.
-    pub calm: Sample,
+    pub accepted_at_once: PaymentSample,
     /// The truth about the coins that some payment has misstated.
     pub misstated: Vec<Input>,
 }
 
 /// An even sample of a stream of unknown length: the payments with enough zero bits at one place in their IDs.
 #[derive(Default)]
-pub struct Sample {
+pub struct PaymentSample {
     pub payments: Vec<Payment>,
     zeros: u32,
 }
@@ -41,8 +41,10 @@ impl SeenPayments {
             self.in_doubt.insert(payment.id(), payment);
             return;
         }
-        let troubled = self.in_doubt.remove(&payment.id()).is_some() || reply != RecordedReply::Accepted;
-        if troubled { &mut self.troubled } else { &mut self.calm }.offer(&payment);
+        let rejected_or_retried =
+            self.in_doubt.remove(&payment.id()).is_some() || reply != RecordedReply::Accepted;
+        if rejected_or_retried { &mut self.rejected_or_retried } else { &mut self.accepted_at_once }
+            .offer(&payment);
         if reply == RecordedReply::Accepted {
             match self.acked.last_mut().filter(|page| page.len() < ACKS_PER_PAGE) {
                 Some(page) => page.push(payment.id()),
@@ -56,7 +58,7 @@ impl SeenPayments {
     }
 }
 
-impl Sample {
+impl PaymentSample {
     fn offer(&mut self, payment: &Payment) {
         if final_zeros(payment) >= self.zeros {
             self.payments.push(payment.clone());

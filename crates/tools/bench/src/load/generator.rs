@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use thiserror::Error;
 use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PaymentId, Signature};
 
-use super::purses::Purses;
+use super::owner_coins::OwnerCoins;
 use super::signer::Signer;
 use super::tally::SentMix;
 use crate::stock::{Owner, StockCoin};
@@ -42,7 +42,7 @@ pub(super) struct PlannedPayment {
 pub(super) struct PaymentGenerator {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
-    purses: Purses,
+    owner_coins: OwnerCoins,
     random: Xoshiro256PlusPlus,
     signer: Signer,
     merchants: Zipf<f64>,
@@ -62,11 +62,11 @@ impl PaymentGenerator {
     pub fn new(
         workload: Arc<Workload>,
         stock: Arc<Stock>,
-        mut purses: Purses,
+        mut owner_coins: OwnerCoins,
         turns_per_s: f64,
         seed: u64,
     ) -> Self {
-        purses.make_room();
+        owner_coins.make_room();
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let merchants = Zipf::new(stock.owners().into(), workload.merchant_zipf);
         Self {
@@ -75,7 +75,7 @@ impl PaymentGenerator {
             random,
             workload,
             stock,
-            purses,
+            owner_coins,
             turns_per_s,
             fresh: VecDeque::new(),
             fresh_owed: 0,
@@ -92,10 +92,10 @@ impl PaymentGenerator {
     ) -> Result<PlannedPayment, OutOfCoins> {
         self.expiry = expiry;
         while let Some(&(turn, coin)) = self.fresh.front()
-            && (self.age_s(turn) >= 1.0 || self.fresh.len() as u64 > self.purses.most_earned() / 2)
+            && (self.age_s(turn) >= 1.0 || self.fresh.len() as u64 > self.owner_coins.most_earned() / 2)
         {
             self.fresh.pop_front();
-            coin.into_iter().for_each(|coin| self.purses.put(coin));
+            coin.into_iter().for_each(|coin| self.owner_coins.put(coin));
         }
         if self.random.random_bool(self.workload.fresh_spends) {
             self.fresh_owed = MOST_FRESH_OWED.min(self.fresh_owed + 1);
@@ -123,13 +123,13 @@ impl PaymentGenerator {
 
     /// Takes back the inputs of a payment that expired. Spending them again also shows that they were released.
     pub fn take_back(&mut self, expired: &Payment) {
-        expired.inputs().for_each(|input| self.purses.put(self.stock.coin_of(input)));
+        expired.inputs().for_each(|input| self.owner_coins.put(self.stock.coin_of(input)));
     }
 
     /// The coins that are left if every payment so far is decided, and what the payments were like.
-    pub fn finish(mut self) -> (Purses, SentMix) {
-        self.fresh.iter().filter_map(|(_, coin)| *coin).for_each(|coin| self.purses.put(coin));
-        (self.purses, self.mix)
+    pub fn finish(mut self) -> (OwnerCoins, SentMix) {
+        self.fresh.iter().filter_map(|(_, coin)| *coin).for_each(|coin| self.owner_coins.put(coin));
+        (self.owner_coins, self.mix)
     }
 
     fn age_s(&self, turn: u64) -> f64 {
@@ -163,11 +163,11 @@ impl PaymentGenerator {
             inputs.push(coin);
             self.take_from(coin.owner, of_first - 1, &mut inputs);
         } else {
-            let payer = self.purses.find_payer(of_first, None, &mut self.random).ok_or(OutOfCoins)?;
+            let payer = self.owner_coins.find_payer(of_first, None, &mut self.random).ok_or(OutOfCoins)?;
             self.take_from(payer, of_first, &mut inputs);
         }
         if shared {
-            let partner = self.purses.find_payer(of_second, Some(inputs[0].owner), &mut self.random);
+            let partner = self.owner_coins.find_payer(of_second, Some(inputs[0].owner), &mut self.random);
             self.take_from(partner.ok_or(OutOfCoins)?, of_second, &mut inputs);
         }
         self.mix.short_of_inputs += u64::from(inputs.len() < count as usize);
@@ -175,7 +175,7 @@ impl PaymentGenerator {
     }
 
     fn take_from(&mut self, owner: Owner, count: u32, inputs: &mut CoinList) {
-        inputs.extend((0..count).map_while(|_| self.purses.take(&self.stock, owner)));
+        inputs.extend((0..count).map_while(|_| self.owner_coins.take(&self.stock, owner)));
     }
 
     /// An output of the last second whose owner has `more` other coins.
@@ -184,7 +184,7 @@ impl PaymentGenerator {
             let place = self.random.random_range(0..self.fresh.len().max(1));
             if let &(turn, Some(coin)) = self.fresh.get(place)?
                 && self.age_s(turn) >= YOUNGEST_FRESH_S
-                && self.purses.held_by(coin.owner) >= more
+                && self.owner_coins.held_by(coin.owner) >= more
             {
                 self.fresh_owed -= 1;
                 self.mix.fresh_spends += 1;
@@ -264,7 +264,7 @@ mod tests {
     use tollgate_payment::{Backend, CoinId, Ledger, LedgerId, PublicKey, SignedPayment, Verifier};
 
     use super::*;
-    use crate::Part;
+    use crate::LoadPart;
 
     const TURNS_PER_S: u64 = 1000;
 
@@ -281,13 +281,18 @@ mod tests {
 
         let mut verifier = Verifier::new(ledger, Backend::Fallback, [0; 32]);
         let play_part = |part| {
-            let purses = Purses::new(&stock, part, coins);
-            let mut script =
-                PaymentGenerator::new(workload.clone().into(), stock.clone(), purses, TURNS_PER_S as f64, 3);
+            let owner_coins = OwnerCoins::new(&stock, part, coins);
+            let mut generator = PaymentGenerator::new(
+                workload.clone().into(),
+                stock.clone(),
+                owner_coins,
+                TURNS_PER_S as f64,
+                3,
+            );
             let mut fresh_spends = 0;
             for now in 0..turns {
                 let PlannedPayment { payment, submission, .. } =
-                    script.next_turn(stock.expiry(), &HashSet::new()).unwrap();
+                    generator.next_turn(stock.expiry(), &HashSet::new()).unwrap();
                 if now % 100 == 0 {
                     assert_eq!(verifier.verify([&SignedPayment::decode(submission).unwrap()]), [Ok(())]);
                 }
@@ -298,11 +303,11 @@ mod tests {
                 }
                 create(&mut unspent, &payment, Some(now));
             }
-            let (_, mix) = script.finish();
+            let (_, mix) = generator.finish();
             assert_eq!(mix.fresh_spends, fresh_spends);
             mix
         };
-        Part::WHOLE.divide(2).map(play_part).collect()
+        LoadPart::WHOLE.divide(2).map(play_part).collect()
     }
 
     #[test]

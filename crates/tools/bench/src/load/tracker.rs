@@ -12,7 +12,7 @@ use tollgate_payment::{
     Verdict,
 };
 
-use super::script::PlannedPayment;
+use super::generator::PlannedPayment;
 use super::tally::Tally;
 use crate::{Stock, Workload};
 use tollgate_bulk::{BulkClient, BulkReply, Purpose};
@@ -242,14 +242,14 @@ impl LoadTracker {
     }
 
     fn check(&mut self, reply: BulkReply<RequestRole>) -> Option<Decision> {
-        let is_right = match (reply.purpose, &reply.question, reply.answer) {
-            (RequestRole::Payment(id), _, answer) => return self.decide(id, answer, reply.at),
-            (RequestRole::Forgery, _, answer) => is_rejection(answer, RejectReason::BadSignature),
+        let is_right = match (reply.purpose, &reply.request, reply.response) {
+            (RequestRole::Payment(id), _, response) => return self.decide(id, response, reply.at),
+            (RequestRole::Forgery, _, response) => is_rejection(response, RejectReason::BadSignature),
             (RequestRole::Resubmission(id), _, ClientResponse::Submit(verdict)) => match verdict {
                 Verdict::Accepted => self.agrees(id, true),
                 Verdict::EXPIRED => self.agrees(id, false),
                 // The inputs of an expired payment are spent again, and a node may name either fault.
-                _ => is_rejection(reply.answer, RejectReason::SpentOrMissing) && self.expired.contains(&id),
+                _ => is_rejection(reply.response, RejectReason::SpentOrMissing) && self.expired.contains(&id),
             },
             (role, &ClientRequest::Status(id), ClientResponse::Status(status)) => match (role, status) {
                 (RequestRole::StatusAfterAck, status) => status == PaymentStatus::Accepted,
@@ -263,8 +263,9 @@ impl LoadTracker {
             _ => false,
         };
         if !is_right {
-            let subject = describe(reply.question);
-            self.tally.violation(format!("{:?} of {subject} was answered {:?}", reply.purpose, reply.answer));
+            let subject = describe(reply.request);
+            self.tally
+                .violation(format!("{:?} of {subject} was answered {:?}", reply.purpose, reply.response));
         }
         None
     }
@@ -282,17 +283,18 @@ impl LoadTracker {
         !(self.trusts_clocks && is_premature(id))
     }
 
-    fn decide(&mut self, id: PaymentId, answer: ClientResponse, at: Instant) -> Option<Decision> {
+    fn decide(&mut self, id: PaymentId, response: ClientResponse, at: Instant) -> Option<Decision> {
         let undecided = self.undecided.get_mut(&id).expect("a payment stays until it is decided");
         if undecided.rival.is_some() && undecided.first_answer.is_none() {
-            undecided.first_answer = Some((answer, at));
+            undecided.first_answer = Some((response, at));
             return None;
         }
         let first_answer = undecided.first_answer;
-        let answers = || first_answer.into_iter().chain([(answer, at)]);
-        let has_expired = |answer| is_rejection(answer, RejectReason::Expired);
-        let is_premature = answers().any(|(answer, _)| has_expired(answer)) && !self.may_have_expired(id);
-        if !is_premature && answers().all(|(answer, _)| has_expired(answer)) {
+        let responses = || first_answer.into_iter().chain([(response, at)]);
+        let has_expired = |response| is_rejection(response, RejectReason::Expired);
+        let is_premature =
+            responses().any(|(response, _)| has_expired(response)) && !self.may_have_expired(id);
+        if !is_premature && responses().all(|(response, _)| has_expired(response)) {
             self.expire(id);
             return None;
         }
@@ -305,19 +307,21 @@ impl LoadTracker {
             }
         }
 
-        let accepted = answers().find(|(answer, _)| *answer == ClientResponse::Submit(Verdict::Accepted));
-        let has_lost = |answer| is_rejection(answer, RejectReason::SpentOrMissing) || has_expired(answer);
-        let losers = answers().filter(|(answer, _)| has_lost(*answer)).count();
+        let accepted =
+            responses().find(|(response, _)| *response == ClientResponse::Submit(Verdict::Accepted));
+        let has_lost =
+            |response| is_rejection(response, RejectReason::SpentOrMissing) || has_expired(response);
+        let losers = responses().filter(|(response, _)| has_lost(*response)).count();
         if accepted.is_some() && told_accepted == Some(false) {
             self.tally.violation(format!("{id} was both expired and accepted"));
         }
-        if accepted.is_none() || losers != answers().count() - 1 || is_premature {
+        if accepted.is_none() || losers != responses().count() - 1 || is_premature {
             self.tally.violation(match first_answer {
-                None => format!("the honest payment {id} was answered {answer:?}"),
-                Some((first, _)) => format!("{id} and its rival were answered {first:?} and {answer:?}"),
+                None => format!("the honest payment {id} was answered {response:?}"),
+                Some((first, _)) => format!("{id} and its rival were answered {first:?} and {response:?}"),
             });
         }
-        let decided = answers().map(|(_, at)| at).max()?;
+        let decided = responses().map(|(_, at)| at).max()?;
         Some(Decision { id, planned, decided, accepted: accepted.map(|(_, at)| at) })
     }
 
@@ -348,12 +352,12 @@ impl Undecided {
     }
 }
 
-fn is_rejection(answer: ClientResponse, reason: RejectReason) -> bool {
-    matches!(answer, ClientResponse::Submit(Verdict::Rejected(rejection)) if rejection.reason == reason)
+fn is_rejection(response: ClientResponse, reason: RejectReason) -> bool {
+    matches!(response, ClientResponse::Submit(Verdict::Rejected(rejection)) if rejection.reason == reason)
 }
 
-fn describe(question: ClientRequest<Bytes>) -> String {
-    match question {
+fn describe(request: ClientRequest<Bytes>) -> String {
+    match request {
         ClientRequest::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
         ClientRequest::Status(id) => id.to_string(),
         ClientRequest::Coin(input) => input.coin.to_string(),
