@@ -67,7 +67,7 @@ pub enum Attack {
     /// The longest log is on a disk that cannot be vouched for, and a voter is dead
     StrandedTail,
     /// Nobody restarts: a follower is cut off over a split, and then one disk is lost
-    #[value(alias = "leapt-child")]
+    #[value(name = "leapt-child", alias = "leapt-split")]
     LeaptSplit,
     /// A follower hears from the new shard before it has applied the split
     LateBirth,
