@@ -42,6 +42,8 @@ pub enum Attack {
     SlowReboot,
     /// A voter forgets a swap, and the other old voters know only that it had begun
     HiddenSwap,
+    /// Two voters forget a swap that the third has missed, and only the node that they take for a learner knows of it
+    ForgottenSwap,
     /// A voter that is to stay dies during a move, and then the one that was to leave is needed
     DeathMidMove,
     /// A learner is cut off, and perhaps restarted, when it has copied some of the history
@@ -143,6 +145,7 @@ impl Attack {
             Self::ZoneMidMove
             | Self::SlowReboot
             | Self::HiddenSwap
+            | Self::ForgottenSwap
             | Self::DeathMidMove
             | Self::UndoneMove => (3, 6),
             Self::DamagedLog | Self::ReplayedRead | Self::SelfGreeting => (3, 3),
@@ -233,6 +236,7 @@ impl Attack {
             Self::ZoneMidMove => moves::zone_mid_move(&mut script),
             Self::SlowReboot => moves::slow_reboot(&mut script),
             Self::HiddenSwap => moves::hidden_swap(&mut script),
+            Self::ForgottenSwap => moves::forgotten_swap(&mut script),
             Self::DeathMidMove => moves::death_mid_move(&mut script),
             Self::UndoneMove => moves::undone_move(&mut script),
             Self::TransferToNewcomer => moves::transfer_to_newcomer(&mut script),

@@ -152,3 +152,32 @@ fn expect_a_leader(script: &mut AttackScript, loss: &str) {
         script.world.replicas().any(|(_, it)| it.status.group == SHARD && it.status.phase == Phase::Leading);
     assert!(is_led, "{loss}, and {:?} has no leader 120 s later", script.membership(SHARD));
 }
+
+/// Only one of the present members is on an old disk. The newcomer's clock is slowed so that it speaks only when asked.
+pub fn forgotten_swap(script: &mut AttackScript) {
+    let ([leader, laggard, leaver], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
+    move_directory_away(script);
+    script.silence_directory();
+    let swap = ChangeKind::Move { from: Some(leaver), to: newcomer };
+    script.order(SHARD, swap, |members| members.on(newcomer).is_some());
+    script.link_only(&[(leader, laggard), (leader, leaver)]);
+    script.wait(2 * MOMENT);
+    let backups = [leader, leaver].map(|node| (node, script.back_up(node)));
+
+    script.link_only(&[(leader, leaver), (leader, newcomer)]);
+    script.wait_for("the swap", |script| script.membership(SHARD).on(leaver).is_none());
+    let payment = script.pay(leader);
+
+    script.slow_down(newcomer);
+    script.link_only(&[]);
+    script.wait(MOMENT);
+    backups.into_iter().for_each(|(node, backup)| script.roll_back(node, backup));
+    let former = [leader, laggard, leaver];
+    let among_former = [(leader, laggard), (leader, leaver), (laggard, leaver)];
+    script.link_only(&[among_former, former.map(|node| (node, newcomer))].concat());
+    script.keep_asking_status(&former, payment);
+
+    let server = script.server(newcomer);
+    script.world.crash(server);
+    script.world.start(server);
+}
