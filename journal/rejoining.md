@@ -78,3 +78,14 @@ It costs a start one round trip, or a second if one of the six is down. Each att
   successor. Both cost majorities, and [both have changed](moves-and-repairs.md).
 - If all of a shard's former members return on old disks, and those that they ask are cut off or as old, nothing can
   tell them that the shard has moved on. `docs/guarantees.md` has the exact condition.
+
+## The learner must answer too
+
+Two random runs in about 13,000 had the same shape (seeds 2002251 and 2013046, at 78d2b96). A move ended while one voter lagged. Then the voter that had left and
+one that had stayed were both rolled back into the middle of the move. Only one of the present members was on an old disk, which is allowed. But the three old voters
+answered each other, and nobody asked the new one: they took it for a learner, so it was neither a voter nor a non-member. In one run a replica wrongly said that it
+was current, and in the other a term had two leaders. The attack `forgotten-swap` plays this, and failed 100 seeds of 100.
+
+A rejoining replica now waits for the learner as it does for a voter. We thought of asking it as we ask non-members, for a second at most, and did not build that:
+it would still give wrong answers whenever the learner was down for longer. The price is time. If a learner dies, a voter that restarts stays out until
+the others have undone the move, and if two restart, they need the learner back or a vouch.

@@ -263,7 +263,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let promoted = states.flat_map(|recovery_state| recovery_state.promoted.iter().copied());
         let is_asked =
             |id: &ReplicaId| !planted(Bug::SkipNewcomer) || newest.old_voters().any(|old| old == *id);
-        let voters = newest.voters().filter(is_asked).chain(promoted.filter(|_| !planted(Bug::SkipPromoted)));
+        let learners = promoted.chain(newest.learner().map(|learner| learner.id));
+        let voters = newest.voters().filter(is_asked).chain(learners.filter(|_| !planted(Bug::SkipPromoted)));
         voters.filter(|&id| id != self.id && !newest.has_removed(id)).collect()
     }
 
