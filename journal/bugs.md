@@ -231,9 +231,10 @@ We had guarded against that only across a restart of the sender. But a replica t
 
 A replica now takes no checkpoint at the position of its last, and the simulated disk asserts it. Before the fix that assertion failed on 64 of 200 seeds, so the cause was common and only the overlap with a fetch was rare.
 
-**Still open: `this replica is current` can be false.** The simulator now checks that line against the disk, and it failed in one random run of 1,000
-(seed 7220, on the code of 73b8a3d before its last rebase). A node was rolled back just as its replica was being removed, the simulated operator vouched
-for it, and the replica logged the line although it had lost a committed entry. We have not yet established whether the line or that vouch is at fault.
+**`this replica is current` could be false, and a term could have two leaders.** Once the simulator checked that line against the disk, it failed in about one
+random run of 3,400. There were two causes, and the rarer was in the system: [a rejoining replica never asked its learner](rejoining.md#the-learner-must-answer-too).
+The other was in the check. The simulated operator also vouches for a restored disk whose replica has since been removed, or which rejoined before the entry that
+it lost was committed. The group needs nothing from such a disk, and a vouch tells the node not to ask. The check now waives just the entries that a disk lacks at such a vouch.
 
 ## Found by faults on real processes
 

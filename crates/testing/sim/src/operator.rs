@@ -176,6 +176,11 @@ impl World {
         const FOR: Duration = Duration::from_secs(3);
         let Some(server) = self.server_of(node) else { return };
         let (drive, is_current) = (self.servers[server].drive.clone(), self.raft_checker.is_current(node));
+        let groups = match is_current {
+            true => self.raft_checker.groups.keys().copied().collect(),
+            false => self.raft_checker.current_groups_of(node),
+        };
+        groups.iter().for_each(|&group| self.raft_checker.vouched(node, group, &drive.borrow()));
         if is_current {
             // Clearing the mark of a torn write is the runbook's last resort. It is harmless here, since nothing was
             // lost.
@@ -192,7 +197,7 @@ impl World {
         // The same last resort, but the mark is put back, since other groups on the disk are still behind.
         let is_torn = drive.borrow().has_torn_write();
         drive.borrow_mut().set_torn_write(false);
-        for group in self.raft_checker.current_groups_of(node) {
+        for group in groups {
             tracing::info!(%node, %group, "vouching");
             self.feed(server, group.lane_key(), SimInput::VouchForGroup(group, FOR));
         }

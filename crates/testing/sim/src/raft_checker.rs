@@ -23,8 +23,16 @@ pub struct RaftChecker {
     pub twinned: BTreeSet<NodeId>,
     /// The nodes that have ever synced each entry, keyed by its group, index and term.
     synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
-    /// The latest start of each node, and the groups in which it has said that it is current.
-    starts: BTreeMap<NodeId, (Incarnation, BTreeSet<GroupId>)>,
+    /// The latest start of each node.
+    starts: BTreeMap<NodeId, Start>,
+}
+
+struct Start {
+    incarnation: Incarnation,
+    /// The groups in which it has said that it is current.
+    announced: BTreeSet<GroupId>,
+    /// The entries, by group, index and term, that the operator has told it to do without.
+    waived: BTreeSet<(GroupId, u64, u64)>,
 }
 
 /// A group as of the last entry that anybody has applied.
@@ -77,14 +85,24 @@ impl RaftChecker {
     }
 
     pub fn started(&mut self, node: NodeId, incarnation: Incarnation) {
-        self.starts.insert(node, (incarnation, BTreeSet::new()));
+        self.starts.insert(node, Start { incarnation, announced: BTreeSet::new(), waived: BTreeSet::new() });
+    }
+
+    /// Notes a vouch for a group that does not count the disk as stale. The disk may still lack entries that the group
+    /// never needed from it: its replica has been removed, or it rejoined before they were committed. The node cannot
+    /// know of those, since a vouch tells it not to ask.
+    pub fn vouched(&mut self, node: NodeId, group: GroupId, drive: &Drive) {
+        let Some(start) = self.starts.get_mut(&node) else { return };
+        let beyond = self.synced.range((group, drive.durable_index(group) + 1, 0)..=(group, u64::MAX, 0));
+        start.waived.extend(beyond.filter(|(_, nodes)| nodes.contains(&node)).map(|(&entry, _)| entry));
     }
 
     /// Checks the line `this replica is current` at the moment that it is logged: the disk must hold every committed
     /// entry that the node has ever synced, on any disk. A process cannot know what a twin is doing, so only a node's
     /// latest start is held to that, and only while it runs alone.
     pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
-        let Some((_, announced)) = self.starts.get_mut(&node).filter(|(latest, _)| *latest == start) else {
+        let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
+        let Some(Start { announced, waived, .. }) = latest else {
             return;
         };
         for ReplicaStatus { group: id, route, .. } in lane.statuses().filter(|status| status.is_current) {
@@ -96,11 +114,14 @@ impl RaftChecker {
                 reached("rejoin: an old disk said to be current");
             }
             let beyond = self.synced.range((id, durable + 1, 0)..);
-            for (&(_, index, _), nodes) in
+            for (entry @ (_, index, _), nodes) in
                 beyond.take_while(|(entry, _)| (entry.0, entry.1) <= (id, group.applied))
             {
                 let is_lost = nodes.contains(&node) && group.membership.has_quorum(|it| nodes.contains(&it));
-                assert!(!is_lost, "{node} says that it is current in {id}, but has lost entry {index}");
+                assert!(
+                    !is_lost || waived.contains(entry),
+                    "{node} says that it is current in {id}, but has lost entry {index}"
+                );
             }
         }
     }
