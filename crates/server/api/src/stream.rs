@@ -25,7 +25,7 @@ const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// A write costs as much as hundreds of the responses in it. So after each write, a stream pauses one
 /// millisecond for every this many outstanding requests, up to a limit, to let responses gather.
 const BUSY_REQUESTS: usize = 64;
-const LONGEST_PAUSE_MS: usize = 3;
+static LONGEST_PAUSE_MS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("RT_PAUSE").map_or(3, |it| it.parse().unwrap()));
 
 /// What a stream is given when it opens.
 pub(crate) struct StreamSetup {
@@ -124,7 +124,7 @@ impl RequestStream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
-        let pause = Duration::from_millis((self.unanswered / BUSY_REQUESTS).min(LONGEST_PAUSE_MS) as u64);
+        let pause = Duration::from_millis((self.unanswered / BUSY_REQUESTS).min(*LONGEST_PAUSE_MS) as u64);
         self.paused_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         v1::Answers::pack(answers)
     }

@@ -38,7 +38,9 @@ pub struct Hub {
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
-    pacer: Mutex<Pacer>,
+    pub pacer: Mutex<Pacer>,
+    /// The outboxes being flushed. One thread flushes at a time, so that a link's messages stay in order.
+    flushing: Mutex<Vec<(Class, NodeId)>>,
     wake_flusher: Notify,
     runtime: Handle,
     stopped: CancellationToken,
@@ -71,7 +73,8 @@ impl Hub {
             stats: Mutex::default(),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
-            pacer: Mutex::new(Pacer::new(config.tuning.share_per_s())),
+            pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
+            flushing: Mutex::default(),
             wake_flusher: Notify::new(),
             started: Instant::now(),
             runtime: Handle::current(),
@@ -129,7 +132,8 @@ impl Hub {
     /// Tells the pacer of outboxes to flush.
     pub fn list(&self, now: Now, outboxes: &[(NodeId, Class)]) {
         let mut pacer = self.pacer.lock();
-        let wake = outboxes.iter().fold(false, |wake, &(node, class)| pacer.add(now, node, class) | wake);
+        outboxes.iter().for_each(|&(node, class)| pacer.add(now, node, class));
+        let wake = pacer.must_wake();
         drop(pacer);
         if wake {
             self.wake_flusher.notify_one();
@@ -142,10 +146,9 @@ impl Hub {
     }
 
     pub async fn flush_when_due(self: Arc<Self>) {
-        let mut round = Vec::new();
         loop {
-            self.flush_round(&mut round);
-            let alarm = self.pacer.lock().set_alarm(self.now());
+            self.flush(Pacer::take_round);
+            let alarm = self.pacer.lock().set_alarm();
             match alarm {
                 Some(alarm) if alarm <= self.now() => coop::consume_budget().await,
                 Some(alarm) => _ = timeout_at(self.started + alarm, self.wake_flusher.notified()).await,
@@ -154,9 +157,11 @@ impl Hub {
         }
     }
 
-    fn flush_round(self: &Arc<Self>, round: &mut Vec<(Class, NodeId)>) {
+    /// Writes the outboxes that `take` gets from the pacer. It never waits for a socket.
+    pub fn flush(self: &Arc<Self>, take: fn(&mut Pacer, Now, &mut Vec<(Class, NodeId)>)) {
+        let round = &mut *self.flushing.lock();
         let now = self.now();
-        self.pacer.lock().take_round(now, round);
+        take(&mut self.pacer.lock(), now, round);
         // Read after the round is taken, so that it is no older than the table of any sender in that round.
         let peer_table = self.peer_table();
         for peer in round.drain(..).filter_map(|(_, node)| peer_table.peers.get(&node)) {

@@ -26,6 +26,7 @@ mod peer;
 mod port;
 mod receive;
 mod relay;
+mod round;
 mod stats;
 
 use std::{io, pin::Pin, sync::Arc, vec};
@@ -37,6 +38,7 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{CallSession, WIRE_VERSION, call};
 use hub::Hub;
+pub use round::Round;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;
 use tollgate_pki::Identity;
@@ -94,6 +96,10 @@ impl Mesh {
     /// For many messages at once: they are flushed together when the batch is dropped.
     pub fn batch(&self) -> SendBatch<'_> {
         SendBatch::new(&self.hub)
+    }
+
+    pub fn join_round<'a>(&'a self, on_last: &'a dyn Fn()) -> Round<'a> {
+        Round::join(&self.hub, on_last)
     }
 
     pub fn stats(&self) -> MeshStats {

@@ -77,7 +77,6 @@ impl Peer {
             return PushOutcome::Dropped;
         }
         state.messages += u64::from(header.kind.is_message());
-        let class = if state.outbox.len() >= FULL_PACKET_BYTES { Class::Replication } else { class };
         if state.listed >= Some(class) {
             return PushOutcome::AlreadyListed;
         }

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
-use crate::{Grid, MeshTuning, Routing, handshake::STEP_WITHIN, pacer::SLOWEST_ROUND};
+use crate::{Grid, MeshTuning, Routing, handshake::STEP_WITHIN};
 
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -21,6 +21,8 @@ pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_
 const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
 /// The second corner is taken if the first is a tenth slower, and this much more. Either uses the same links.
 const SLOWER_BY: Duration = Duration::from_micros(1_500);
+/// The two routes are compared by the packets that they would need in rounds of this length.
+const SLOWEST_ROUND: Duration = Duration::from_millis(5);
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;

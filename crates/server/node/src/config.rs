@@ -318,6 +318,7 @@ impl NodeConfig {
     pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
         let mut tuning = tollgate_lane::LaneTuning::default();
         tuning.ledger.sampling = Sampling::one_in(self.trace_one_in);
+        tuning.replica.proposal_gap = std::time::Duration::from_micros(std::env::var("RT_PG").map_or(0, |it| it.parse().unwrap()));
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
         set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
         set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);

@@ -102,6 +102,7 @@ pub struct Storage(Arc<OpenStorage>);
 struct OpenStorage {
     /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
     log_jobs: Sender<LogJob>,
+    log_release: Sender<()>,
     tasks: Sender<FileTask>,
     _workers: [Worker; 2],
     shared: Arc<SharedStorage>,
@@ -138,13 +139,14 @@ impl Storage {
         let shared = Arc::new(shared);
 
         let (log_jobs, waiting_jobs) = crossbeam_channel::unbounded();
+        let (log_release, released) = crossbeam_channel::bounded(1);
         let (tasks, waiting_tasks) = crossbeam_channel::unbounded();
         let (for_log, for_files) = (shared.clone(), shared.clone());
         let workers = [
-            reporter.spawn("log", move || log_writer.serve(for_log, waiting_jobs)),
+            reporter.spawn("log", move || log_writer.serve(for_log, waiting_jobs, released)),
             reporter.spawn("files", move || files::serve(for_files, waiting_tasks)),
         ];
-        Ok(Self(Arc::new(OpenStorage { log_jobs, tasks, _workers: workers, shared, _lock: lock })))
+        Ok(Self(Arc::new(OpenStorage { log_jobs, log_release, tasks, _workers: workers, shared, _lock: lock })))
     }
 
     /// The handle of lane `index` out of `count`. Call it once, on that lane's thread. `on_done` must not block.
@@ -155,6 +157,10 @@ impl Storage {
         on_done: impl Fn(DiskDone) + Send + Sync + 'static,
     ) -> LaneDisk {
         LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
+    }
+
+    pub fn release_log(&self) {
+        let _ = self.0.log_release.try_send(());
     }
 
     /// Whether this start or an earlier one cut a write off the end of the log, without proof that it was never

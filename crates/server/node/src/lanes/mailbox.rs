@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use tollgate_multiraft::disk::DiskDone;
+
 use super::{CheckedBatch, LaneInput};
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
@@ -27,6 +29,7 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Mail {
     inputs: Vec<LaneInput>,
+    synced: Option<DiskDone>,
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
@@ -36,6 +39,12 @@ impl Mailbox {
     pub fn post(&self, inputs: impl IntoIterator<Item = LaneInput>) {
         self.mail.lock().inputs.extend(inputs);
         self.has_mail.notify_one();
+    }
+
+    pub fn post_synced(&self, done: DiskDone) {
+        self.mail.lock().synced = Some(done);
+        self.has_mail.notify_one();
+        self.is_wanted.notify_one();
     }
 
     /// Blocks while the lane is behind.
@@ -57,20 +66,27 @@ impl Mailbox {
 
     /// Waits until `deadline` so that inputs form a larger batch. Returns early if a signature thread is
     /// blocked, since the lane then has no time to spare.
-    pub fn gather(&self, deadline: Instant) {
+    pub fn gather(&self, deadline: Instant, ends_at_sync: bool) -> Option<DiskDone> {
+        let mut mail = self.mail.lock();
         if Instant::now() < deadline {
-            let mut mail = self.mail.lock();
-            self.is_wanted.wait_while_until(&mut mail, |mail| mail.overloaded_after.is_none(), deadline);
+            let goes_on = |mail: &mut Mail| mail.overloaded_after.is_none() && !(ends_at_sync && mail.synced.is_some());
+            self.is_wanted.wait_while_until(&mut mail, goes_on, deadline);
         }
+        mail.synced.take()
+    }
+
+    pub fn wait(&self, deadline: Instant) -> bool {
+        let mut mail = self.mail.lock();
+        if mail.inputs.is_empty() && mail.synced.is_none() && Instant::now() < deadline {
+            self.has_mail.wait_until(&mut mail, deadline);
+        }
+        mail.synced.is_some()
     }
 
     /// Waits for input until `deadline`, and swaps all of it into the `empty` vector. Returns whether the
     /// lane should signal backpressure.
-    pub fn take(&self, deadline: Instant, empty: &mut Vec<LaneInput>) -> bool {
+    pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
         let mut mail = self.mail.lock();
-        if mail.inputs.is_empty() && Instant::now() < deadline {
-            self.has_mail.wait_until(&mut mail, deadline);
-        }
         std::mem::swap(&mut mail.inputs, empty);
         mail.requests = 0;
         let overloaded_after = mail.overloaded_after.take();

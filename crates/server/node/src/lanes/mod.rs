@@ -69,17 +69,6 @@ enum LaneInput {
     HandOver,
 }
 
-impl LaneInput {
-    /// A rough measure of the work that it brings.
-    fn bytes(&self) -> u64 {
-        match self {
-            Self::Requests(CheckedBatch { requests, .. }) => requests.iter().map(|ask| ask.cost).sum(),
-            Self::FromPeer(message) => message.payload.len() as u64,
-            _ => 0,
-        }
-    }
-}
-
 /// A handle on every lane's mailbox. Input for a lane that is still loading its replicas waits there.
 #[derive(Clone)]
 pub struct Lanes(Arc<[Mailbox]>);

@@ -9,12 +9,12 @@ use tokio::sync::oneshot;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, Superseded};
 use tollgate_mesh::SendOptions;
-use tollgate_multiraft::disk::Corrupt;
+use tollgate_multiraft::disk::{Corrupt, DiskDone};
 use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
 use super::{CheckedBatch, CheckedRequest, LaneInput, open_requests::OpenRequests};
-use crate::{archive, node::Node, pace::BatchPacer, process};
+use crate::{archive, node::Node, process};
 
 struct LaneThread<'a> {
     node: &'a Arc<Node>,
@@ -45,21 +45,52 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         locations: BTreeMap::new(),
         last_tag: 0,
     };
-    let (mut inputs, mut pace) = (Vec::new(), BatchPacer::new(Instant::now(), node.lanes.count()));
+    let knob = |name| std::env::var(name).map_or(0, |it| it.parse::<u32>().unwrap());
+    let (eager, sync, lead) = (knob("RT_EAGER"), knob("RT_SYNC"), knob("RT_LEAD"));
+    let (mailbox, mut inputs) = (&node.lanes.0[index], Vec::new());
+    let release_log = || node.storage.release_log();
+    let _ = lead;
+    let mut take_mail = |runner: &mut LaneThread| {
+        runner.lane.set_backpressure(mailbox.take(&mut inputs));
+        let now = node.started.elapsed();
+        inputs.drain(..).for_each(|input| runner.take(now, input));
+    };
     loop {
-        let has_backpressure = node.lanes.0[index].take(node.started + runner.lane.deadline(), &mut inputs);
-        runner.lane.set_backpressure(has_backpressure);
-        let now = Instant::now();
-        let next_round = pace.next_round(now, inputs.iter().map(LaneInput::bytes).sum());
-        inputs.drain(..).for_each(|input| runner.take(now - node.started, input));
+        mailbox.wait(node.started + runner.lane.deadline());
+        let round = node.mesh.join_round(&release_log);
+        loop {
+            if eager > 0 {
+                mailbox.wait(round.due());
+            }
+            let synced = mailbox.gather(if eager > 0 { Instant::now() } else { round.due() }, sync > 0);
+            let has_synced = synced.is_some();
+            if let Some(done) = synced {
+                runner.lane.disk_done(node.started.elapsed(), done);
+            }
+            if Instant::now() >= round.due() || !has_synced && eager == 0 {
+                break;
+            }
+            if sync == 2 || eager > 0 {
+                take_mail(&mut runner);
+            }
+            if has_synced && sync > 0 || eager == 2 {
+                runner.poll();
+            }
+            if has_synced && sync > 0 {
+                round.flush_replication();
+            }
+        }
+        take_mail(&mut runner);
         runner.poll();
-        node.lanes.0[index].gather(next_round);
     }
 }
 
 fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
     let (lanes, count) = (node.lanes.clone(), node.lanes.count());
-    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([LaneInput::Disk(done)]));
+    let disk = node.storage.lane(index, count, move |done| match done {
+        DiskDone::Logged { .. } => lanes.0[index].post_synced(done),
+        _ => lanes.0[index].post([LaneInput::Disk(done)]),
+    });
     let config = LaneConfig {
         twin_sightings: node.twin_sightings.clone(),
         origin: Origin {

@@ -128,7 +128,7 @@ impl LogWriter {
         Ok(writer)
     }
 
-    pub fn serve(mut self, shared: Arc<SharedStorage>, jobs: Receiver<LogJob>) -> Result<()> {
+    pub fn serve(mut self, shared: Arc<SharedStorage>, jobs: Receiver<LogJob>, released: Receiver<()>) -> Result<()> {
         // Dropped in the reverse order: the senders first, which ends the thread.
         let _syncer;
         let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
@@ -137,9 +137,14 @@ impl LogWriter {
             .reporter
             .spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
 
+        let gap: u32 = std::env::var("RT_GAP").map_or(0, |it| it.parse().unwrap());
         let mut next_write = Instant::now();
         while let Ok(first) = jobs.recv() {
-            thread::sleep(next_write.saturating_duration_since(Instant::now()));
+            match gap {
+                0 => _ = released.recv_timeout(Duration::from_millis(12)),
+                1 => thread::sleep(next_write.saturating_duration_since(Instant::now())),
+                _ => {}
+            }
             let mut taken = Vec::new();
             for LogJob { sequence, writes, on_done } in [first].into_iter().chain(jobs.try_iter()) {
                 writes.into_iter().try_for_each(|write| self.stage(write))?;
