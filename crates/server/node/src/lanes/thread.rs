@@ -74,7 +74,9 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
                 take_mail(&mut runner);
             }
             if has_synced && sync > 0 || eager == 2 {
+                runner.lane.hold_proposals(!(has_synced && sync == 2));
                 runner.poll();
+                runner.lane.hold_proposals(false);
             }
             if has_synced && sync > 0 {
                 round.flush_replication();
