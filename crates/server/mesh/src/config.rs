@@ -28,13 +28,6 @@ impl Default for MeshTuning {
     }
 }
 
-impl MeshTuning {
-    /// Replication and requests each have half of the budget, so that neither can starve the other.
-    pub(crate) fn share_per_s(&self) -> u32 {
-        (self.packets_per_s / 2).max(1)
-    }
-}
-
 /// How the messages that may be relayed travel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

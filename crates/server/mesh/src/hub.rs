@@ -1,4 +1,4 @@
-//! What the mesh's tasks share, and the flusher: the one task that writes outboxes to links.
+//! What the mesh's tasks share, and the flusher: the task that writes the rounds that no lane does.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -19,7 +19,7 @@ use crate::{
     adaptive_timeout::AdaptiveTimeout,
     lifecycle::Dials,
     link::Link,
-    pacer::{Class, Pacer},
+    pacer::{Class, Pacer, Taken},
     peer::{Flush, Peer},
     receive::Inbox,
     relay::{ECHO_TIMEOUT, RoutingChooser},
@@ -40,7 +40,7 @@ pub struct Hub {
     peer_table: Mutex<Arc<PeerTable>>,
     pub pacer: Mutex<Pacer>,
     /// The outboxes being flushed. One thread flushes at a time, so that a link's messages stay in order.
-    flushing: Mutex<Vec<(Class, NodeId)>>,
+    flushing: Mutex<Taken>,
     wake_flusher: Notify,
     runtime: Handle,
     stopped: CancellationToken,
@@ -147,7 +147,7 @@ impl Hub {
 
     pub async fn flush_when_due(self: Arc<Self>) {
         loop {
-            self.flush(Pacer::take_round);
+            self.flush(Pacer::take_overdue_round);
             let alarm = self.pacer.lock().set_alarm();
             match alarm {
                 Some(alarm) if alarm <= self.now() => coop::consume_budget().await,
@@ -158,7 +158,7 @@ impl Hub {
     }
 
     /// Writes the outboxes that `take` gets from the pacer. It never waits for a socket.
-    pub fn flush(self: &Arc<Self>, take: fn(&mut Pacer, Now, &mut Vec<(Class, NodeId)>)) {
+    pub fn flush(self: &Arc<Self>, take: fn(&mut Pacer, Now, &mut Taken)) {
         let round = &mut *self.flushing.lock();
         let now = self.now();
         take(&mut self.pacer.lock(), now, round);

@@ -4,6 +4,7 @@
 //!
 //! - A message is appended, as a `frame`, to the outbox of a `peer`.
 //! - The `pacer` says when to flush: at once while the packet budget lasts, and in rounds after that.
+//!   A lane that joins a [`Round`] writes it on its own thread.
 //! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
 //!   with certificates on both sides, and watched by its `keepalive`.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
@@ -38,6 +39,7 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{CallSession, WIRE_VERSION, call};
 use hub::Hub;
+pub use pacer::ROUND_GRACE;
 pub use round::Round;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;
@@ -98,8 +100,9 @@ impl Mesh {
         SendBatch::new(&self.hub)
     }
 
-    pub fn join_round<'a>(&'a self, on_last: &'a dyn Fn()) -> Round<'a> {
-        Round::join(&self.hub, on_last)
+    /// Has the next round of packets wait for this lane's turn.
+    pub fn join_round(&self, lane: usize) -> Round<'_> {
+        Round::join(&self.hub, lane)
     }
 
     pub fn stats(&self) -> MeshStats {

@@ -1,6 +1,16 @@
-//! The node's one pacing rule: packets go in rounds, and each round is paid for before the next begins.
+//! The node's one pacing rule: packets leave in rounds, and a round begins when the last one is paid for.
+//!
+//! A round writes one packet to every link that has messages, and each packet is paid for out of a budget. A quiet
+//! node has credit, so it never waits. A busy node with seven links and a budget of 3,000 packets a second has a
+//! round every 2.3 ms, whatever the load, and its batches grow instead.
+//!
+//! Lanes [join](crate::Round) a round, make their messages when it is due, and send it themselves. The flusher
+//! sends the rounds that no lane has joined, which carry relayed messages, and those that a lane is late for.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tollgate_topology::{NodeId, Now};
 
@@ -8,11 +18,11 @@ use tollgate_topology::{NodeId, Now};
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
+/// How long a round that is due waits for a lane that has joined it.
+pub const ROUND_GRACE: Duration = Duration::from_millis(4);
 const LAZY_WAIT: Duration = Duration::from_millis(20);
 /// A lazy outbox goes this much early with a round that is taken anyway.
 const LAZY_SLACK: Duration = Duration::from_millis(5);
-/// How long a round that is due waits for the threads that have joined it.
-const GRACE: Duration = Duration::from_millis(4);
 
 /// Why an outbox should be flushed; the weakest reason first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,90 +32,205 @@ pub enum Class {
     Replication,
 }
 
+/// The outboxes to flush, the most pressing first.
+pub type Taken = Vec<(Class, NodeId)>;
+
+#[derive(Default)]
 pub struct Pacer {
     packet_cost: Duration,
     /// When the packets so far are paid for.
     paid: Now,
-    /// Each outbox's strongest reason, and when it was first listed.
+    /// What the last round cost.
+    last_cost: Duration,
+    /// Each outbox's strongest reason, and when it wants to go.
     waiting: BTreeMap<NodeId, (Class, Now)>,
-    /// How many threads are preparing messages for the next round.
-    joined: usize,
+    /// The lanes that have a turn to take or under way.
+    joined: BTreeSet<usize>,
+    /// The lanes that have finished a turn for the coming round. If they join again, it does not wait for them.
+    finished: BTreeSet<usize>,
     /// When the flusher will look again by itself.
     alarm: Option<Now>,
 }
 
 impl Pacer {
     pub fn new(packets_per_s: u32) -> Self {
-        Self {
-            packet_cost: Duration::from_secs(1) / packets_per_s.max(1),
-            paid: Now::ZERO,
-            waiting: BTreeMap::new(),
-            joined: 0,
-            alarm: None,
-        }
+        Self { packet_cost: Duration::from_secs(1) / packets_per_s.max(1), ..Self::default() }
     }
 
+    /// Lists an outbox.
     pub fn add(&mut self, now: Now, node: NodeId, class: Class) {
-        let (strongest, since) = self.waiting.entry(node).or_insert((class, now));
-        if *strongest == Class::Lazy && class > Class::Lazy {
-            *since = now;
+        let wanted = if class == Class::Lazy { now + LAZY_WAIT } else { now };
+        let (strongest, soonest) = self.waiting.entry(node).or_insert((class, wanted));
+        (*strongest, *soonest) = (class.max(*strongest), wanted.min(*soonest));
+    }
+
+    pub fn join(&mut self, lane: usize) {
+        assert!(self.joined.insert(lane), "a lane takes one turn at a time");
+    }
+
+    /// A lane that is ahead of the others aims at the round after the coming one.
+    pub fn turn_due(&self, lane: usize) -> Now {
+        self.paid + if self.finished.contains(&lane) { self.last_cost } else { Duration::ZERO }
+    }
+
+    /// Returns whether the round now waits for no lane.
+    pub fn finish(&mut self, lane: usize) -> bool {
+        self.joined.remove(&lane);
+        self.finished.insert(lane);
+        let is_prepared = self.joined.is_subset(&self.finished);
+        if is_prepared {
+            self.finished.clear();
         }
-        *strongest = class.max(*strongest);
+        is_prepared
     }
 
-    pub fn join(&mut self) {
-        self.joined += 1;
-    }
-
-    /// Returns whether no other thread is still preparing the round.
-    pub fn leave(&mut self) -> bool {
-        self.joined -= 1;
-        self.joined == 0
-    }
-
-    pub fn paid(&self) -> Now {
-        self.paid
-    }
-
-    /// When the next round must be taken, if any outbox waits.
+    /// When the next round may go, if any outbox waits.
     fn due(&self) -> Option<Now> {
-        let ready = |&(class, since)| if class == Class::Lazy { since + LAZY_WAIT } else { since };
-        let first = self.waiting.values().map(ready).min()?;
-        Some(first.max(self.paid) + if self.joined > 0 { GRACE } else { Duration::ZERO })
+        Some(self.waiting.values().map(|&(_, wanted)| wanted).min()?.max(self.paid))
     }
 
-    /// If a round is due, takes its outboxes, the most pressing first, and pays for them.
-    pub fn take_round(&mut self, now: Now, round: &mut Vec<(Class, NodeId)>) {
+    /// When the flusher must take the next round.
+    fn overdue(&self) -> Option<Now> {
+        Some(self.due()? + if self.joined.is_empty() { Duration::ZERO } else { ROUND_GRACE })
+    }
+
+    /// For the last lane of a round.
+    pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
         if self.due().is_some_and(|due| due <= now) {
-            self.take(now, round, |class, since| class > Class::Lazy || since + LAZY_WAIT <= now + LAZY_SLACK);
+            self.last_cost = self.take(now, taken, |_, wanted| wanted <= now + LAZY_SLACK);
+        }
+    }
+
+    /// For the flusher.
+    pub fn take_overdue_round(&mut self, now: Now, taken: &mut Taken) {
+        if self.overdue().is_some_and(|overdue| overdue <= now) {
+            self.take_prepared_round(now, taken);
         }
     }
 
     /// Takes the outboxes of replication ahead of their round.
-    pub fn take_replication(&mut self, now: Now, round: &mut Vec<(Class, NodeId)>) {
-        self.take(now, round, |class, _| class == Class::Replication);
+    pub fn take_replication(&mut self, now: Now, taken: &mut Taken) {
+        self.take(now, taken, |class, _| class == Class::Replication);
     }
 
-    fn take(&mut self, now: Now, round: &mut Vec<(Class, NodeId)>, goes: impl Fn(Class, Now) -> bool) {
-        let taken = self.waiting.extract_if(.., |_, &mut (class, since)| goes(class, since));
-        round.extend(taken.map(|(node, (class, _))| (class, node)));
-        round.sort_unstable_by(|a, b| b.cmp(a));
-        let cost = self.packet_cost * round.len() as u32;
+    /// Takes outboxes and pays for them. Returns what they cost.
+    fn take(&mut self, now: Now, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) -> Duration {
+        let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
+        taken.extend(going.map(|(node, (class, _))| (class, node)));
+        taken.sort_unstable_by(|a, b| b.cmp(a));
+        let cost = self.packet_cost * taken.len() as u32;
         self.paid = (self.paid.max(now.saturating_sub(MAX_CREDIT)) + cost).min(now + LONGEST_ROUND);
+        cost.min(LONGEST_ROUND)
     }
 
     /// When the flusher should look again, unless [`Pacer::must_wake`] says sooner.
     pub fn set_alarm(&mut self) -> Option<Now> {
-        self.alarm = self.due();
+        self.alarm = self.overdue();
         self.alarm
     }
 
-    /// Whether the next round is due before the flusher's alarm.
+    /// Whether the flusher must be woken, since its alarm is too late.
     pub fn must_wake(&mut self) -> bool {
-        let wake = self.due().is_some_and(|due| self.alarm.is_none_or(|alarm| due < alarm));
+        let wake = self.overdue().is_some_and(|overdue| self.alarm.is_none_or(|alarm| overdue < alarm));
         if wake {
             self.alarm = Some(Now::ZERO);
         }
         wake
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Now = Duration::from_secs(1);
+    const STEP: Duration = Duration::from_micros(100);
+
+    fn flushed(pacer: &mut Pacer, now: Now) -> Taken {
+        let mut taken = Vec::new();
+        pacer.take_overdue_round(now, &mut taken);
+        pacer.set_alarm();
+        taken
+    }
+
+    /// Keeps this many links busy for a second. Returns the packets, and the longest that a link waited.
+    fn saturate(links: u32) -> (usize, Duration) {
+        let (mut pacer, mut packets) = (Pacer::new(3_000), 0);
+        let (mut last_round, mut longest) = (START, Duration::ZERO);
+        for now in (0..10_000).map(|step| START + STEP * step) {
+            (0..links).for_each(|node| pacer.add(now, NodeId(node), Class::Request));
+            let taken = flushed(&mut pacer, now).len();
+            if taken > 0 {
+                assert_eq!(taken, links as usize);
+                packets += taken;
+                longest = longest.max(now - std::mem::replace(&mut last_round, now));
+            }
+        }
+        (packets, longest)
+    }
+
+    #[test]
+    fn a_quiet_node_flushes_a_burst_at_once() {
+        let mut pacer = Pacer::new(3_000);
+        for node in (1..20).map(NodeId) {
+            pacer.add(START, node, Class::Request);
+            assert!(pacer.must_wake());
+            assert_eq!(flushed(&mut pacer, START), [(Class::Request, node)]);
+        }
+    }
+
+    #[test]
+    fn a_busy_node_keeps_to_its_budget_unless_rounds_would_be_too_long() {
+        assert!((2_900..3_100).contains(&saturate(8).0));
+        assert_eq!(saturate(200).1, LONGEST_ROUND);
+    }
+
+    #[test]
+    fn replication_can_go_ahead_of_its_round_which_then_comes_later() {
+        let (mut pacer, mut taken) = (Pacer { paid: START + STEP, ..Pacer::new(1_000) }, Vec::new());
+        pacer.add(START, NodeId(1), Class::Request);
+        pacer.add(START, NodeId(2), Class::Replication);
+        pacer.take_replication(START, &mut taken);
+        assert_eq!(taken, [(Class::Replication, NodeId(2))]);
+        assert_eq!(pacer.set_alarm(), Some(START + STEP + Duration::from_millis(1)));
+    }
+
+    #[test]
+    fn a_round_waits_only_briefly_for_a_lane_that_is_stuck() {
+        let mut pacer = Pacer::new(3_000);
+        pacer.join(0);
+        pacer.add(START, NodeId(1), Class::Request);
+        assert_eq!(flushed(&mut pacer, START + ROUND_GRACE - STEP), []);
+        assert_eq!(flushed(&mut pacer, START + ROUND_GRACE), [(Class::Request, NodeId(1))]);
+    }
+
+    #[test]
+    fn lanes_whose_turns_overlap_still_complete_rounds() {
+        let mut pacer = Pacer::new(3_000);
+        pacer.join(0);
+        pacer.join(1);
+        for _ in 0..3 {
+            assert!(!pacer.finish(0));
+            pacer.join(0);
+            assert!(pacer.finish(1));
+            pacer.join(1);
+        }
+    }
+
+    #[test]
+    fn a_lazy_message_rides_along_or_goes_late() {
+        let mut pacer = Pacer::new(3_000);
+        pacer.add(START, NodeId(1), Class::Lazy);
+        pacer.add(START, NodeId(2), Class::Lazy);
+        assert_eq!(flushed(&mut pacer, START), []);
+
+        pacer.add(START + STEP, NodeId(1), Class::Lazy);
+        assert!(!pacer.must_wake(), "the alarm is early enough");
+        pacer.add(START + STEP, NodeId(1), Class::Request);
+        assert!(pacer.must_wake());
+        assert_eq!(flushed(&mut pacer, START + STEP), [(Class::Request, NodeId(1))]);
+
+        assert_eq!(pacer.set_alarm(), Some(START + LAZY_WAIT));
+        assert_eq!(flushed(&mut pacer, START + LAZY_WAIT), [(Class::Lazy, NodeId(2))]);
     }
 }

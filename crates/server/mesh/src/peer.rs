@@ -10,8 +10,8 @@ use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class
 
 /// An outbox takes no further message once it holds this much.
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
-/// With this much to send, a longer wait would save nothing.
-const FULL_PACKET_BYTES: usize = 64 << 10;
+/// The most room that an empty outbox starts with.
+const MAX_RESERVED_BYTES: usize = 64 << 10;
 /// The pauses between failed dials.
 const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(10))
@@ -93,7 +93,7 @@ impl Peer {
         if let Some(chosen) = state.chosen.as_ref().filter(|chosen| !chosen.link.is_congested()) {
             state.messages = 0;
             // The next outbox is likely to be as large, and growing it step by step would copy it repeatedly.
-            let next = Vec::with_capacity(state.outbox.len().min(FULL_PACKET_BYTES).next_power_of_two());
+            let next = Vec::with_capacity(state.outbox.len().min(MAX_RESERVED_BYTES).next_power_of_two());
             return Flush::Write(chosen.link.clone(), mem::replace(&mut state.outbox, next));
         }
         // Senders need not list it again: whoever ends the congestion or the dial will.

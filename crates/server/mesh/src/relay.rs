@@ -23,6 +23,8 @@ const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
 const SLOWER_BY: Duration = Duration::from_micros(1_500);
 /// The two routes are compared by the packets that they would need in rounds of this length.
 const SLOWEST_ROUND: Duration = Duration::from_millis(5);
+/// Direct links may use this share of the packet budget for requests. Replication needs the rest.
+const REQUESTS_SHARE: f64 = 0.5;
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;
@@ -150,7 +152,7 @@ impl RoutingChooser {
         }
         let direct_per_s = self.direct_packets.swap(0, Relaxed) as f64 / (now - *start).as_secs_f64();
         *start = now;
-        let to_beat = grid_per_s(direct_per_s, grid).max(self.tuning.share_per_s().into());
+        let to_beat = grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
         let using_grid = direct_per_s > if self.using_grid() { to_beat } else { to_beat * MARGIN };
         if self.using_grid.swap(using_grid, Relaxed) != using_grid {
             tracing::info!(using_grid, direct_per_s = direct_per_s.round(), "requests change their route");

@@ -4,35 +4,36 @@ use std::{sync::Arc, time::Instant};
 
 use crate::{hub::Hub, pacer::Pacer};
 
-/// A thread's place in the next round of packets. Dropping it ends the thread's turn.
+/// A lane's place in the next round of packets. The round waits for the lane, though only briefly.
+#[must_use = "every round waits for this lane until it finishes"]
 pub struct Round<'a> {
     hub: &'a Arc<Hub>,
-    on_last: &'a dyn Fn(),
+    lane: usize,
 }
 
 impl<'a> Round<'a> {
-    pub(crate) fn join(hub: &'a Arc<Hub>, on_last: &'a dyn Fn()) -> Self {
-        hub.pacer.lock().join();
-        Self { hub, on_last }
+    pub(crate) fn join(hub: &'a Arc<Hub>, lane: usize) -> Self {
+        hub.pacer.lock().join(lane);
+        Self { hub, lane }
     }
 
-    /// When the round may go. Messages that are made sooner would only wait in their outboxes.
+    /// When the lane should make its messages. Sooner than that, they would only wait in their outboxes.
     pub fn due(&self) -> Instant {
-        self.hub.started.into_std() + self.hub.pacer.lock().paid()
+        self.hub.started.into_std() + self.hub.pacer.lock().turn_due(self.lane)
     }
 
     /// Sends the messages of replication now. The next round comes later for it.
     pub fn flush_replication(&self) {
         self.hub.flush(Pacer::take_replication);
     }
-}
 
-impl Drop for Round<'_> {
-    fn drop(&mut self) {
-        if self.hub.pacer.lock().leave() {
-            (self.on_last)();
+    /// Ends the lane's turn. The last lane of a round calls `if_last`, and then writes the packets of them all.
+    pub fn finish(self, if_last: impl FnOnce()) {
+        if self.hub.pacer.lock().finish(self.lane) {
+            if_last();
+            self.hub.flush(Pacer::take_prepared_round);
         }
-        self.hub.flush(Pacer::take_round);
+        // Whatever is left is now up to the flusher.
         self.hub.list(self.hub.now(), &[]);
     }
 }

@@ -48,7 +48,6 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
     let knob = |name| std::env::var(name).map_or(0, |it| it.parse::<u32>().unwrap());
     let (eager, sync, lead) = (knob("RT_EAGER"), knob("RT_SYNC"), knob("RT_LEAD"));
     let (mailbox, mut inputs) = (&node.lanes.0[index], Vec::new());
-    let release_log = || node.storage.release_log();
     let _ = lead;
     let mut take_mail = |runner: &mut LaneThread| {
         runner.lane.set_backpressure(mailbox.take(&mut inputs));
@@ -57,7 +56,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
     };
     loop {
         mailbox.wait(node.started + runner.lane.deadline());
-        let round = node.mesh.join_round(&release_log);
+        let round = node.mesh.join_round(index);
         loop {
             if eager > 0 {
                 mailbox.wait(round.due());
@@ -84,6 +83,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         }
         take_mail(&mut runner);
         runner.poll();
+        round.finish(|| node.storage.release_log());
     }
 }
 
