@@ -58,6 +58,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [validation-at-the-home.md](validation-at-the-home.md): sending a payment to the leader of its home, and a generator that routes as the clients do.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
+- [rounds.md](rounds.md): one pacing rule in place of six timers, how little that gained, and why leaders change in a healthy cluster.
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](public-api.md): what a batch and a payment cost in the API server.

@@ -2,7 +2,7 @@
 
 - **Decision:** A link sends at once until its node has used a budget of packets, and then batches. A large cluster sends requests through a
   grid of relays.
-- **Status:** In use, with a budget of 3,000 packets a second.
+- **Status:** In use, with a budget of 3,000 packets a second, which replication and requests now spend in [common rounds](rounds.md).
 - **Key figure:** At 64 nodes the grid cut the CPU for a message from 15.5 to 6.4 µs.
 - **What lost:** Always flushing at once, a fixed flush interval, and direct links at every size.
 

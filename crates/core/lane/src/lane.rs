@@ -292,10 +292,6 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.host.vouch_for_group(now, group, duration);
     }
 
-    pub fn hold_proposals(&mut self, hold: bool) {
-        self.host.set_proposal_gap(Duration::from_secs(hold.into()));
-    }
-
     /// Gives away every leadership, and takes none from now on.
     pub fn hand_over(&mut self) {
         self.stopping = true;

@@ -11,7 +11,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Interval, MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
@@ -22,10 +22,6 @@ use crate::quota::Share;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
-/// A write costs as much as hundreds of the responses in it. So after each write, a stream pauses one
-/// millisecond for every this many outstanding requests, up to a limit, to let responses gather.
-const BUSY_REQUESTS: usize = 64;
-static LONGEST_PAUSE_MS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("RT_PAUSE").map_or(3, |it| it.parse().unwrap()));
 
 /// What a stream is given when it opens.
 pub(crate) struct StreamSetup {
@@ -45,7 +41,6 @@ struct RequestStream {
     credential_check: Interval,
     unanswered: usize,
     held_bytes: Arc<AtomicUsize>,
-    paused_until: Option<Instant>,
     /// Once set, nothing more is read, and the stream ends in this way when all is answered.
     ending: Option<Result<(), Status>>,
 }
@@ -63,7 +58,6 @@ impl StreamSetup {
             credential_check,
             unanswered: 0,
             held_bytes,
-            paused_until: None,
             ending: None,
         };
         futures::stream::try_unfold(stream, |mut stream| async {
@@ -89,7 +83,7 @@ impl RequestStream {
                 () = self.opening.stopping.cancelled(), if open => {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
-                Some(reply) = next_reply(&mut self.replies, self.paused_until) => return Ok(Some(self.gather(reply))),
+                Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
                 batch = self.opening.requests.message(), if open && has_room => {
                     self.ending = match batch {
                         Ok(Some(batch)) => self.ask(batch).err().map(Err),
@@ -124,20 +118,8 @@ impl RequestStream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
-        let pause = Duration::from_millis((self.unanswered / BUSY_REQUESTS).min(*LONGEST_PAUSE_MS) as u64);
-        self.paused_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         v1::Answers::pack(answers)
     }
-}
-
-async fn next_reply(
-    replies: &mut UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
-    paused_until: Option<Instant>,
-) -> Option<Vec<(Tag, ClientResponse)>> {
-    if let Some(instant) = paused_until.filter(|instant| *instant > Instant::now()) {
-        sleep_until(instant).await;
-    }
-    replies.recv().await
 }
 
 /// A batch's payments. One parked payment keeps them all in memory, so they count until the last is dropped.

@@ -39,7 +39,7 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{CallSession, WIRE_VERSION, call};
 use hub::Hub;
-pub use pacer::ROUND_GRACE;
+pub use pacer::MAX_ROUND_WAIT;
 pub use round::Round;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;

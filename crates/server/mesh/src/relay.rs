@@ -152,7 +152,8 @@ impl RoutingChooser {
         }
         let direct_per_s = self.direct_packets.swap(0, Relaxed) as f64 / (now - *start).as_secs_f64();
         *start = now;
-        let to_beat = grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
+        let to_beat =
+            grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
         let using_grid = direct_per_s > if self.using_grid() { to_beat } else { to_beat * MARGIN };
         if self.using_grid.swap(using_grid, Relaxed) != using_grid {
             tracing::info!(using_grid, direct_per_s = direct_per_s.round(), "requests change their route");

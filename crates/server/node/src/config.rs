@@ -318,7 +318,8 @@ impl NodeConfig {
     pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
         let mut tuning = tollgate_lane::LaneTuning::default();
         tuning.ledger.sampling = Sampling::one_in(self.trace_one_in);
-        tuning.replica.proposal_gap = std::time::Duration::from_micros(std::env::var("RT_PG").map_or(0, |it| it.parse().unwrap()));
+        // Rounds space a leader's entries here. The gap stands in for them in the simulator.
+        tuning.replica.proposal_gap = Duration::ZERO;
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);
         set_bytes(&mut tuning.replica.checkpoint_bytes_per_s, self.checkpoint_rate);
         set_bytes(&mut tuning.replica.min_checkpoint_log_bytes, self.checkpoint_after);
@@ -331,7 +332,10 @@ impl NodeConfig {
     }
 
     pub(crate) fn storage_options(&self) -> tollgate_storage::StorageOptions {
-        let mut options = tollgate_storage::StorageOptions::default();
+        let mut options = tollgate_storage::StorageOptions {
+            log_hold: tollgate_mesh::MAX_ROUND_WAIT,
+            ..Default::default()
+        };
         set_bytes(&mut options.log_file_bytes, self.log_file_size);
         options
     }

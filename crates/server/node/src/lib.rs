@@ -8,6 +8,7 @@
 //!
 //! Every arrow carries batches, which are as large as whatever has gathered while the next stage was busy.
 //! So a busy node takes locks and wakes threads once for many payments, and an idle one does not wait.
+//! Only the mesh's budget of packets sets a pace, which the lanes and the log follow.
 //!
 //! The API and the mesh each have a tokio runtime of their own, so that no client can delay a message between replicas.
 //!
@@ -33,7 +34,6 @@ mod life;
 mod meters;
 mod metrics;
 mod node;
-mod pace;
 mod process;
 mod rate_limit;
 mod restartable;

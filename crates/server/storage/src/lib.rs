@@ -38,6 +38,7 @@ use std::{
     fs::File,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -84,11 +85,13 @@ pub struct StorageOptions {
     pub log_file_bytes: u64,
     /// The most rows of history that a lane gathers before they are written. Each takes under 50 bytes.
     pub history_buffer_rows: usize,
+    /// The longest that a log job waits for [`Storage::release_log`].
+    pub log_hold: Duration,
 }
 
 impl Default for StorageOptions {
     fn default() -> Self {
-        Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000 }
+        Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000, log_hold: Duration::ZERO }
     }
 }
 
@@ -102,6 +105,7 @@ pub struct Storage(Arc<OpenStorage>);
 struct OpenStorage {
     /// Neither queue has a bound of its own: replicas bound the jobs that they have in flight.
     log_jobs: Sender<LogJob>,
+    /// Holds at most one signal, since one write takes every job that waits.
     log_release: Sender<()>,
     tasks: Sender<FileTask>,
     _workers: [Worker; 2],
@@ -146,7 +150,14 @@ impl Storage {
             reporter.spawn("log", move || log_writer.serve(for_log, waiting_jobs, released)),
             reporter.spawn("files", move || files::serve(for_files, waiting_tasks)),
         ];
-        Ok(Self(Arc::new(OpenStorage { log_jobs, log_release, tasks, _workers: workers, shared, _lock: lock })))
+        Ok(Self(Arc::new(OpenStorage {
+            log_jobs,
+            log_release,
+            tasks,
+            _workers: workers,
+            shared,
+            _lock: lock,
+        })))
     }
 
     /// The handle of lane `index` out of `count`. Call it once, on that lane's thread. `on_done` must not block.
@@ -159,6 +170,7 @@ impl Storage {
         LaneDisk::new(self.clone(), index, count, Arc::new(on_done))
     }
 
+    /// Says that no more log jobs are about to follow, so that those submitted so far are written and synced together.
     pub fn release_log(&self) {
         let _ = self.0.log_release.try_send(());
     }

@@ -165,10 +165,6 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.superseded
     }
 
-    pub fn set_proposal_gap(&mut self, gap: std::time::Duration) {
-        self.io.tuning.proposal_gap = gap;
-    }
-
     /// Gives away every leadership, and takes none from now on.
     pub fn hand_over(&mut self) {
         self.io.stopping = true;

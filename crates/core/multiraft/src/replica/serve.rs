@@ -49,7 +49,7 @@ impl Serving {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         self.start_serving_if_elected(io);
-        let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now) && io.tuning.proposal_gap.as_secs() == 0;
+        let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
         if serving

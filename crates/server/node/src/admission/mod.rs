@@ -41,7 +41,7 @@ use self::queue::{DecayingRate, StreamQueue, Taken};
 pub use self::stream::AdmittedStream;
 use self::stream::MemoryAccount;
 use crate::access::ANYONE;
-use crate::{meters::Meters, pace::BatchPacer};
+use crate::meters::Meters;
 
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
@@ -83,9 +83,6 @@ struct AdmissionState {
     /// The total cost of the queued requests.
     queued: u64,
     recent: DecayingRate,
-    pace: BatchPacer,
-    /// The earliest time at which a batch that is not full may be taken.
-    next_batch: Instant,
     streams_opened: u64,
 }
 
@@ -95,14 +92,12 @@ struct ClientQueues {
 }
 
 impl Admission {
-    pub fn new(room: u64, lanes: usize, meters: Arc<Meters>) -> Self {
+    pub fn new(room: u64, meters: Arc<Meters>) -> Self {
         let now = Instant::now();
         let state = AdmissionState {
             clients: FairQueue::default(),
             queued: 0,
             recent: DecayingRate::new(now),
-            pace: BatchPacer::new(now, lanes),
-            next_batch: now,
             streams_opened: 0,
         };
         Self { state: Mutex::new(state), has_work: Condvar::new(), room, account: Arc::default(), meters }
@@ -131,7 +126,7 @@ impl Admission {
             queue.stream.hold(cost);
             queue.push(now, requests);
             state.queued += cost;
-            if state.queued == cost || state.queued >= BATCH_COST {
+            if state.queued == cost {
                 self.has_work.notify_one();
             }
         }
@@ -146,23 +141,15 @@ impl Admission {
         }
     }
 
-    /// Waits for the next batch.
+    /// Waits for requests, and takes as many as have gathered, up to a full batch.
     pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
-        loop {
-            let (now, next_batch) = (Instant::now(), state.next_batch);
-            if state.queued == 0 {
-                self.has_work.wait(&mut state);
-            } else if state.queued < BATCH_COST && now < next_batch {
-                self.has_work.wait_until(&mut state, next_batch);
-            } else {
-                let batch = state.take_batch(now);
-                if state.queued > 0 {
-                    self.has_work.notify_one();
-                }
-                return batch;
-            }
+        self.has_work.wait_while(&mut state, |state| state.queued == 0);
+        let batch = state.take_batch(Instant::now());
+        if state.queued > 0 {
+            self.has_work.notify_one();
         }
+        batch
     }
 
     /// Sheds expired requests from all queues, even while no batch is taken, and removes unused queues.
@@ -237,7 +224,6 @@ impl AdmissionState {
         }
         self.recent.serve(taken.parts.iter().map(|part| part.requests.len()).sum());
         self.queued -= taken.served_cost + taken.shed_cost;
-        self.next_batch = self.pace.next_round(now, taken.served_cost);
         taken.parts
     }
 }

@@ -40,7 +40,7 @@ impl TestClient {
 }
 
 fn with_room_for(payments: u64) -> (Admission, Instant) {
-    (Admission::new(payments * PAYMENT_COST, 1, Arc::default()), Instant::now())
+    (Admission::new(payments * PAYMENT_COST, Arc::default()), Instant::now())
 }
 
 fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<StreamBatch> {

@@ -29,6 +29,7 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Mail {
     inputs: Vec<LaneInput>,
+    /// The latest sync of the log, which implies the earlier ones.
     synced: Option<DiskDone>,
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
@@ -41,6 +42,7 @@ impl Mailbox {
         self.has_mail.notify_one();
     }
 
+    /// Unlike other input, a sync interrupts the wait for a round.
     pub fn post_synced(&self, done: DiskDone) {
         self.mail.lock().synced = Some(done);
         self.has_mail.notify_one();
@@ -64,27 +66,26 @@ impl Mailbox {
         self.has_mail.notify_one();
     }
 
-    /// Waits until `deadline` so that inputs form a larger batch. Returns early if a signature thread is
-    /// blocked, since the lane then has no time to spare.
-    pub fn gather(&self, deadline: Instant, ends_at_sync: bool) -> Option<DiskDone> {
+    /// Waits until there is input, or until `deadline`.
+    pub fn wait_for_input(&self, deadline: Instant) {
+        let is_empty = |mail: &mut Mail| mail.inputs.is_empty() && mail.synced.is_none();
+        if Instant::now() < deadline {
+            self.has_mail.wait_while_until(&mut self.mail.lock(), is_empty, deadline);
+        }
+    }
+
+    /// Lets input gather until `deadline`. Returns early with a sync of the log, or if a signature thread is blocked,
+    /// since the lane then has no time to spare.
+    pub fn gather(&self, deadline: Instant) -> Option<DiskDone> {
+        let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && mail.synced.is_none();
         let mut mail = self.mail.lock();
         if Instant::now() < deadline {
-            let goes_on = |mail: &mut Mail| mail.overloaded_after.is_none() && !(ends_at_sync && mail.synced.is_some());
-            self.is_wanted.wait_while_until(&mut mail, goes_on, deadline);
+            self.is_wanted.wait_while_until(&mut mail, may_wait, deadline);
         }
         mail.synced.take()
     }
 
-    pub fn wait(&self, deadline: Instant) -> bool {
-        let mut mail = self.mail.lock();
-        if mail.inputs.is_empty() && mail.synced.is_none() && Instant::now() < deadline {
-            self.has_mail.wait_until(&mut mail, deadline);
-        }
-        mail.synced.is_some()
-    }
-
-    /// Waits for input until `deadline`, and swaps all of it into the `empty` vector. Returns whether the
-    /// lane should signal backpressure.
+    /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
     pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);

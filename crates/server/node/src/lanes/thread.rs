@@ -1,4 +1,8 @@
-//! One lane's thread. In each round it empties the mailbox, polls the lane once, and delivers the output.
+//! One lane's thread. It takes a turn for each of the node's rounds of packets, and runs it to completion: it
+//! empties the mailbox, polls the lane, releases the log's write, and writes the packets itself.
+//!
+//! Whatever a lane makes must wait for a round anyway. So it does not wake for each message, and it needs no timer of
+//! its own to form batches: a batch is what has arrived since the last round.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,13 +17,15 @@ use tollgate_multiraft::disk::{Corrupt, DiskDone};
 use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
-use super::{CheckedBatch, CheckedRequest, LaneInput, open_requests::OpenRequests};
+use super::{CheckedBatch, CheckedRequest, LaneInput, Mailbox, open_requests::OpenRequests};
 use crate::{archive, node::Node, process};
 
 struct LaneThread<'a> {
     node: &'a Arc<Node>,
     index: usize,
     lane: Lane<LaneDisk>,
+    /// Empty between turns, and kept for its memory.
+    inputs: Vec<LaneInput>,
     output: LaneOutput,
     open_requests: OpenRequests,
     commands: BTreeMap<u64, oneshot::Sender<CommandOutcome>>,
@@ -38,6 +44,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         node,
         index,
         lane,
+        inputs: Vec::new(),
         output: LaneOutput::default(),
         open_requests: OpenRequests::default(),
         commands: BTreeMap::new(),
@@ -45,44 +52,20 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         locations: BTreeMap::new(),
         last_tag: 0,
     };
-    let knob = |name| std::env::var(name).map_or(0, |it| it.parse::<u32>().unwrap());
-    let (eager, sync, lead) = (knob("RT_EAGER"), knob("RT_SYNC"), knob("RT_LEAD"));
-    let (mailbox, mut inputs) = (&node.lanes.0[index], Vec::new());
-    let _ = lead;
-    let mut take_mail = |runner: &mut LaneThread| {
-        runner.lane.set_backpressure(mailbox.take(&mut inputs));
-        let now = node.started.elapsed();
-        inputs.drain(..).for_each(|input| runner.take(now, input));
-    };
+    let mailbox = &node.lanes.0[index];
     loop {
-        mailbox.wait(node.started + runner.lane.deadline());
+        mailbox.wait_for_input(node.started + runner.lane.deadline());
         let round = node.mesh.join_round(index);
-        loop {
-            if eager > 0 {
-                mailbox.wait(round.due());
-            }
-            let synced = mailbox.gather(if eager > 0 { Instant::now() } else { round.due() }, sync > 0);
-            let has_synced = synced.is_some();
-            if let Some(done) = synced {
-                runner.lane.disk_done(node.started.elapsed(), done);
-            }
-            if Instant::now() >= round.due() || !has_synced && eager == 0 {
-                break;
-            }
-            if sync == 2 || eager > 0 {
-                take_mail(&mut runner);
-            }
-            if has_synced && sync > 0 || eager == 2 {
-                runner.lane.hold_proposals(!(has_synced && sync == 2));
-                runner.poll();
-                runner.lane.hold_proposals(false);
-            }
-            if has_synced && sync > 0 {
+        // A follower's reply has waited for a round and a sync already, so replication gets a turn of its own after a
+        // sync. What that turn logs is held until the round, so it does not lead to a further sync.
+        while let Some(synced) = mailbox.gather(round.due()) {
+            runner.lane.disk_done(node.started.elapsed(), synced);
+            if Instant::now() < round.due() {
+                runner.turn(mailbox);
                 round.flush_replication();
             }
         }
-        take_mail(&mut runner);
-        runner.poll();
+        runner.turn(mailbox);
         round.finish(|| node.storage.release_log());
     }
 }
@@ -110,6 +93,15 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
 }
 
 impl LaneThread<'_> {
+    fn turn(&mut self, mailbox: &Mailbox) {
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.lane.set_backpressure(mailbox.take(&mut inputs));
+        let now = self.node.started.elapsed();
+        inputs.drain(..).for_each(|input| self.take(now, input));
+        self.inputs = inputs;
+        self.poll();
+    }
+
     fn take(&mut self, now: Now, input: LaneInput) {
         match input {
             LaneInput::Requests(requests) => self.ask(now, requests),

@@ -4,8 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     mem,
     sync::Arc,
-    thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use crossbeam_channel::{Receiver, bounded};
@@ -26,13 +25,6 @@ use crate::{
 
 /// A write takes no further job once it is this large. To read one entry, the engine reads its whole write.
 const FULL_WRITE_BYTES: usize = 4 << 20;
-
-/// A sync costs CPU time whatever its size. A write of this size shows that the node is busy, so the next
-/// write waits for a gap in which more jobs gather. A quiet node does not wait. The gap is three times as
-/// long as the last sync took, within the bounds below.
-const BUSY_WRITE_BYTES: usize = 8 << 10;
-const SHORTEST_BUSY_GAP: Duration = Duration::from_millis(2);
-const LONGEST_BUSY_GAP: Duration = Duration::from_millis(5);
 
 const DROP_ALL_ENTRIES: Command = Command::Compact { index: u64::MAX };
 
@@ -128,7 +120,12 @@ impl LogWriter {
         Ok(writer)
     }
 
-    pub fn serve(mut self, shared: Arc<SharedStorage>, jobs: Receiver<LogJob>, released: Receiver<()>) -> Result<()> {
+    pub fn serve(
+        mut self,
+        shared: Arc<SharedStorage>,
+        jobs: Receiver<LogJob>,
+        released: Receiver<()>,
+    ) -> Result<()> {
         // Dropped in the reverse order: the senders first, which ends the thread.
         let _syncer;
         let ((changed, changes), (_open, closing)) = (bounded(1), bounded(0));
@@ -137,14 +134,9 @@ impl LogWriter {
             .reporter
             .spawn("log-synced", move || for_syncer.log.synced.keep_synced(&changes, &closing));
 
-        let gap: u32 = std::env::var("RT_GAP").map_or(0, |it| it.parse().unwrap());
-        let mut next_write = Instant::now();
         while let Ok(first) = jobs.recv() {
-            match gap {
-                0 => _ = released.recv_timeout(Duration::from_millis(12)),
-                1 => thread::sleep(next_write.saturating_duration_since(Instant::now())),
-                _ => {}
-            }
+            // A sync costs CPU time whatever its size, so the other lanes' jobs of this round should share it.
+            let _ = released.recv_timeout(shared.options.log_hold);
             let mut taken = Vec::new();
             for LogJob { sequence, writes, on_done } in [first].into_iter().chain(jobs.try_iter()) {
                 writes.into_iter().try_for_each(|write| self.stage(write))?;
@@ -159,9 +151,6 @@ impl LogWriter {
                 let bytes = catch_panic(|| self.commit(&shared.log)).at(shared.log.engine.path().as_ref())?;
                 // If the channel is full, a sync is coming anyway.
                 let _ = changed.try_send(());
-                if (BUSY_WRITE_BYTES..FULL_WRITE_BYTES).contains(&(bytes as usize)) {
-                    next_write = start + (3 * start.elapsed()).clamp(SHORTEST_BUSY_GAP, LONGEST_BUSY_GAP);
-                }
                 let mut stats = shared.stats.lock();
                 stats.log_written_bytes += bytes;
                 stats.log_syncs += 1;
