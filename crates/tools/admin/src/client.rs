@@ -16,6 +16,8 @@ const AUDIT_EVERY: Duration = Duration::from_millis(250);
 /// A node needs nobody's help to list its own alarms, and a hung one must not delay the report on the others.
 const ALARMS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(25);
+/// A node closes a connection that has been idle for 10 s, and a request that crosses that close is lost.
+const REUSE_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -34,7 +36,10 @@ pub struct Admin {
 impl Admin {
     pub fn new(endpoint: Endpoint) -> Result<Self, Error> {
         let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_WITHIN).timeout(ANSWER_WITHIN);
+        let mut http = reqwest::Client::builder()
+            .connect_timeout(CONNECT_WITHIN)
+            .timeout(ANSWER_WITHIN)
+            .pool_idle_timeout(REUSE_WITHIN);
         if endpoint.ca_pem().is_some() || endpoint.url().starts_with("http:") {
             http = http.tls_certs_only(Certificate::from_pem_bundle(endpoint.ca_pem().unwrap_or_default())?);
         }
