@@ -24,7 +24,27 @@ impl Spenders {
     }
 
     fn place(&self, coin: &CoinId) -> usize {
-        let [.., a, b] = coin.payment.0;
+        // Both ends of an ID are shared by many: the first bytes are its slot, and the last its expiry.
+        let [a, b] = [16, 17].map(|at| coin.payment.0[at]);
         usize::from(u16::from_le_bytes([a, b]) ^ coin.index) & (self.0.len() - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::Expiry;
+
+    use super::*;
+
+    #[test]
+    fn coins_of_parents_with_one_slot_and_one_expiry_are_remembered_together() {
+        let coin = |byte| {
+            let mut parent = PaymentId([byte; 32]).with_expiry(Expiry(7));
+            parent.0[..2].fill(0);
+            parent.coin(0)
+        };
+        let (mut spenders, spender) = (Spenders::new(4096), PaymentId([1; 32]));
+        (0..100).for_each(|byte| spenders.remember(coin(byte), spender));
+        assert!((0..100).all(|byte| spenders.of(&coin(byte)) == Some(spender)));
     }
 }
