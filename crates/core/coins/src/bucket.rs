@@ -25,6 +25,7 @@ impl Bucket {
     pub const EMPTY: Self = Self { header: [0; _], cells: [[0; _]; _] };
 
     /// How many coins passed this bucket while it was full, and lie in a later one. A search goes on only if some did.
+    #[inline]
     pub fn overflow(&self) -> u16 {
         self.header[CELLS]
     }
@@ -67,6 +68,7 @@ impl Bucket {
     }
 
     /// The cell of this bucket or the next where the coin probably is, or else would go. It does not branch.
+    #[inline]
     pub fn likely_cell<'a>(&'a self, next: &'a Self, tag: Tag) -> &'a Cell {
         let in_both =
             |fingerprint| u64::from(self.matching(fingerprint)) | u64::from(next.matching(fingerprint)) << 32;

@@ -159,6 +159,7 @@ impl Part {
     }
 
     /// The bucket in which a search for the tag begins, and the next. Few searches go further.
+    #[inline]
     pub fn first_buckets(&self, tag: Tag) -> [&Bucket; 2] {
         let home = self.home(tag);
         [&self.buckets[home], &self.buckets[self.after(home)]]

@@ -109,19 +109,30 @@ impl CoinTable {
     /// Brings into the cache what finding or creating these coins will touch. Each costs two misses, one after the
     /// other. In short loops with no branch to guess, the processor overlaps those of many coins.
     pub fn warm(&self, tags: impl IntoIterator<Item = Tag>) {
-        for tags in Vec::from_iter(tags).chunks(WARM_AT_ONCE) {
-            let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
-            let buckets = &mut buckets[..tags.len()];
-            for (pair, &tag) in buckets.iter_mut().zip(tags) {
-                *pair = self.parts[self.starts.part_of(tag)].first_buckets(tag);
+        let (mut batch, mut count) = ([Tag(0); WARM_AT_ONCE], 0);
+        tags.into_iter().for_each(|tag| {
+            batch[count] = tag;
+            count = (count + 1) % WARM_AT_ONCE;
+            if count == 0 {
+                self.warm_batch(&batch);
             }
-            black_box(buckets.as_flattened().iter().fold(0, |any, bucket| any ^ bucket.overflow()));
-            let mut cells: [&Cell; WARM_AT_ONCE] = [&[0; _]; _];
-            for ((cell, [home, next]), &tag) in cells.iter_mut().zip(buckets).zip(tags) {
-                *cell = home.likely_cell(next, tag);
-            }
-            black_box(cells[..tags.len()].iter().fold(0, |any, [first, .., last]| any ^ first ^ last));
+        });
+        self.warm_batch(&batch[..count]);
+    }
+
+    /// Not generic, so that it is compiled in this crate, where the buckets' methods are inlined.
+    fn warm_batch(&self, tags: &[Tag]) {
+        let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
+        let buckets = &mut buckets[..tags.len()];
+        for (pair, &tag) in buckets.iter_mut().zip(tags) {
+            *pair = self.parts[self.starts.part_of(tag)].first_buckets(tag);
         }
+        black_box(buckets.as_flattened().iter().fold(0, |any, bucket| any ^ bucket.overflow()));
+        let mut cells: [&Cell; WARM_AT_ONCE] = [&[0; _]; _];
+        for ((cell, [home, next]), &tag) in cells.iter_mut().zip(buckets).zip(tags) {
+            *cell = home.likely_cell(next, tag);
+        }
+        black_box(cells[..tags.len()].iter().fold(0, |any, [first, .., last]| any ^ first ^ last));
     }
 
     /// Gives up the coins whose prefix is `at` or more.

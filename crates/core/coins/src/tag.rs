@@ -42,6 +42,7 @@ pub struct TagKey(pub [u8; 16]);
 
 impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
+    #[inline]
     pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> Tag {
         // The prefix is in the tag as it is. Leaving it out here saves two rounds.
         let mut message = [0; 62];

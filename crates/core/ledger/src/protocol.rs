@@ -61,6 +61,7 @@ pub enum Op {
 
 impl Write {
     /// The ID whose shard this is for.
+    #[inline]
     pub fn address(&self) -> Option<PaymentId> {
         match self {
             Self::Claim { input: Input { coin, .. }, .. }
@@ -73,6 +74,7 @@ impl Write {
     }
 
     /// Roughly its size before it is packed.
+    #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Commit { payment, .. } => 64 + payment.submission().len(),
@@ -83,6 +85,7 @@ impl Write {
 }
 
 impl Read {
+    #[inline]
     pub fn address(&self) -> PaymentId {
         match self {
             Self::Status(payment) | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
@@ -92,6 +95,7 @@ impl Read {
 
 impl Op {
     /// The prefix of the ID whose shard this is for.
+    #[inline]
     pub fn prefix(&self) -> u32 {
         match self {
             Self::Write(write) | Self::DryRun(write) => write.address().map_or(0, |id| id.prefix()),
@@ -100,6 +104,7 @@ impl Op {
     }
 
     /// The approximate size in bytes.
+    #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Write(write) | Self::DryRun(write) => write.size_bytes(),
@@ -107,6 +112,7 @@ impl Op {
         }
     }
 
+    #[inline]
     pub fn expects_reply(&self) -> bool {
         match self {
             Self::Write(write) => {

@@ -104,11 +104,13 @@ impl PaymentId {
     }
 
     /// The first four bytes, by which shards divide the IDs among them.
+    #[inline]
     pub fn prefix(&self) -> u32 {
         u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
     }
 
     /// The last four bytes. So an ID alone tells where in time to look for its payment.
+    #[inline]
     pub fn expiry(&self) -> Expiry {
         Expiry(u32::from_be_bytes([self.0[28], self.0[29], self.0[30], self.0[31]]))
     }
@@ -120,6 +122,7 @@ impl PaymentId {
     }
 
     /// The coin that this payment's output number `index` creates.
+    #[inline]
     pub fn coin(&self, index: u16) -> CoinId {
         CoinId { payment: *self, index }
     }

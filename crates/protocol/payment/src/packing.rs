@@ -37,6 +37,7 @@ impl Packer {
     }
 
     /// Writes a varint: seven bits to a byte, lowest first, with the top bit set if more bytes follow.
+    #[inline]
     pub fn number(&mut self, mut number: u64) {
         while number >= 0x80 {
             self.bytes.push(number as u8 | 0x80);
@@ -45,10 +46,12 @@ impl Packer {
         self.bytes.push(number as u8);
     }
 
+    #[inline]
     pub fn id(&mut self, id: &PaymentId) {
         self.name(&id.0);
     }
 
+    #[inline]
     pub fn coin(&mut self, coin: &CoinId) {
         self.id(&coin.payment);
         self.number(coin.index.into());
@@ -84,6 +87,7 @@ impl Packer {
         self.number(output.amount.get());
     }
 
+    #[inline]
     fn name(&mut self, name: &IdOrKey) {
         let place = place_of(name);
         if self.names[place] == *name {
@@ -108,10 +112,12 @@ impl<'a> Unpacker<'a> {
         Self { bytes, names: [IdOrKey::default(); PLACES], last_expiry: 0, bodies: BytesMut::new() }
     }
 
+    #[inline]
     pub fn is_finished(&self) -> bool {
         self.bytes.is_empty()
     }
 
+    #[inline]
     pub fn number(&mut self) -> u64 {
         let (mut number, mut shift) = (0, 0);
         loop {
@@ -124,10 +130,12 @@ impl<'a> Unpacker<'a> {
         }
     }
 
+    #[inline]
     pub fn id(&mut self) -> PaymentId {
         PaymentId(self.name())
     }
 
+    #[inline]
     pub fn coin(&mut self) -> CoinId {
         self.id().coin(self.number() as u16)
     }
@@ -170,6 +178,7 @@ impl<'a> Unpacker<'a> {
         Output { owner, amount: Amount::new(self.number()).expect("only amounts are packed as amounts") }
     }
 
+    #[inline]
     fn name(&mut self) -> IdOrKey {
         match self.take() {
             [NEW_NAME] => {

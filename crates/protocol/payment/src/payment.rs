@@ -121,15 +121,18 @@ impl Payment {
         self
     }
 
+    #[inline]
     pub fn id(&self) -> PaymentId {
         self.id
     }
 
+    #[inline]
     pub fn expiry(&self) -> Expiry {
         self.id.expiry()
     }
 
     /// The canonical encoding.
+    #[inline]
     pub fn body(&self) -> &[u8] {
         let (inputs, outputs) = (usize::from(self.input_count()), usize::from(self.output_count()));
         &self.bytes
@@ -137,6 +140,7 @@ impl Payment {
     }
 
     /// The body and then the signatures that it came with, exactly as they were sent.
+    #[inline]
     pub fn submission(&self) -> &Bytes {
         &self.bytes
     }
@@ -146,6 +150,7 @@ impl Payment {
         Sha256::digest(self.body()).into()
     }
 
+    #[inline]
     pub fn kind(&self) -> PaymentKind {
         KINDS[usize::from(self.bytes[1])]
     }
@@ -163,16 +168,19 @@ impl Payment {
         &body[body.len() - usize::from(body[3])..]
     }
 
+    #[inline]
     pub fn input_count(&self) -> u16 {
         u16::from_be_bytes(field(&self.bytes, 4))
     }
 
+    #[inline]
     pub fn output_count(&self) -> u16 {
         u16::from_be_bytes(field(&self.bytes, 6))
     }
 
     /// # Panics
     /// If there is no input at `position`.
+    #[inline]
     pub fn input(&self, position: u16) -> Input {
         let bytes = &self.input_records()[usize::from(position)];
         let Output { owner, amount } = read_output(&bytes[34..]).expect("the rules forbid zero");
@@ -182,19 +190,23 @@ impl Payment {
 
     /// # Panics
     /// If there is no output at `index`.
+    #[inline]
     pub fn output(&self, index: u16) -> Output {
         read_output(&self.output_records()[usize::from(index)]).expect("the rules forbid zero")
     }
 
+    #[inline]
     pub fn inputs(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
         (0..self.input_count()).map(|position| self.input(position))
     }
 
+    #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output> + Clone {
         (0..self.output_count()).map(|index| self.output(index))
     }
 
     /// The input by which a later payment would spend this one's output `index`.
+    #[inline]
     pub fn spend(&self, index: u16) -> Input {
         let Output { owner, amount } = self.output(index);
         Input { coin: self.id.coin(index), owner, amount }
@@ -218,10 +230,12 @@ impl Payment {
         positions
     }
 
+    #[inline]
     fn input_records(&self) -> &[[u8; INPUT_BYTES]] {
         &self.bytes[HEADER_BYTES..].as_chunks().0[..usize::from(self.input_count())]
     }
 
+    #[inline]
     fn output_records(&self) -> &[[u8; OUTPUT_BYTES]] {
         let start = HEADER_BYTES + INPUT_BYTES * usize::from(self.input_count());
         &self.bytes[start..].as_chunks().0[..usize::from(self.output_count())]

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
+use tollgate_coins::Tag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::reached;
@@ -264,9 +265,11 @@ impl Proposer {
 
     fn screen<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite, is_new: bool) {
         let range = state.range();
-        let judged = self.recall_spender(state, &pending.write);
-        let judged =
-            judged.and_then(|()| state.judge(&pending.write, |parent| self.accepting.contains(parent)));
+        let tags = state.input_tags(&pending.write);
+        let judged = self.recall_spender(state, &pending.write, &tags);
+        let judged = judged.and_then(|()| {
+            state.judge_tagged(&pending.write, &tags, |parent| self.accepting.contains(parent))
+        });
         let patience = self.patience(&pending);
         let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
             Ok(()) if pending.is_dry_run => {
@@ -328,10 +331,17 @@ impl Proposer {
         self.tuning.patience.min(Duration::from_millis(pending.waiting.limit_ms.into()))
     }
 
-    fn recall_spender<H: History>(&self, state: &ShardState<H>, write: &Write) -> Result<(), ShardReply> {
+    fn recall_spender<H: History>(
+        &self,
+        state: &ShardState<H>,
+        write: &Write,
+        tags: &[Tag],
+    ) -> Result<(), ShardReply> {
         // The coins are in the cache by now, and the spenders are not.
-        let mut gone = coins_taken(state.range(), write).filter(|&(at, _)| !state.has(&input_at(write, at)));
-        match gone.find_map(|(input, coin)| Some((input, self.spenders.of(&coin)?))) {
+        let mut gone = coins_taken(state.range(), write)
+            .zip(tags)
+            .filter(|&((at, _), &tag)| !state.has_tagged(tag, input_at(write, at).amount));
+        match gone.find_map(|((input, coin), _)| Some((input, self.spenders.of(&coin)?))) {
             None => Ok(()),
             Some((_, spender)) if payment_of(write) == Some(spender) => Err(ShardReply::Accepted),
             Some((input, spender)) => {

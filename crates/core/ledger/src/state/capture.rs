@@ -38,7 +38,7 @@ impl<H: History> ShardState<H> {
         };
         let mut claims: Vec<_> = self.claims.iter().flat_map(tickets).collect();
         claims.sort_unstable();
-        let aborts: Vec<_> = self.aborts.iter().copied().collect();
+        let aborts: Vec<_> = self.aborts.iter().map(|&(ticket, payment)| (payment, ticket)).collect();
         let claims = claims.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Claims(rows.to_vec()));
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
         self.captured =
@@ -63,7 +63,9 @@ impl<H: History> ShardState<H> {
                 self.claim(coin, tag, amount, holder, ticket)
             }),
             StateChunk::Spool(piece) => self.spool.restore(piece),
-            StateChunk::Aborts(rows) => self.aborts.extend(rows),
+            StateChunk::Aborts(rows) => {
+                self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
+            }
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }

@@ -46,8 +46,8 @@ pub struct ShardState<H> {
     claims: HashMap<CoinId, Claim>,
     /// The tag of each claim, with its holder. This is what keeps a rival out.
     claimed_tags: HashMap<Tag, PaymentId>,
-    /// Dead tickets above the floor.
-    aborts: BTreeSet<(PaymentId, Ticket)>,
+    /// Dead tickets above the floor. Every Commit searches them, and tickets compare faster than IDs.
+    aborts: BTreeSet<(Ticket, PaymentId)>,
     totals: Totals,
     history: H,
     pub(crate) spool: Spool,
@@ -138,7 +138,7 @@ impl<H: History> ShardState<H> {
             }
             Write::Abort { payment, ticket } => {
                 assert!(self.range.contains(&payment), "aborted payment {payment} is outside the range");
-                self.aborts.insert((payment, ticket));
+                self.aborts.insert((ticket, payment));
                 return ShardReply::Dead { floor: self.totals.floor };
             }
             Write::Settle { coin } => {
@@ -155,7 +155,7 @@ impl<H: History> ShardState<H> {
             Write::TrimSpool(cursor) => self.spool.trim(cursor),
             Write::RaiseFloor(floor) => {
                 reached("ledger: floor raised");
-                self.aborts.retain(|(_, ticket)| *ticket > floor);
+                self.aborts.retain(|(ticket, _)| *ticket > floor);
                 if !planted(Bug::NoFloor) {
                     self.totals.floor = self.totals.floor.max(floor);
                 }
@@ -170,7 +170,8 @@ impl<H: History> ShardState<H> {
         self.judge_tagged(write, &self.input_tags(write), expected)
     }
 
-    fn judge_tagged(
+    /// The same, with the write's [input tags](Self::input_tags).
+    pub(crate) fn judge_tagged(
         &self,
         write: &Write,
         tags: &[Tag],
@@ -240,7 +241,11 @@ impl<H: History> ShardState<H> {
 
     /// Whether a coin with this ID, owner and amount is here.
     pub fn has(&self, input: &Input) -> bool {
-        self.coins.contains(self.tag(input), input.amount)
+        self.has_tagged(self.tag(input), input.amount)
+    }
+
+    pub(crate) fn has_tagged(&self, tag: Tag, amount: Amount) -> bool {
+        self.coins.contains(tag, amount)
     }
 
     pub fn holder(&self, coin: &CoinId) -> Option<PaymentId> {
@@ -340,7 +345,7 @@ impl<H: History> ShardState<H> {
     }
 
     fn check_alive(&self, payment: PaymentId, ticket: Ticket) -> Result<(), ShardReply> {
-        let dead = ticket <= self.totals.floor || self.aborts.contains(&(payment, ticket));
+        let dead = ticket <= self.totals.floor || self.aborts.contains(&(ticket, payment));
         if dead { Err(ShardReply::Dead { floor: self.totals.floor }) } else { Ok(()) }
     }
 
@@ -434,7 +439,7 @@ impl<H: History> ShardState<H> {
                 .extract_if(|tag, _| upper.contains_prefix(tag.prefix()))
                 .collect(),
             claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
-            aborts: self.aborts.extract_if(.., |(payment, _)| upper.contains(payment)).collect(),
+            aborts: self.aborts.extract_if(.., |(_, payment)| upper.contains(payment)).collect(),
             totals: Totals { minted: 0, redeemed: 0, time: self.totals.time.inherited(), ..self.totals },
             history: self.history.clone(),
             spool: Spool::new(upper, self.totals.accepted),
@@ -462,7 +467,7 @@ impl<H: History> ShardState<H> {
     }
 
     pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {
-        self.aborts.iter().map(|(_, ticket)| *ticket).max()
+        self.aborts.last().map(|(ticket, _)| *ticket)
     }
 
     pub fn coin_count(&self) -> u64 {

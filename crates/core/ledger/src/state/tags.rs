@@ -36,7 +36,7 @@ impl<H> ShardState<H> {
         WriteTags { inputs: self.input_tags(write), outputs }
     }
 
-    pub(super) fn input_tags(&self, write: &Write) -> SmallVec<[Tag; 2]> {
+    pub(crate) fn input_tags(&self, write: &Write) -> SmallVec<[Tag; 2]> {
         match write {
             Write::Claim { input, .. } => [self.tag(input)].into_iter().collect(),
             Write::Commit { payment, .. } => {
