@@ -42,6 +42,8 @@ pub(crate) struct HostContext<D> {
     pub last_token: u64,
     /// The bytes that all replicas here have applied, decayed so that it approximates the last second's.
     pub recent_log_bytes: f64,
+    /// The tuning's ratio, or less if logs of that size would take too long to replay.
+    pub log_to_state_ratio: f64,
     /// True if some replica here urgently needs a checkpoint, so the one being written should go at full speed.
     pub checkpoint_awaited: bool,
     pub vouches: Vouches,

@@ -21,7 +21,7 @@ pub(crate) struct RaftLog<D> {
     last_index: u64,
     /// The first entry of each term after the base.
     terms: Vec<Position>,
-    /// The newest entries. It always holds those that are unapplied or unsynced.
+    /// The newest entries. It always holds those that are unsynced, and once the log is replayed, those unapplied.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
     /// What `raft` reads when it starts.
@@ -116,7 +116,7 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
         let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
         let first_cached = self.last_index + 1 - self.cache.len() as u64;
         if first < first_cached {
-            // Only a follower that is catching up asks for these, and a short answer will do for it.
+            // Only replay and a follower that is catching up ask for these, and a short answer will do.
             let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MAX_BYTES_FROM_DISK));
             return Ok(self.disk.entries(self.group, first, end, max_bytes));
         }

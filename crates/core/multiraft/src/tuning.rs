@@ -20,6 +20,9 @@ pub struct ReplicaTuning {
     pub min_checkpoint_log_bytes: u64,
     /// A higher ratio writes less to disk; a lower one restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
+    /// A checkpoint is also due when a restart would replay more than this of all the lane's logs together, and more
+    /// than the size of its states. A slow core replays 100 MB a second or more.
+    pub max_replay_bytes: u64,
     /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
     pub max_horizon_lag_s: u32,
     pub piece_bytes: usize,
@@ -39,6 +42,7 @@ impl Default for ReplicaTuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 32 << 20,
             log_to_state_ratio: 2.0,
+            max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,
             piece_bytes: 256 << 10,
             checkpoint_bytes_per_s: 32 << 20,

@@ -263,15 +263,26 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     fn schedule_checkpoints(&mut self) {
         let free: Vec<GroupId> =
             self.replicas.keys().copied().filter(|&group| !self.is_pinned(group)).collect();
-        let mut most_urgent = None;
+        let (mut most_urgent, mut state_bytes, mut log_bytes) = (None, 0, 0);
         for group in free {
             let replica = self.replicas.get_mut(&group).expect("it was just listed");
             replica.finish_fetch(&self.io);
             let urgency = replica.checkpoint_urgency(&self.io);
-            if urgency >= most_urgent.map_or(1.0, |(_, urgency)| urgency) {
-                most_urgent = Some((group, urgency));
+            let (state, log) = replica.state_and_log_bytes();
+            state_bytes += state;
+            // A log that no checkpoint can shorten now must not hurry the others.
+            if urgency > 0.0 {
+                log_bytes += log;
+                if most_urgent.is_none_or(|(_, most)| urgency >= most) {
+                    most_urgent = Some((group, urgency));
+                }
             }
         }
+        // One limit on the sum makes the replicas take turns, so each log still grows to nearly twice its share.
+        let replay_bytes = self.io.tuning.max_replay_bytes.max(state_bytes);
+        self.io.log_to_state_ratio =
+            self.io.tuning.log_to_state_ratio.min(replay_bytes as f64 / state_bytes as f64);
+        let most_urgent = most_urgent.filter(|&(_, urgency)| urgency >= 1.0 || log_bytes > replay_bytes);
         self.io.checkpoint_awaited = most_urgent.is_some_and(|(_, urgency)| urgency == f64::MAX);
         if let Some((group, _)) = most_urgent
             && self.replicas.values().all(|replica| replica.job.capture().is_none())

@@ -48,6 +48,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             incarnation,
             generation: 1,
             superseded: None,
+            log_to_state_ratio: tuning.log_to_state_ratio,
             tuning,
             now,
             random: StdRng::seed_from_u64(seed),
@@ -173,7 +174,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             let entries = self.io.disk.entries(group, next, end, REPLAY_BYTES);
             next += entries.len() as u64;
             log.append(&entries);
-            log.evict(state.applied.index, u64::MAX, 0);
+            // Replay reads committed entries again. Together they can be larger than the state.
+            log.evict(state.applied.index.max(saved.commit), u64::MAX, 0);
         }
         if log.position(state.applied.index) != Some(state.applied) {
             reached("restart: a snapshot was in place, and the old log not yet cleared");

@@ -68,6 +68,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
     }
 
+    /// The sizes of what a restart would load and replay.
+    pub fn state_and_log_bytes(&self) -> (u64, u64) {
+        self.state().map_or((0, 0), |state| (state.machine.size_bytes(), state.log_bytes))
+    }
+
     pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
         let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
         let header = state.header();
@@ -92,7 +97,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() || io.checkpoint_awaited {
             return most;
         }
-        ((1.5 * io.recent_log_bytes / io.tuning.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
+        ((1.5 * io.recent_log_bytes / io.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
     }
 
     pub(super) fn poll_capture(&mut self, io: &mut HostContext<D>) {
