@@ -83,7 +83,7 @@ the 39 ms step; we suspect the allocator, which returns gigabytes at once on whi
 
 The table gives memory back at once, but the allocator returns only whole huge pages, after four seconds. With
 `MIMALLOC_ARENA_PURGE_MIN_SIZE=64` the last row was 39 instead of 51 on 20 million coins. Without huge pages a spend took a quarter longer. So we
-kept the default, and a node still counts what is left as free.
+kept the default. A node [returns the gaps now and then](costs.md#returning-memory), and counts what is left as free.
 
 ## In a node
 

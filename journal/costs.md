@@ -1,0 +1,56 @@
+# What keeping every payment costs
+
+- **Decision:** Releases are built with the profile `dist`. The log that a restart replays has one limit for the whole lane. A node returns the gaps in its memory once many coins have gone.
+- **Status:** The aim of no more CPU a payment than at e2d949f is missed. The aim of a restart within 5 s is met on one node alone.
+- **Key figure:** `retail` takes 95.7 µs a payment, or 90.2 with `dist`, against 80.7 at e2d949f. A two-core node with 10 million coins is ready in 3.0 s.
+- **What lost:** Whole-program optimisation in the `release` profile, a lower ratio of log to state for every shard, and returning gaps all the time.
+
+## CPU
+
+Tags, signatures in the log, the spool, the archive and ledger time had each been measured alone. These runs measure them together:
+`tollgate bench --nodes 6 --coins 10000000 --rate 200000 --seconds 30 --json`, alternately, on a quiet 32-core EPYC without IFMA, where the
+reference check takes 49 µs. "Now" is 920ba2a with the changes below. The runs are in [costs.csv](../results/one-machine/costs.csv).
+
+| median of three (worst) | CPU µs | p50, ms | p99, ms | signatures | lanes | network and API | log and files | archive |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e2d949f | 80.7 (93.4) | 36 | 65 (2,720) | 39.4 | 27.2 | 11.5 | 2.7 | |
+| now | 95.7 (95.8) | 43 | 87 (95) | 43.4 | 34.6 | 13.4 | 3.7 | 0.7 |
+| now, `dist` | 90.2 (94.6) | 39 | 71 (76) | 42.0 | 31.6 | 12.7 | 3.3 | 0.6 |
+
+We had expected the archive to be the cost, and it is a twentieth of the difference. Half is in the lanes, spread thinly: making tags, the second
+table of claims, and copying larger entries. The signature threads take 4 µs more though their code has hardly changed. We suspect smaller
+batches, or processors that share cores on a busier machine, and have shown neither.
+
+Offered 300,000 a second, which is more than this machine carries, e2d949f accepted 285,000 (236,000 at worst), and b3c5cc4 only 198,000.
+The generator changed between the two as well, so this does not say which side is at fault.
+
+What the profile led to:
+
+- A payment's accessors and a bucket's methods were called across crates, even inside the prefetching loop. They are inlined now.
+- Prefetching allocated a list each time. Screening made each input's tag twice. Abort records were searched by ID, and now by ticket.
+- The cache of spenders took its index from an ID's last bytes, which had become its expiry. So payments of one second shared a few places.
+
+We did not measure these apart, and together they do not close the gap. `dist` is fat LTO with one unit of code generation. It took eight minutes
+to build on a busy machine, and would do much of that again for each test program, so `release` stays as it was.
+
+Not tried: keeping a claim beside its coin (the two tables of claims are about 5% of a lane), sending Settles in bulk, and profile-guided optimisation.
+
+## Restarting
+
+A node with two cores has one lane, which replays its shards one after another. With 10 million coins and 471 MB of log on disk, that took 2.9 to 4.3 s
+of CPU on a busy machine. Each shard could let its log grow to twice its state, or to 32 MiB however small it was. So shards that grew in step, or
+many small ones, had no useful limit.
+
+A ratio of one for every shard would have doubled the writing of checkpoints everywhere. Instead the lane begins a checkpoint when all its logs together
+exceed 256 MiB, or its states if they are larger. Shards then take turns, and each log still reaches nearly twice its share. Replay also kept all the
+entries in memory until it had read the last. It now reads them twice instead.
+
+After `tollgate bench --nodes 1 --shards 6 --set cores=2 --coins 10000000 --rate 24000 --keep` for 59, 68 and 77 s, a node on two cores of the quiet machine was
+ready in 3.01, 3.05 and 2.97 s, with 2.1 s of CPU. Its files may have been in the page cache, and it had no partners to catch up with.
+
+## Returning memory
+
+The allocator returns only whole huge pages, since [breaking them up slows every spend](coin-tags.md#the-table). So a node now has it return smaller gaps
+once, each time that a sixteenth of its coins has gone. We added one such call to the end of the table's example, where 10 million coins of 40 million are
+left. It took 4 ms, and the process went from 55 bytes a coin to 46, of which the table holds 33. Linux may slowly fill such gaps again to make huge pages,
+unless `khugepaged/max_ptes_none` is 0.
