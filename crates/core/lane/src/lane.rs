@@ -658,7 +658,11 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     pub fn stats(&self) -> LaneStats {
-        LaneStats { tasks: self.validator.tasks(), replicas: replica_stats(&self.host) }
+        LaneStats {
+            tasks: self.validator.tasks(),
+            refusals: self.validator.refusals(),
+            replicas: replica_stats(&self.host),
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tollgate_directory::{ReplicaReport, ReplicaState};
+use tollgate_flow::Refusals;
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
 use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
@@ -21,6 +22,8 @@ const LOAD_WINDOW: Duration = Duration::from_millis(900);
 pub struct LaneStats {
     /// The number of client requests that the validator is working on.
     pub tasks: usize,
+    /// Why the validator has told requests `overloaded`, since the lane started.
+    pub refusals: Refusals,
     pub replicas: Vec<ReplicaStats>,
 }
 

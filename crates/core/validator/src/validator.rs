@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
+use tollgate_flow::{Cause, Refusals};
 use tollgate_ledger::{Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientRequest, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus,
@@ -55,6 +56,7 @@ pub struct Validator {
     tuning: ValidatorTuning,
     tasks: Slab<Task>,
     started: u64,
+    refusals: Refusals,
     /// The slab index of the task that resolves each ticket.
     resolving: BTreeMap<(PaymentId, Ticket), usize>,
     shard_client: ShardClient<CallOwner>,
@@ -121,6 +123,7 @@ impl Validator {
             tuning,
             tasks,
             started: 0,
+            refusals: Refusals::default(),
             resolving,
             shard_client,
             commit_order: CommitOrder::new(),
@@ -144,9 +147,13 @@ impl Validator {
 
     fn admit(&mut self, client_request: &ClientRequest<Payment>) -> Result<(), RetryReason> {
         if self.tasks.len() >= self.tuning.max_tasks {
+            self.refusals.count(Cause::Memory, 1);
             return Err(RetryReason::Overloaded);
         }
-        self.shard_client.admit(self.map().prefixes_needed_by(client_request))
+        let prefixes = self.map().prefixes_needed_by(client_request);
+        let outcome = self.shard_client.admit(prefixes);
+        self.refusals.count(Cause::SlowShard, usize::from(outcome == Err(RetryReason::Overloaded)));
+        outcome
     }
 
     /// Asks the home to abort the ticket, then settles or releases according to its reply. A timer only starts
@@ -204,6 +211,9 @@ impl Validator {
                 self.tickets.pass(now, floor);
             }
             if is_wanted(&self.tasks, &purpose) {
+                if reply == ShardReply::Busy(RetryReason::Overloaded) {
+                    self.refusals.count(Cause::ShardQueue, 1);
+                }
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
             } else if let (Op::Write(Write::Claim { ticket, input, .. }), ShardReply::Claimed { .. }) =
                 (op, reply)
@@ -301,6 +311,10 @@ impl Validator {
         self.tasks.len()
     }
 
+    pub fn refusals(&self) -> Refusals {
+        self.refusals
+    }
+
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
         shrink_after_burst(&mut self.tasks);
@@ -324,6 +338,7 @@ impl Validator {
             reached("validator: a deadline passed");
             let reason =
                 if stranded.contains(&place) { RetryReason::NoMajority } else { RetryReason::Overloaded };
+            self.refusals.count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded));
             self.advance(now, place, |work, world| work.give_up(reason, world));
         }
     }

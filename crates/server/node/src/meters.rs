@@ -6,11 +6,14 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use tollgate_api::Tag;
 use tollgate_directory::{BUCKETS_US, Buckets, Traffic};
+use tollgate_flow::Refusals;
 use tollgate_payment::{ClientResponse, CoinStatus, PaymentStatus, RejectReason, RetryReason, Verdict};
 
 #[derive(Default)]
 pub struct Meters {
     pub responses: Mutex<BTreeMap<(RequestLabel, OutcomeLabel), u64>>,
+    /// Why requests were told `overloaded` before they reached a lane.
+    pub refusals: Mutex<Refusals>,
     /// From a request's arrival until it leaves the admission queue.
     pub queue: Mutex<Histogram>,
     /// From then until a lane has it.

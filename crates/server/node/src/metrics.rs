@@ -9,6 +9,7 @@ use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::Const
 use prometheus_client::{collector::Collector, registry::Registry};
 use tollgate_admin_api::{NodeStats, OldClaimReport};
 use tollgate_directory::AlarmKind;
+use tollgate_flow::Cause;
 use tollgate_lane::{Phase, ReplicaStats};
 use tollgate_topology::Timestamp;
 
@@ -130,6 +131,14 @@ impl Snapshot {
             let labels =
                 [("request", subject.label()), ("response", answer), ("reason", reason.unwrap_or(""))];
             ConstCounter::new(count).encode(responses.encode_family(&labels)?)?;
+        }
+
+        let (help, mut refusals) = ("Refusals for overload, by cause", *meters.refusals.lock());
+        refusals += self.lanes.refusals;
+        let mut causes = page.0.encode_descriptor("refusals", help, None, MetricType::Counter)?;
+        for cause in Cause::ALL {
+            ConstCounter::new(refusals.of(cause))
+                .encode(causes.encode_family(&[("cause", cause.label())])?)?;
         }
 
         let help = "Time that requests spend in each stage";

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use tollgate_api::Tag;
+use tollgate_flow::Cause;
 use tollgate_payment::{
     ClientRequest, ClientResponse, PaymentId, Rejection, SignedPayment, Verdict, Verifier,
 };
@@ -41,8 +42,9 @@ pub fn serve(node: &Node) {
         drop(spent);
         for flood in batch.iter_mut().filter(|part| part.is_sheddable) {
             let (view, backpressure) = (node.view.borrow().clone(), node.backpressure.read());
-            flood
-                .turn_away(|client_request| backpressure.is_needed_by(started, &view.shards, client_request));
+            let refused =
+                flood.turn_away(|request| backpressure.is_needed_by(started, &view.shards, request));
+            node.meters.refusals.lock().count(Cause::Pressure, refused);
         }
         verify(&mut verifier, &mut batch);
         distribute(node, batch, started);
@@ -129,13 +131,16 @@ impl Checking {
         part
     }
 
-    fn turn_away(&mut self, must_refuse: impl Fn(&ClientRequest<SignedPayment>) -> bool) {
+    /// Returns how many requests it refused.
+    fn turn_away(&mut self, must_refuse: impl Fn(&ClientRequest<SignedPayment>) -> bool) -> usize {
+        let before = self.refused.len();
         for (tag, cost, client_request) in
             self.passed.extract_if(.., |(_, _, client_request)| must_refuse(client_request))
         {
             self.refused.push((tag, client_request.deferred(OVERLOADED)));
             self.refused_cost += cost;
         }
+        self.refused.len() - before
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {

@@ -10,11 +10,6 @@
 //! 3. Its stream's [`queue`] is moving. Clients take turns by cost, as do a client's streams
 //!    ([`fair_queue`]).
 //!
-//! 1. Its client is within its [rate limit](crate::rate_limit). The node has checked that before it comes here.
-//! 2. There is room. Whatever is unanswered takes room, here or in a lane, and nobody may hold more than a
-//!    multiple of what is still free. So a flood of payments that sit parked cannot fill the node.
-//! 3. Its stream's queue is moving (`queue`). Clients take turns by cost, as do a client's streams (`rota`).
-//!
 //! The signature threads pull batches from here, and they block when a lane falls behind. So nothing here
 //! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
 //! [`backpressure`](crate::backpressure).
@@ -32,6 +27,7 @@ use std::{sync::Arc, time::Instant};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tollgate_api::{Replier, Tag};
+use tollgate_flow::Cause;
 use tollgate_payment::{ClientRequest, ClientResponse, Retry};
 use tollgate_topology::ClientId;
 
@@ -121,6 +117,10 @@ impl Admission {
         state.queued -= queue.shed(now);
         let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &requests) } else { (0, 0) };
         state.recent.offer(now, requests.len());
+        if fitting < requests.len() {
+            let cause = if is_moving { Cause::Memory } else { Cause::Delay };
+            self.meters.refusals.lock().count(cause, requests.len() - fitting);
+        }
         self.refuse(requests.split_off(fitting), queue.retry(&state.recent), replier);
         if fitting > 0 {
             queue.stream.hold(cost);

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use tollgate_flow::Cause;
 use tollgate_payment::{Retry, RetryReason};
 
 use super::{AdmittedStream, StreamBatch, TaggedRequest, cost, defer};
@@ -138,9 +139,12 @@ impl StreamQueue {
     /// Sheds the requests that have waited too long, and returns their cost.
     pub fn shed(&mut self, now: Instant) -> u64 {
         let is_excess = self.recent.is_flood() && self.was_refused(now);
-        let (longest, mut shed) = (if is_excess { LONGEST_FLOOD_WAIT } else { LONGEST_WAIT }, 0);
+        let (longest, cause) =
+            if is_excess { (LONGEST_FLOOD_WAIT, Cause::Flood) } else { (LONGEST_WAIT, Cause::Expired) };
+        let mut shed = 0;
         while let Some((_, requests)) = self.arrivals.pop_front_if(|(arrived, _)| now > *arrived + longest) {
             let cost = requests.as_slice().iter().map(|(_, client_request)| cost(client_request)).sum();
+            self.stream.meters.refusals.lock().count(cause, requests.len());
             self.stream.dismiss(defer(requests, OVERLOADED), cost);
             shed += cost;
         }

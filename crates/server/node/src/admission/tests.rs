@@ -223,3 +223,18 @@ fn work_that_stays_unanswered_always_leaves_room_for_others() {
     assert_eq!(admission.held(), 0);
     assert!(admission.state.lock().clients.is_empty());
 }
+
+#[test]
+fn each_cause_of_refusal_is_counted_apart() {
+    let (admission, now) = with_room_for(10_000);
+    let (flood, idle) = (TestClient::of(1), TestClient::of(2));
+    idle.ask(&admission, now, 7);
+    flood.ask(&admission, now, 3000);
+    flood.ask(&admission, now + 110 * MS, 10);
+    admission.sweep(now + 510 * MS);
+    idle.ask(&admission, now + 510 * MS, 5005);
+
+    let refusals = *admission.meters.refusals.lock();
+    let counts = [Cause::Delay, Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it));
+    assert_eq!(counts, [10, 3000, 7, 5]);
+}

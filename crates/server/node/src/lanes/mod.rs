@@ -127,6 +127,7 @@ impl Lanes {
             .flatten()
         {
             all.tasks += lane.tasks;
+            all.refusals += lane.refusals;
             all.replicas.extend(lane.replicas);
         }
         all
