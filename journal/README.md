@@ -66,6 +66,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.
+- [flow.md](flow.md): everything that limits flow, and a simpler policy on overload that lost.
 - [backpressure.md](backpressure.md): keeping the floods of quick nodes from using up a slow one.
 - [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client means harm.
 
