@@ -1,5 +1,6 @@
 //! The course of a run: the storm of faults, and then the checks that the cluster recovers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tollgate_lane::{Phase, ReplicaStats, ShardAudit};
@@ -13,6 +14,7 @@ use crate::world::World;
 /// No promise sets these limits. They only distinguish a slow run from a stuck one.
 const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(30);
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(120);
+const RECENTLY: Duration = Duration::from_secs(5);
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The result of checking a condition. The error describes what does not hold yet.
@@ -50,10 +52,9 @@ impl World {
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         self.cuts.clear();
-        let is_healthy = |world: &mut Self| world.no_claims().and_then(|()| world.every_group_repaired());
-        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.wait_until_healthy(|_| Ok(()))?;
         self.contest_coins();
-        self.wait_for(REPAIRS_END_WITHIN, is_healthy)?;
+        self.wait_until_healthy(|_| Ok(()))?;
         self.wait_for(REPAIRS_END_WITHIN, Self::every_spool_drained)?;
         self.audit();
         self.audit_archive();
@@ -62,9 +63,7 @@ impl World {
         // and the audits need it at rest again.
         let target = self.reachable_horizon();
         self.wait_for(REPAIRS_END_WITHIN, |world| world.every_horizon_reached(target))?;
-        self.wait_for(REPAIRS_END_WITHIN, |world| {
-            is_healthy(world).and_then(|()| world.every_spool_drained())
-        })?;
+        self.wait_until_healthy(Self::every_spool_drained)?;
         self.audit();
         self.audit_archive();
         Some(())
@@ -87,7 +86,33 @@ impl World {
         is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
     }
 
-    fn wait_for(&mut self, limit: Duration, condition: impl Fn(&mut Self) -> Condition) -> Option<()> {
+    /// Idle shards still log their time, so among dozens there may be no instant at which no follower lags. When the
+    /// time is up, it is therefore enough that each group was level at some recent instant of its own.
+    fn wait_until_healthy(&mut self, also: impl Fn(&mut Self) -> Condition) -> Option<()> {
+        let (deadline, mut were_level) = (self.event_queue.now() + REPAIRS_END_WITHIN, BTreeSet::new());
+        self.wait_for(REPAIRS_END_WITHIN, |world| {
+            let now = world.event_queue.now();
+            if now + RECENTLY >= deadline {
+                were_level.extend(world.level_groups());
+            }
+            world.no_claims()?;
+            world.every_group_repaired(|id| now >= deadline && were_level.contains(&id))?;
+            also(world)
+        })
+    }
+
+    /// The groups in which every member has applied every entry that any has.
+    fn level_groups(&self) -> Vec<GroupId> {
+        let applied: BTreeMap<_, _> =
+            self.replicas().map(|(node, it)| ((it.status.group, node), it.status.applied)).collect();
+        let groups = self.raft_checker.groups.iter();
+        let level = groups.filter(|(id, it)| {
+            it.membership.nodes().all(|node| applied.get(&(**id, node)) == Some(&it.applied))
+        });
+        level.map(|(&id, _)| id).collect()
+    }
+
+    fn wait_for(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> Condition) -> Option<()> {
         let deadline = self.event_queue.now() + limit;
         while let Err(unmet) = condition(self) {
             if self.event_queue.now() >= deadline {
@@ -149,7 +174,7 @@ impl World {
     }
 
     /// Checks that no move is under way, no member is dead or behind, and no removed replica is left.
-    fn every_group_repaired(&mut self) -> Condition {
+    fn every_group_repaired(&mut self, may_lag: impl Fn(GroupId) -> bool) -> Condition {
         if let Some(change) = self.missing_change() {
             return Err(format!("there has been no {change:?}"));
         }
@@ -159,7 +184,7 @@ impl World {
             let is_current = |node| {
                 here().any(|(on, ReplicaStats { status, .. })| {
                     let takes_part = matches!(status.phase, Phase::Following | Phase::Leading);
-                    *on == node && takes_part && status.applied == group.applied
+                    *on == node && takes_part && (status.applied == group.applied || may_lag(*id))
                 })
             };
             let members = &group.membership;
