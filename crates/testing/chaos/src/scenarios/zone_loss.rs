@@ -65,9 +65,17 @@ async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
     harness.kill(&[node]);
     harness.bring_back(&[node])?;
     harness.wait(2.0).await;
+    let torn = harness.cluster.node(node).data_dir().join("torn");
     let refusal =
         async |harness: &Harness| Some(harness.operator.nodes[node].vouch_here(60).await.err()?.to_string());
-    harness.wait_until(refusal).await?;
+    harness.wait_until(async |harness| refusal(harness).await.filter(|_| !torn.exists())).await?;
+    if torn.exists() {
+        // The kill cut a write short, so the node takes no vouch. The runbook's last resort is safe here, since that
+        // write was never acknowledged.
+        harness.note("discard a torn write");
+        std::fs::remove_dir_all(&torn)?;
+        harness.wait_until(refusal).await?;
+    }
     harness.note(format_args!("vouch for {}", harness.names(&[node])));
     let seconds = harness.wait_until_ready(&[node]).await?;
     harness.report.worst("ready_after_vouch_s", seconds);
