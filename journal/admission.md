@@ -102,7 +102,7 @@ accepted 0.69 of "capacity", and the background clients' backlog never drained: 
 grows with a stream's excess (0d70978) is meant for that. But a surge's stream is served last, so its own excess is
 twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and 0.85 was accepted. Now the lesser of the two excesses counts.
 
-That was measured only on the shared Xeon, without the closing questions. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
+That was measured only on the shared Xeon, without the closing checks. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
 and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more through
 the door in 20 ms than it was served in 500, and that was shed. So a refused stream could then queue only about 100 ms of what it was served ([since replaced](backpressure.md#what-else-it-took)).
 In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were

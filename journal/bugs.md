@@ -330,7 +330,7 @@ and the new with the promises, and where the new one asked less than it could, p
 | simulator: lost majority | demanded progress without one | Right, by promise 5, and only a run that does stall is excused: 2 of 3,000. Orders to drop a voter had been made rarer too, and are back. |
 | simulator: rollbacks | caused stalls that only vouching for an old disk could end | Eased too far: rollbacks overlapped less often. They are back; see below. |
 | checker: starting mints | took a parent that nobody had sent for a mint | Stricter than before. |
-| checker: closing questions, probes | flooded a starved cluster; left a doubt after the list was drawn up | As strict: the same questions, limits and judging. |
+| checker: closing checks, probes | flooded a starved cluster; left a doubt after the list was drawn up | As strict: the same questions, limits and judging. |
 | `full-disk` | looked for other words than the node's | As strict. |
 | `zone-loss` | failed on throughput when the machine could not carry the load | Throughput is now only reported. Mints alone had replaced it, and they claim nothing, so it now also demands payments between shards. |
 | all scenarios as tests | ran ten clusters at once on a machine that was already overloaded | The checks are the same, but the conditions are easier. What it showed stands: nodes starved of CPU kept claims beyond 10 s. No answer was wrong. |

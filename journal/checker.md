@@ -41,13 +41,13 @@ outside cluster, which cannot know better, trusts them.
   built those parents, was still holding them back when it gave up, and had resubmitted their children. The record now
   lists the starting mints (1a1e1af). Judged again, the same record lost those 16,684 violations and kept the other 426,800.
 - **`full-disk` expected the system's words**, "too large", where the node rightly says "the disk is full" (48ececf).
-- **The closing questions were a flood of their own**: 16,384 open at once, whatever the load had been. On a starved
+- **The closing checks were a flood of their own**: 16,384 open at once, whatever the load had been. On a starved
   machine one went unanswered for its minute and the rest were skipped. Payments in doubt then stayed so, and 16 coins
   looked spent by nobody. We traced six of those, and each led to a deserted payment whose status was never asked.
   The questions are now paced by the run's rate, and doubts come first (f3d72d6).
 - **`zone-loss` made a violation of being slow.** It waited for the load's backlog to go, which it never does on a machine
   too busy to carry the rate at all. That is now a figure, and what is demanded is that every shard serves without the zone.
-- **A probe outlived the load.** It was cancelled just after the closing questions had been chosen, so nobody asked what
+- **A probe outlived the load.** It was cancelled just after the closing checks had been chosen, so nobody asked what
   became of it, and the checker rightly complained. Probes now end before the closing begins.
 - **The light tests overbooked the machine.** Ten clusters at once, at a load average of 200, had median latencies of
   0.6 to 29 s at 500 payments a second, and nine of nineteen tests failed on the 10 s. One such cluster alone had 22 ms

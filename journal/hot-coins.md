@@ -83,7 +83,7 @@ the other way, so the surge was about twice what the cluster took, not three tim
 ## Finding the causes
 
 We watched each thread's CPU time and its wait for a processor, second by second, beside the nodes' own meters. Runs marked
-*shared* were on a Xeon that also ran builds and simulations, and stopped before the closing questions
+*shared* were on a Xeon that also ran builds and simulations, and stopped before the closing checks
 (`results/chaos/hot-shared.jsonl`). There the same setting could vary by a third, so only large differences count.
 
 **Background clients had probably waited for the machine.** We could get the misses above only on a crowded one. With other work at equal priority, threads waited for a processor about half

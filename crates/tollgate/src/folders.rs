@@ -69,7 +69,7 @@ pub fn new(args: NewArgs) -> Result<()> {
     let mut settings = read_table(&args.authority.admin_dir.join(SHARED_SETTINGS))
         .context("--admin-dir is not a folder that `tollgate init` wrote")?;
     merge(&mut settings, args.settings.into_table()?);
-    // By default it would start a zone of its own, and take a replica of every shard that it could.
+    // Without a zone, the node would form a zone of its own, and take a replica of every shard that it could.
     ensure!(settings.contains_key("zone"), "name its --zone; in a cluster without zones, that is `default`");
     let credentials = args.authority.issue(&args.name, &NodeConfig::from_table(settings.clone())?)?;
     write_node(&folder, &settings, &credentials)?;

@@ -77,7 +77,7 @@ fn run(command: Command) -> Result<()> {
     }
 }
 
-/// `println!` panics once the other end of `tollgate status | head` has gone.
+/// Exits quietly when the reader of standard output has gone, as in `tollgate status | head`. `println!` would panic.
 fn end_quietly_when_the_reader_does() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {

@@ -1,4 +1,4 @@
-//! Commands that act on a running cluster's nodes and settings, and check its books.
+//! Commands that act on a running cluster's nodes and settings, and audit its ledger.
 
 use std::time::Duration;
 

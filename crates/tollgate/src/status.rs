@@ -90,7 +90,8 @@ struct PartialStatus {
     alarms: Vec<Alarm>,
 }
 
-/// Gives the directory a moment, and then asks the endpoints. If none of them is stuck, it is worth waiting longer.
+/// Waits briefly for the directory, and then asks the endpoints what they wait for. Returns `None` if none is stuck,
+/// since it is then worth waiting longer for the directory.
 async fn find_stall(args: &Args) -> Option<PartialStatus> {
     tokio::time::sleep(DIRECTORY_PATIENCE).await;
     let silence = format!("the directory does not answer within {} s", DIRECTORY_PATIENCE.as_secs());

@@ -1,8 +1,8 @@
 //! What a sealed file of IDs covers, and so when an ID's absence proves that it was never accepted.
 //!
-//! Expiry time is divided into periods of one length for the whole archive. A file covers an aligned span
-//! of 1, 16, 256... periods. So an ID names the few folders that can answer for it, and a long stretch
-//! of time, such as the years before the ledger began, takes few files.
+//! Expiry time is divided into periods of one length for the whole archive. A file covers an aligned span of 1, 16,
+//! 256... periods. So an ID's expiry determines the few folders in which to look for it, and a long stretch of time,
+//! such as the years before the ledger began, takes few files.
 
 use std::{iter, ops::Range};
 
@@ -75,7 +75,8 @@ impl Coverage {
         self.range.contains(id) && self.span.contains(expiry(id))
     }
 
-    /// Whether two sorted lists say the same wherever both speak, as a shard's and its source shard's must.
+    /// Whether two sorted lists have the same IDs wherever their coverages overlap. The files of a split's source shard
+    /// and its new shard must agree in this way.
     pub fn agrees(&self, ids: &[AcceptedId], other: &Self, other_ids: &[AcceptedId]) -> bool {
         let ours = ids.iter().filter(|row| other.covers(&row.id));
         ours.eq(other_ids.iter().filter(|row| self.covers(&row.id)))

@@ -1,4 +1,5 @@
-//! Epochs. A restore or a forced recovery opens a new one, so that no position recurs with other contents.
+//! Epochs. A restore or a forced recovery begins a new one, so that a position in a stream is never reused for a
+//! different record.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,8 @@ pub struct Epoch {
     /// `None` for epoch 0 only.
     #[serde(alias = "parent")]
     pub predecessor: Option<Predecessor>,
-    /// The shards that the epoch starts with, in order. Every other stream is named by a split.
+    /// The shards that the epoch starts with, in order. Every other stream begins with a split record in an earlier
+    /// one.
     pub roots: Vec<Root>,
 }
 

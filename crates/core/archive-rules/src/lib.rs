@@ -16,7 +16,7 @@ pub use stream::{
     StreamCursor,
 };
 
-/// What was offered breaks a rule of the format. It is the caller's bug, and trying again will not help.
+/// The caller's input breaks a rule of the format. This is a bug in the caller, so retrying will not help.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct BrokenRule(pub &'static str);

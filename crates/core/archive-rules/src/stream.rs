@@ -33,7 +33,7 @@ pub struct Accepted {
     pub id: PaymentId,
     /// One more than that of the stream's previous payment.
     pub serial: u64,
-    /// Unix microseconds. A shard's ascend with the serial, on which only the feed relies.
+    /// Unix microseconds. Within a shard, timestamps ascend with the serial. Only the feed relies on that.
     pub timestamp: u64,
     /// The submission, exactly as it was sent.
     pub signed: Bytes,
@@ -53,16 +53,17 @@ pub struct StreamCursor {
     pub epoch: u32,
     /// The shard's range at this place.
     pub range: IdRange,
-    /// How many records of this stream come before.
+    /// The number of records of this stream that come before this place.
     pub position: u64,
-    /// The serial of the last payment before, which at the origin is inherited.
+    /// The serial of the last payment before this place. At the stream's origin, it is inherited from the source shard
+    /// or the root.
     pub serial: u64,
     pub hash: [u8; 32],
 }
 
 impl StreamCursor {
-    /// The start of a stream. It needs no hash of the source shard's, so applying a split costs no hashing of
-    /// payments: only the replica that uploads computes the chain.
+    /// The cursor at the start of a stream. It does not depend on the source shard's hash, so applying a split hashes
+    /// no payments. Only the replica that uploads computes the hash chain.
     pub fn origin(ledger: LedgerId, epoch: u32, range: IdRange, serial: u64) -> Self {
         let fields = borsh::to_vec(&(ledger, epoch, range, serial)).expect("writing to memory");
         let hash = Sha256::new_with_prefix("tollgate archive 1").chain_update(fields).finalize().into();
@@ -135,12 +136,13 @@ pub struct Segment {
 /// What an uploader learns from finding its segment's name taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Overlap {
-    /// The stored segment is the first of its records. It may trim to here, and must go on from here.
+    /// The stored segment holds a prefix of the uploader's records. The uploader may trim to this cursor, and must
+    /// continue from it.
     Contained(StreamCursor),
-    /// Its records are the first of the stored segment, which ends at this position. It may trim nothing
-    /// until it can offer that much.
+    /// The uploader's records are a prefix of the stored segment, which ends at this position. The uploader may trim
+    /// nothing until it can offer that many records.
     Longer { position: u64 },
-    /// They differ. It must trim nothing, and raise an alarm.
+    /// The records differ. The uploader must trim nothing, and raise an alarm.
     Mismatch,
 }
 

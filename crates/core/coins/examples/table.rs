@@ -20,7 +20,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 struct Bench {
     table: CoinTable,
     one_slot: bool,
-    /// The coins are numbered, and these are unspent.
+    /// The benchmark numbers its coins. Those in this range are unspent.
     unspent: std::ops::Range<u64>,
 }
 
@@ -35,7 +35,8 @@ impl Bench {
         TagKey([7; 16]).tag(&PaymentId(id).coin(number as u16 % 2), &PublicKey(id))
     }
 
-    /// As a replica applies an entry: warms the coins, checks and spends the oldest, and creates new ones.
+    /// Does what a replica does to apply an entry: prefetches the coins, checks and spends the oldest, and creates new
+    /// ones.
     fn step(&mut self, spent: u64, created: u64) {
         let numbers =
             (self.unspent.start..).take(spent as usize).chain((self.unspent.end..).take(created as usize));

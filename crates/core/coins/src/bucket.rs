@@ -1,4 +1,5 @@
-//! Room for 31 coins, laid out so that finding, adding or removing one touches two cache lines and moves nothing.
+//! A bucket of the hash table. It has room for 31 coins, laid out so that finding, adding or removing one touches two
+//! cache lines and moves nothing.
 
 use std::hint::select_unpredictable;
 
@@ -24,7 +25,8 @@ pub(crate) struct Bucket {
 impl Bucket {
     pub const EMPTY: Self = Self { header: [0; _], cells: [[0; _]; _] };
 
-    /// How many coins passed this bucket while it was full, and lie in a later one. A search goes on only if some did.
+    /// How many coins belong in or before this bucket but lie in a later one, because this one was full. A search
+    /// continues to the next bucket only if this is not zero.
     #[inline]
     pub fn overflow(&self) -> u16 {
         self.header[CELLS]
@@ -67,7 +69,8 @@ impl Bucket {
         self.header[cell] = 0;
     }
 
-    /// The cell of this bucket or the next where the coin probably is, or else would go. It does not branch.
+    /// The cell, in this bucket or the next, that probably holds the coin or would receive it. The code has no
+    /// branches, so it suits prefetching.
     #[inline]
     pub fn likely_cell<'a>(&'a self, next: &'a Self, tag: Tag) -> &'a Cell {
         let in_both =

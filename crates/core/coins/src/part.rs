@@ -1,4 +1,5 @@
-//! The coins of one range of tags: a hash table of fixed size, which its owner replaces when it fits badly.
+//! A part of the coin table: a hash table of fixed size for one range of tags. The table replaces a part when it
+//! becomes too full or too empty.
 //!
 //! A coin lies in the bucket that its tag chooses, or if that was full, in the next one with room.
 
@@ -9,7 +10,8 @@ use tollgate_payment::Amount;
 use crate::Tag;
 use crate::bucket::{Bucket, CELLS};
 
-/// Percentages of cells in use. A new part is at the target or a little below, and is replaced outside the other two.
+/// Load factors, as percentages of cells in use. A new part starts at or a little below the target, and is replaced
+/// when its load leaves the range from the minimum to the maximum.
 const MIN_LOAD: usize = 70;
 const TARGET_LOAD: usize = 82;
 const MAX_LOAD: usize = 88;
@@ -21,7 +23,7 @@ const BLOCK_BYTES: usize = 64 << 10;
 pub struct CoinTotals {
     pub coins: u64,
     pub amount: u128,
-    /// It is meant to notice accidents, not attacks.
+    /// A checksum of the coins. It is meant to detect accidents, not attacks.
     pub digest: u64,
 }
 
@@ -59,7 +61,8 @@ fn digest(tag: Tag, amount: Amount) -> u64 {
 pub(crate) struct Part {
     buckets: Box<[Bucket]>,
     totals: CoinTotals,
-    /// Only while a capture has yet to copy this part.
+    /// The undo log. It is present only while a capture (the copying of the table into a checkpoint) has yet to reach
+    /// this part.
     undo: Option<Box<Undo>>,
 }
 
@@ -75,7 +78,8 @@ struct Undo {
 impl Part {
     pub fn with_room_for(coins: usize) -> Self {
         let mut bytes = (coins * 100).div_ceil(TARGET_LOAD * CELLS).max(1) * size_of::<Bucket>();
-        // Besides wasting nothing, this leaves parts unequally full, so that they do not all grow at once.
+        // Rounding up to whole blocks wastes no memory. It also leaves parts unequally full, so that they do not all
+        // grow at once.
         if bytes > 8 * BLOCK_BYTES {
             bytes = bytes.next_multiple_of(BLOCK_BYTES);
         }
@@ -112,7 +116,7 @@ impl Part {
         self.totals
     }
 
-    /// The coins that it holds, and those that it remembers for a capture.
+    /// The number of coins in the part, plus the spent coins that its undo log keeps for a capture.
     pub fn weight(&self) -> usize {
         self.len() + self.undo.as_ref().map_or(0, |undo| undo.spent.len())
     }
@@ -135,7 +139,7 @@ impl Part {
         self.find(tag, fits).is_some()
     }
 
-    /// The part must not be crowded.
+    /// Adds a coin. The caller must have checked that the part is not [too full](Self::is_crowded).
     pub fn insert(&mut self, tag: Tag, amount: Amount) {
         self.place(tag, amount, true);
     }
@@ -165,7 +169,7 @@ impl Part {
         [&self.buckets[home], &self.buckets[self.after(home)]]
     }
 
-    /// In the order of keyed bits, so the first few are a fair sample.
+    /// The tags, in an order that depends only on their keyed bits. So the first few are a random sample.
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
         self.buckets.iter().flat_map(|bucket| bucket.occupied().map(|cell| bucket.tag(cell)))
     }

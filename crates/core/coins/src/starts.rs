@@ -1,12 +1,15 @@
-//! Which part of the table a tag belongs in.
+//! The index that finds the part of the table in which a tag belongs.
 
 use crate::Tag;
 
-/// The lowest tag of each part. A plain binary search of them took a fifth of the table's time on 60 million coins, so
-/// the span of the starts is cut into equal strides, and a search looks only at the starts within one.
+/// The *start* of each part, which is its lowest tag.
+///
+/// A plain binary search of the starts took a fifth of the table's time on 60 million coins. So the span from the
+/// second start to the last is cut into equal intervals, called *strides*, and a search looks only at the starts within
+/// one stride.
 #[derive(Clone)]
 pub(crate) struct Starts {
-    /// They ascend, from the lowest of all tags.
+    /// The starts, ascending. The first is the lowest possible tag.
     tags: Vec<Tag>,
     /// Where the first stride begins, and the logarithm of each one's width.
     origin: u128,
@@ -35,7 +38,7 @@ impl Starts {
         &self.tags
     }
 
-    /// It takes some nanoseconds for each part.
+    /// Changes the starts and rebuilds the strides, which takes a few nanoseconds for each part.
     pub fn change<T>(&mut self, change: impl FnOnce(&mut Vec<Tag>) -> T) -> T {
         let result = change(&mut self.tags);
         *self = Self::new(std::mem::take(&mut self.tags));
@@ -49,7 +52,7 @@ impl Starts {
         from + self.tags[from..to].partition_point(|&start| start <= tag) - 1
     }
 
-    /// Tags beyond either end count as in the stride at that end.
+    /// The number of the tag's stride. A tag beyond either end belongs to the stride at that end.
     #[inline]
     fn stride_of(&self, tag: Tag) -> usize {
         (tag.0.saturating_sub(self.origin) >> self.shift).min(self.below.len() as u128 - 2) as usize

@@ -1,11 +1,13 @@
 //! All of a shard's coins, as a sorted list of parts.
 //!
 //! Each part holds one range of tags. It is divided when it grows too large, and merged with a neighbour when both are
-//! small. Tags go on with keyed bits where the prefix ends, so that works as well if every coin has the same slot, or the
-//! same prefix. No step copies more than one part's worth of coins: not growing, shrinking, splitting or capturing.
+//! small. The bits of a tag after its prefix are pseudorandom, so parts can be divided even if every coin has the same
+//! slot, or the same prefix. No step copies more than one part's worth of coins: not growing, shrinking, splitting or
+//! capturing.
 //!
-//! A capture copies the parts out in order. Those that it has not reached note their changes, which are undone in the
-//! copy. So the copy is of one moment, though the shard neither stops nor doubles.
+//! A *capture* copies the table into a checkpoint, one part after another. A part that it has not yet reached keeps an
+//! undo log, which is applied to the copy. So the copy shows the table as it was at one moment, though the shard
+//! neither pauses nor doubles its memory.
 
 use std::hint::black_box;
 use std::ops::Range;
@@ -23,17 +25,18 @@ pub const STORED_COIN_BYTES: usize = 24;
 /// About 1.8 MB, which takes about a millisecond to copy.
 const MAX_PART_COINS: usize = if cfg!(test) { 100 } else { 60_000 };
 const _: () = assert!(MAX_PART_COINS < u16::MAX as usize, "a bucket's overflow count must not wrap");
-/// A part is divided at the median of this many coins. So few make parts of unequal sizes, which are not all divided at once.
+/// A part is divided at the median of a sample of this many coins. The sample is small on purpose: the halves then
+/// differ in size, so they do not all fill up at once.
 const DIVISION_SAMPLE: usize = 63;
 const WARM_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct CoinTable {
     starts: Starts,
-    /// Never empty. Those that a capture has yet to copy come last.
+    /// There is always at least one part. The parts that a capture has yet to copy are at the end.
     parts: Vec<Part>,
     count: u64,
-    /// Copied out of a part and not yet handed on.
+    /// Coins that the capture has copied out of a part, and has not yet returned to its caller.
     copied: Option<CoinChunk>,
 }
 
@@ -41,7 +44,8 @@ pub struct CoinTable {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct CoinChunk {
     part_start: Tag,
-    /// In all of the part's chunks, so that restoring makes each part once, at the right size.
+    /// The number of coins in all of the part's chunks, so that a restore can allocate each part once, at the right
+    /// size.
     part_coins: u32,
     coins: Vec<u8>,
 }
@@ -62,7 +66,7 @@ impl CoinTable {
         self.count
     }
 
-    /// Reads no coin: each part keeps its own sums, and checks them whenever it is captured.
+    /// This reads no coin. Each part keeps running sums, and checks them against its coins whenever it is captured.
     pub fn totals(&self) -> CoinTotals {
         self.parts.iter().map(Part::totals).sum()
     }
@@ -106,8 +110,8 @@ impl CoinTable {
         true
     }
 
-    /// Brings into the cache what finding or creating these coins will touch. Each costs two misses, one after the
-    /// other. In short loops with no branch to guess, the processor overlaps those of many coins.
+    /// Prefetches the memory that finding or creating these coins will touch. Each coin costs two dependent cache
+    /// misses. The loops are short and have no branches, so the processor overlaps the misses of many coins.
     pub fn warm(&self, tags: impl IntoIterator<Item = Tag>) {
         let (mut batch, mut count) = ([Tag(0); WARM_AT_ONCE], 0);
         tags.into_iter().for_each(|tag| {
@@ -135,7 +139,7 @@ impl CoinTable {
         black_box(cells[..tags.len()].iter().fold(0, |any, [first, .., last]| any ^ first ^ last));
     }
 
-    /// Gives up the coins whose prefix is `at` or more.
+    /// Moves the coins whose prefix is `at` or more into a new table.
     pub fn split(&mut self, at: u32) -> Self {
         assert!(at > 0 && !self.is_capturing(), "a split leaves two sides, and no capture is under way");
         let start = Tag::floor(at);
@@ -170,7 +174,7 @@ impl CoinTable {
         self.parts.iter_mut().for_each(Part::begin_capture);
     }
 
-    /// Up to about `max_bytes` more of the coins that there were when the capture began. `None` ends it.
+    /// The next chunk of the capture, of about `max_bytes` at most. `None` means that the capture is complete.
     pub fn capture(&mut self, max_bytes: usize) -> Option<CoinChunk> {
         let mut rest = self.copied.take().or_else(|| self.copy_next_part())?;
         let bytes = max_bytes.max(1).next_multiple_of(STORED_COIN_BYTES);

@@ -1,4 +1,4 @@
-//! The name under which a shard keeps a coin.
+//! The tag: the key under which a shard stores a coin.
 
 use std::fmt;
 
@@ -16,7 +16,7 @@ const MAC_BITS: u32 = 96;
 pub struct Tag(pub(crate) u128);
 
 impl Tag {
-    /// Below the tag of every coin with this prefix.
+    /// A lower bound on the tags of all coins with this prefix.
     pub(crate) fn floor(prefix: u32) -> Self {
         Self(u128::from(prefix) << MAC_BITS)
     }
@@ -44,7 +44,8 @@ impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
     #[inline]
     pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> Tag {
-        // The prefix is in the tag as it is. Leaving it out here saves two rounds.
+        // The tag holds the prefix in the clear, so the MAC need not cover it. Leaving it out saves two rounds of
+        // SipHash.
         let mut message = [0; 62];
         message[..32].copy_from_slice(&owner.0);
         message[32..60].copy_from_slice(&coin.payment.0[4..]);

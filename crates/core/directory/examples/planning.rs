@@ -1,5 +1,5 @@
-//! Prints how the planner does on a model cluster: how long it takes, how much it copies, how even it leaves the
-//! work, and how many orders noisy load draws from it in the two minutes after.
+//! Prints how the planner does on a model cluster: how long it takes, how much it copies, how evenly it spreads the
+//! work, and how many orders it gives in the next two minutes merely because the load is noisy.
 //!
 //! `cargo run --release -p tollgate-directory --example planning [NODES_BEFORE NODES_AFTER MILLION_COINS]`
 

@@ -37,7 +37,7 @@ pub enum AgentEvent {
 pub struct Agent {
     origin: Origin,
     view: View,
-    /// The node that it believes to lead the directory.
+    /// The node that this agent believes to lead the directory.
     leader: NodeId,
     stamp: Option<Stamp>,
     /// Reports sent since the last update.
@@ -92,7 +92,8 @@ impl Agent {
         self.report_at = self.report_at.min(self.reported_at + REPORT_GAP);
     }
 
-    /// Ends in one [`AgentEvent::Outcome`]. The command takes effect at most once, however often it is resent.
+    /// Sends a command to the directory. Exactly one [`AgentEvent::Outcome`] with this tag follows. The command takes
+    /// effect at most once, however often it is resent.
     pub fn command(&mut self, now: Now, tag: u64, command: DirectoryCommand) {
         if self.commands.len() + self.vouches.len() == MAX_COMMANDS {
             return self.events.push(AgentEvent::Outcome(tag, Err(CommandError::Unavailable)));

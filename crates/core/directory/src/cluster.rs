@@ -12,7 +12,7 @@ use crate::{
     monitor::{ClusterMonitor, LastReport, RelativeLoad, width},
 };
 
-/// A value for every node. Their IDs count from 1 without gaps.
+/// A value for every node. Node IDs count from 1 without gaps, so they serve as indexes.
 #[derive(Debug, Clone)]
 pub(crate) struct PerNode<T>(pub Vec<T>);
 
@@ -49,16 +49,16 @@ pub(crate) struct ShardHost<'a> {
     pub id: NodeId,
     pub node: &'a NodeRecord,
     pub zone: usize,
-    /// Replicas belong on it, even while it is briefly down.
+    /// True if the planner should keep replicas on this node, even while it is briefly down.
     pub wanted: bool,
-    /// It is not expected back, so its replicas are replaced ahead of any other move.
+    /// True if the node is not expected back, so its replicas are replaced ahead of any other move.
     pub lost: bool,
-    /// It may be given leaderships.
+    /// True if the node may be given leaderships.
     pub steady: bool,
-    /// It has lately been much slower than the others. If it led shards, most payments that touch many would wait for
-    /// it.
+    /// True if the node has lately been much slower than the others. If it led shards, it would delay most of the
+    /// payments that touch many shards.
     pub slow: bool,
-    /// None unless it is up.
+    /// The node's last report, or `None` if the node is not up.
     pub heard: Option<&'a LastReport>,
 }
 
@@ -70,8 +70,8 @@ pub(crate) struct GroupInfo<'a> {
     /// Its leader's last report, however old.
     pub report: Option<&'a ReplicaReport>,
     pub heat: f64,
-    /// Its share of the work: the width of its range times its heat. IDs are hashes, so the width predicts the load
-    /// without noise, even before there is any.
+    /// The group's share of the work: the width of its range times its [heat](crate::monitor). IDs are hashes, so the
+    /// width predicts the load without noise, even before there is any load.
     pub weight: u64,
 }
 
@@ -135,7 +135,8 @@ impl<'a> ClusterModel<'a> {
         matches!(self.state(group, node), Some(ReplicaState::Leading | ReplicaState::Following { .. }))
     }
 
-    /// A new leader answers nothing until it has applied its whole log, so it must not have far to go.
+    /// Whether the node's replica is far enough along to be made leader. A new leader answers nothing until it has
+    /// applied its whole log, so it must not be far behind.
     pub fn may_lead(&self, group: &GroupInfo, node: NodeId) -> bool {
         const CLOSE_BEHIND: u64 = 64;
         let is_close = matches!(
@@ -214,7 +215,8 @@ impl ShardHost<'_> {
         self.heard.is_some()
     }
 
-    /// Whether an operator may count on it. The last report of a replaced disk stays fresh for some seconds.
+    /// Whether an operator may count on this node. Being up is not enough, since the last report from a disk that has
+    /// been replaced stays fresh for some seconds.
     pub fn is_present(&self) -> bool {
         self.is_up() && !self.node.lifecycle.is_retired()
     }
@@ -250,7 +252,7 @@ impl GroupInfo<'_> {
         self.report.map_or(0, |report| report.coins)
     }
 
-    /// Requests a second, just now.
+    /// The group's current load, in requests a second.
     pub fn load(&self) -> u32 {
         self.leader.and(self.report).map_or(0, |report| report.load)
     }

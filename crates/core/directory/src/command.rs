@@ -54,7 +54,7 @@ pub struct JoinInfo {
 
 #[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
 pub enum CommandError {
-    /// This is the only error that is worth a retry.
+    /// The directory did not answer in time. This is the only error that is worth a retry.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,
     #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]

@@ -69,7 +69,7 @@ pub(crate) fn command(
 /// Marks nodes as given up once their grace period has run out, and as active again if they have returned.
 pub(crate) fn lifecycles(now: Now, view: &View, monitor: &ClusterMonitor) -> Vec<Fact> {
     let is_up = |node: &NodeRecord| monitor.heard(now, node.id).is_some();
-    // Somebody has put the old disk back, and the node that replaced it is gone.
+    // True if somebody has put a replaced node's old disk back, and the node that replaced it is gone.
     let is_restored = |node: &NodeRecord| {
         let mut rivals =
             view.nodes.iter().filter(|other| other.id != node.id && collide(&other.profile, &node.profile));

@@ -37,9 +37,9 @@ pub struct Directory {
     incarnation: Incarnation,
     state: DirectoryState,
     leader: Option<DirectoryLeader>,
-    /// What is left of the capture under way.
+    /// The bytes of the capture under way that have yet to be returned.
     capture: VecDeque<u8>,
-    /// The pieces of a capture so far, until they are whole.
+    /// The pieces of a checkpoint that have been loaded so far. They are decoded once all have arrived.
     restoring: Vec<u8>,
     outbox: Vec<AddressedMessage>,
 }
@@ -92,7 +92,7 @@ impl Directory {
         self.propose(now);
     }
 
-    /// Plans, if it leads and it is time to.
+    /// Runs the planner, if this replica leads and a round is due.
     pub fn tick(&mut self, now: Now) {
         let Some(leader) = self.leader.as_mut().filter(|leader| now >= leader.tick_at) else { return };
         let view = &self.state.view;

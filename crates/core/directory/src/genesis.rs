@@ -24,7 +24,7 @@ pub struct Genesis {
     /// Voters in each group.
     pub replication: u8,
     pub nodes: Vec<NodeRecord>,
-    /// Each one's `leader` campaigns first.
+    /// The founding shards. The node named as each route's `leader` stands for election first.
     pub shards: Vec<Route>,
     pub directory: Route,
     pub credentials: Vec<Credential>,

@@ -13,7 +13,8 @@ use tollgate_topology::{GroupId, IdRange, Now};
 
 use crate::{Alarm, AlarmKind, ReplicaReport, ReplicaState};
 
-/// A step of the horizon is a span of the archive, so that it takes one file. A longer one would free too seldom.
+/// The horizon moves in steps of at most this long. A step equals one span of the archive, so sealing it takes one
+/// file. Longer steps would free history too seldom.
 const LONGEST_STEP_S: u32 = 64;
 const STUCK_AFTER: Duration = Duration::from_secs(3 * LONGEST_STEP_S as u64);
 
@@ -25,7 +26,7 @@ pub(crate) struct HorizonTracker {
     /// The lowest of all shards, at the last tick.
     lowest_horizon: Expiry,
     finished_below: Expiry,
-    /// When the lowest horizon last rose, or was last waiting for nothing but the grace.
+    /// When the lowest horizon last rose, or when only the grace period last held it back. The alarm counts from here.
     moved_at: Now,
 }
 
@@ -74,7 +75,8 @@ impl HorizonTracker {
         (self.lowest_horizon, self.finished_below) = (lowest, finished);
     }
 
-    /// Reports that cover every ID, or else the first prefix that none does. One from before a split covers both halves.
+    /// A set of reports that together cover every ID, or else the first prefix that no report covers. A report from
+    /// before a split covers both halves.
     fn cover(&self) -> Result<Vec<ShardProgress>, u32> {
         let (mut shards, mut next) = (Vec::new(), Some(0));
         while let Some(first) = next {

@@ -34,7 +34,7 @@ pub enum DirectoryMessage {
         to: Option<Incarnation>,
         seconds: u32,
     },
-    /// Says who is running, and whether it took the vouch.
+    /// Names the start that is running on the node, and says whether it accepted the vouch.
     VouchReply {
         id: RequestId,
         from: Origin,
@@ -65,7 +65,7 @@ pub struct Update {
     pub facts: Vec<Fact>,
     pub since: u64,
     pub version: u64,
-    /// More facts are waiting, or the report's stamp was stale.
+    /// True if the agent should report again at once, because more facts are waiting or the report's stamp was stale.
     pub report_again: bool,
     /// Shards may raise their horizons this far.
     pub horizon_target: Expiry,

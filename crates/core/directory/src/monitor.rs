@@ -195,7 +195,7 @@ impl ClusterMonitor {
         }
     }
 
-    /// Whether it has listened long enough to tell who is down.
+    /// Whether this leader has collected reports for long enough to tell which nodes are down.
     pub fn is_warm(&self, now: Now, view: &View) -> bool {
         let has_reported =
             |node: &NodeRecord| self.nodes.contains_key(&node.id) || node.lifecycle.is_retired();
@@ -255,7 +255,7 @@ impl LastReport {
     }
 }
 
-/// How many prefixes it holds.
+/// The number of prefixes in the range.
 pub(crate) fn width(range: IdRange) -> u64 {
     u64::from(range.last - range.first) + 1
 }

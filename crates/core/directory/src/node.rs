@@ -51,11 +51,12 @@ impl NodeRole {
 #[serde(rename_all = "snake_case")]
 pub enum NodeLifecycle {
     Active,
-    /// Its replicas move away, and it gets no new ones.
+    /// The node's replicas are being moved away, and it gets no new ones.
     Draining,
-    /// Silent for longer than the grace period. It is active again as soon as it reports.
+    /// The node has been silent for longer than the grace period. It is active again as soon as it reports.
     GivenUp,
-    /// A newer node has taken its place. It is active again only if it reports and that one does not.
+    /// A newer node has taken this node's address. This one is active again only if it reports while the newer one is
+    /// silent.
     Replaced,
     /// Gone for good, and its certificate is revoked.
     Removed,

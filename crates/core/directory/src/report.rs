@@ -54,11 +54,11 @@ impl MemoryUsage {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaReport {
-    /// The range and membership that it has applied. A replica that knows neither yet names no members.
+    /// The range and membership that the replica has applied. A replica that knows neither yet names no members.
     pub route: Route,
     pub state: ReplicaState,
     pub coins: u64,
-    /// Roughly the memory that it takes.
+    /// Roughly the memory that the replica takes.
     pub bytes: u64,
     /// Requests a second, lately. Only a leader's load and split points are read.
     pub load: u32,
@@ -77,9 +77,9 @@ pub struct ReplicaReport {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReplicaState {
     Leading,
-    /// It follows a leader, or is campaigning.
+    /// The replica follows a leader, or is standing for election.
     Following {
-        /// Entries that it knows of and has not applied.
+        /// The number of entries that it knows of and has not applied.
         lag: u64,
     },
     Rejoining {

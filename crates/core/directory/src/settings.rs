@@ -55,8 +55,9 @@ impl Settings {
         checks.into_iter().find_map(|(name, zero)| zero.then_some(name))
     }
 
-    /// A small cluster has many replicas on a node, to fill its lanes and to have something to give away as it
-    /// grows. A large one has few, so that a validator's requests for one shard still make a batch.
+    /// How many replicas each node should hold. In a small cluster it is many, so that all lanes have work and there
+    /// are shards to move when the cluster grows. In a large cluster it is few, so that a validator still has enough
+    /// requests for each shard to fill a batch.
     pub(crate) fn replicas_for(&self, hosts: usize, replication: usize) -> usize {
         let by_size: usize = match hosts {
             ..=9 => 12,
@@ -74,9 +75,9 @@ pub struct Credential {
     pub scopes: BTreeSet<Scope>,
     pub token_sha256: [u8; 32],
     pub expires_unix_s: Option<u64>,
-    /// The cost of the requests that it may send in a second, at each node.
+    /// The total cost of the requests that its holder may send in a second, at each node.
     pub rate_limit: Option<NonZeroU32>,
-    /// If there are any, the feed shows it only their payments.
+    /// If this is not empty, the feed shows the holder only the payments of these owners.
     #[serde(default)]
     pub owners: BTreeSet<PublicKey>,
 }
@@ -85,7 +86,7 @@ impl Credential {
     /// About 1,800 payments of one input and two outputs, or one payment with the most outputs.
     pub const DEFAULT_RATE_LIMIT: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
 
-    /// One that never expires, and has the default rate limit.
+    /// A credential that never expires, and has the default rate limit.
     pub fn new(name: impl Into<String>, scopes: impl Into<BTreeSet<Scope>>, token: &str) -> Self {
         let scopes = scopes.into();
         Self {

@@ -18,7 +18,8 @@ pub struct ClusterStatus {
     pub directory: ShardStatus,
     /// In ID order.
     pub shards: Vec<ShardStatus>,
-    /// The busiest active node's load over the mean; on an idle cluster, the load that it would get.
+    /// The busiest active node's load divided by the mean load. On an idle cluster, it is computed from the load that
+    /// each node would get.
     pub balance: f64,
     /// The moves that are under way.
     pub moves: Vec<MoveStatus>,
@@ -59,7 +60,7 @@ pub struct NodeStatus {
 pub enum NodeState {
     Active,
     Draining,
-    /// It holds nothing, and can be switched off.
+    /// The node holds nothing, and can be switched off.
     Drained,
     GivenUp,
     Replaced,
@@ -78,7 +79,7 @@ pub struct ZoneStatus {
 pub struct ShardStatus {
     pub group: GroupId,
     pub range: IdRange,
-    /// None unless it has lately reported that it leads.
+    /// `None` unless some node has lately reported that it leads this group.
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub coins: u64,
@@ -133,7 +134,7 @@ pub enum AlarmKind {
     NoLeader,
     /// The archive and a shard disagree about what was accepted.
     ArchiveMismatch,
-    /// Payments are refused, since the spool has no disk left to wait on.
+    /// Payments are refused, because the disk has no room for more of the spool.
     DiskNearlyFull,
     NodeDown,
     /// The archive is missing, unwritable, damaged, another ledger's or not shared.

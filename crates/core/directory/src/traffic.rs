@@ -16,10 +16,10 @@ const MIN_SYNCS: u64 = 10;
 
 pub type Buckets = [u64; BUCKETS_US.len() + 1];
 
-/// The answers of one second, and the syncs of the log behind them.
+/// One second's responses to clients, and the syncs of the log in that second.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
-    /// By the time from a payment's arrival to its answer.
+    /// Accepted payments, in buckets by the time from arrival to response.
     pub accepted: Buckets,
     pub rejected: u64,
     /// Payments that were told to retry.
@@ -37,7 +37,7 @@ pub struct TrafficStatus {
     pub rejected: u64,
     pub deferred: u64,
     pub look_ups: u64,
-    /// Estimated from a histogram that ends at 2,500. None if nothing was accepted.
+    /// Estimated from a histogram that ends at 2,500 ms. `None` if nothing was accepted.
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
 }

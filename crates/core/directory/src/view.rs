@@ -18,7 +18,7 @@ const NON_MEMBERS: usize = 6;
 /// A node saves its view, so that it can start while the directory is down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct View {
-    /// The number of the last fact that it holds.
+    /// The version of the last fact that the view holds.
     pub version: u64,
     /// Every node there has ever been, in ID order.
     pub nodes: Vec<NodeRecord>,
@@ -32,7 +32,7 @@ pub struct View {
 pub enum Fact {
     Node(NodeRecord),
     Route(Route),
-    /// None once it is revoked.
+    /// A credential's name, and the credential itself or `None` once it is revoked.
     Credential(String, Option<Credential>),
     Settings(Settings),
 }
@@ -84,7 +84,7 @@ impl View {
         (route.group == group).then_some(route)
     }
 
-    /// The shards' in ID order, then the directory's.
+    /// The routes of the shards in ID order, and then the directory's route.
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.shards.routes().iter().chain([&self.directory])
     }

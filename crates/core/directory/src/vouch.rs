@@ -23,7 +23,7 @@ pub(crate) struct Vouching {
     deadline: Now,
 }
 
-/// The first start of a node to answer, and its lanes that have yet to take the vouch.
+/// The first start of a node that answered, and those of its lanes that have yet to accept the vouch.
 struct Running {
     origin: Origin,
     lanes: BTreeSet<u8>,

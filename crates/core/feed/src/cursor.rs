@@ -17,7 +17,7 @@ pub struct FeedCursor {
     pub(crate) ledger: Option<LedgerId>,
     pub(crate) range: IdRange,
     pub(crate) since: u64,
-    /// By shard.
+    /// The place of each shard, keyed by the shard's first prefix.
     pub(crate) places: BTreeMap<u32, FeedPlace>,
 }
 
@@ -87,7 +87,8 @@ impl FeedCursor {
         self.places().map(|place| place.watermark).min().unwrap_or(0)
     }
 
-    /// Whether the cursor has passed this payment, so that meeting it again, after going back to an older cursor, is a copy.
+    /// Whether the cursor has passed this payment. A reader that has gone back to an older cursor can use this to
+    /// recognise duplicates.
     pub fn has_passed(&self, payment: &Accepted) -> bool {
         let place = self.places.range(..=payment.id.prefix()).next_back();
         place.is_some_and(|(_, place)| {
@@ -95,7 +96,8 @@ impl FeedCursor {
         })
     }
 
-    /// Some of the places, to be read from another node than the rest. Apply their batches to the whole cursor.
+    /// A cursor with only some of the places, so that they can be read from a different node than the rest. Apply the
+    /// batches that it brings to the whole cursor.
     pub fn part(&self, places: impl IntoIterator<Item = FeedPlace>) -> Self {
         let places = places.into_iter().map(|place| (place.shard(), place)).collect();
         Self { places, ..*self }
@@ -115,7 +117,8 @@ impl FeedCursor {
         FeedBatch::Epoch { ledger, places: places.collect() }
     }
 
-    /// Moves past the batch. One that does not follow on exactly would leave a gap or a copy, so it changes nothing.
+    /// Moves the cursor past the batch. A batch that does not start exactly at the cursor would leave a gap or a
+    /// duplicate, so it is refused and changes nothing.
     pub fn apply(&mut self, batch: &FeedBatch) -> Result<(), FeedError> {
         let places = batch.places();
         let (follows, replaced) = match batch {

@@ -39,7 +39,7 @@ impl OwnerFilter {
             && (self.keys.is_empty() || self.keys.contains(owner))
     }
 
-    /// Narrows it to the owners of a credential, which may see everything if it lists none.
+    /// Narrows the filter to the owners that a credential permits. A credential that lists no owners permits all.
     pub fn limit_to(&mut self, permitted: BTreeSet<PublicKey>) -> Result<(), FeedError> {
         if self.keys.is_empty() {
             self.keys = permitted;

@@ -20,7 +20,7 @@ pub struct FeedPlace {
     /// The serial of the last payment before.
     pub serial: u64,
     pub watermark: u64,
-    /// The epoch is over, and has kept nothing more of this stream.
+    /// True if the epoch is over, and its cut keeps nothing more of this stream.
     pub is_ended: bool,
 }
 

@@ -9,7 +9,7 @@ use tonic::{Code, Status};
 
 use crate::{FeedBatch, FeedCursor, FeedError, FeedPlace, FeedRequest, MAX_OWNERS, OwnerFilter};
 
-/// No stream gets this long, and arithmetic below it cannot overflow.
+/// No stream reaches this many records, and arithmetic on smaller counts cannot overflow.
 const MAX_COUNT: u64 = 1 << 62;
 
 type Result<T> = std::result::Result<T, FeedError>;
@@ -132,7 +132,7 @@ impl From<FeedBatch> for v1::FeedBatch {
 }
 
 impl FeedBatch {
-    /// `None` for a mere sign of life.
+    /// `None` if the message is only a keepalive.
     pub fn from_message(message: v1::FeedBatch) -> Result<Option<Self>> {
         let after = message.after.into_iter().map(read_place).collect::<Result<Vec<_>>>()?;
         let read = |v1::FeedPayment { id, serial, timestamp, signed }| {

@@ -15,7 +15,7 @@ const LEDGER: LedgerId = LedgerId([7; 16]);
 
 #[derive(Debug, Clone)]
 enum ModelEvent {
-    /// With this prefix, and this far above its shard's watermark.
+    /// A payment with this prefix, whose timestamp is this far above its shard's watermark.
     Pay(u32, u64),
     Split(u32),
     Tick(u32, u64),

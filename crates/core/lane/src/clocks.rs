@@ -1,8 +1,8 @@
 //! What a lane knows of wall clocks: its own node's, and those of the nodes that it shares groups with.
 //!
 //! Every message between replicas carries its sender's clock, so a leader knows the clocks of a majority from the
-//! moment it is elected, and no message is sent for the purpose. A reading is never extrapolated. One that was
-//! delayed is therefore too early, which can hold ledger time back but never hurry it.
+//! moment it is elected, and no message is sent for the purpose. A reading is never extrapolated. A delayed reading is
+//! therefore too early, which can hold ledger time back but never push it ahead.
 
 use std::collections::BTreeMap;
 

@@ -37,9 +37,9 @@ const FULL_FOR: Duration = Duration::from_secs(1);
 #[derive(Debug, Clone)]
 pub struct LaneConfig {
     pub origin: Origin,
-    /// New at every start, and for every lane.
+    /// The seed of the lane's random numbers. It must be new at every start, and differ between lanes.
     pub seed: u64,
-    /// It may be wrong.
+    /// The node's wall clock, which may be wrong.
     pub wall_clock: Timestamp,
     pub tuning: LaneTuning,
     /// New at every start, and shared by all of its lanes.
@@ -56,7 +56,7 @@ pub struct LaneTuning {
 /// The effects of a lane. [`Lane::poll`] appends to them, and the caller drains them.
 #[derive(Debug, Default)]
 pub struct LaneOutput {
-    /// Some may be for another lane of this same node.
+    /// Messages to send. Some may be for another lane of this same node.
     pub messages: Vec<(NodeId, LaneMessage)>,
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
@@ -66,13 +66,14 @@ pub struct LaneOutput {
     pub outcomes: Vec<(u64, CommandOutcome)>,
     /// `None` if the node has no such replica, or only an uninitialized one.
     pub inspections: Vec<(u64, Option<Inspection>)>,
-    /// Each must be answered by one call of [`Lane::finish_upload`], however long that takes.
+    /// Uploads to the archive. Each must be answered by one call of [`Lane::finish_upload`], however long that takes.
     pub uploads: Vec<(GroupId, Upload)>,
     /// IDs to be sealed. Each list must be answered by one call of [`Lane::finish_seal`].
     pub seals: Vec<ExpiredRows>,
     /// Payments below the horizon, with tags. Each must be answered by one call of [`Lane::take_archive_answer`].
     pub archive_queries: Vec<(u64, PaymentId)>,
-    /// Each should be answered by a call of [`Lane::finish_spool_read`].
+    /// Reads of a spool, to be done on another thread. Each should be answered by a call of
+    /// [`Lane::finish_spool_read`].
     pub spool_reads: Vec<SpoolRead>,
     pub located: Vec<(u64, RecordPlace)>,
     pub view_changed: bool,
@@ -107,9 +108,9 @@ pub struct Lane<D: Disk + History> {
     leading: usize,
     memory: MemoryUsage,
     traffic: Traffic,
-    /// Shards with a follower that is full, and until when to believe it.
+    /// Shards with a follower whose memory is full, and until when to believe that.
     full_elsewhere: BTreeMap<GroupId, Now>,
-    /// The same two things for the disk.
+    /// Whether this node's disk is nearly full. The next field lists the shards with a follower whose disk is.
     is_disk_full: bool,
     disk_full_elsewhere: BTreeMap<GroupId, Now>,
     alarms: Vec<Alarm>,
@@ -166,7 +167,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         host.share_twin_sightings(twin_sightings);
         host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());
 
-        // A node that has left the directory may know of later members from its tombstone than from its saved view.
+        // If this node once held a replica of the directory, its tombstone may name later members than the saved view
+        // does.
         let (mut known, members) = (known.clone(), host.membership(GroupId::DIRECTORY));
         if members.is_newer_than(&known.directory.membership) {
             known.directory.membership = members;
@@ -287,7 +289,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.host.vouch(now, duration);
     }
 
-    /// The same for one group alone, if this lane has a replica of it.
+    /// Like [`Lane::vouch`], but for one group alone, if this lane has a replica of it.
     pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
         self.host.vouch_for_group(now, group, duration);
     }
@@ -299,17 +301,17 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.hurry();
     }
 
-    /// Call it before each poll. The clock may be wrong, and may jump either way.
+    /// Sets the wall clock. Call it before each poll. The clock may be wrong, and may jump either way.
     pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
         self.clocks.own = wall_clock;
     }
 
-    /// Sets a figure for the whole node, not for this lane alone.
+    /// Sets the memory use of the whole node, not of this lane alone.
     pub fn set_memory(&mut self, memory: MemoryUsage) {
         self.memory = memory;
     }
 
-    /// Sets a figure for the whole node. The lane only passes it on to the directory.
+    /// Sets the traffic of the whole node. The lane only passes it on to the directory.
     pub fn set_traffic(&mut self, traffic: Traffic) {
         self.traffic = traffic;
     }
@@ -362,7 +364,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                     directory.receive(now, from, message);
                 }
                 _ => {
-                    // Finding that out reads the disk, so it is done only when it matters.
+                    // Checking for a torn write reads the disk, so it is done only when a vouch arrives.
                     self.agent.has_torn_write = message.is_vouch() && self.host.has_torn_write();
                     self.agent.receive(now, from, message);
                 }
@@ -390,8 +392,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
-    /// The best known route of a shard that is not here. If it once was, its tombstone may be newer than the
-    /// saved view.
+    /// The best known route of a shard that has no replica here. If it once had one, the tombstone may be newer than
+    /// the saved view.
     fn distant_route(&self, prefix: u32) -> Route {
         let mut route = self.validator.map().route(prefix).clone();
         let membership = self.host.membership(route.group);
@@ -527,8 +529,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
-    /// A silent shard may have left all the nodes that we knew it on, while the directory is down. So every
-    /// other node is asked too, one a tick, or fewer in a large cluster.
+    /// Looks for silent shards. While the directory is down, a shard may have moved off all the nodes on which we knew
+    /// it. So every other node is asked too, one in each tick, or less often in a large cluster.
     fn search(&mut self, now: Now) {
         let ticks = |time: Duration| (time.as_nanos() / self.tick.as_nanos()) as usize;
         let (view, stride) = (self.agent.view(), 1 + ticks(self.validator.restraint()));

@@ -11,7 +11,8 @@ use tollgate_topology::GroupId;
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum RecordPlace {
     Spool(PaymentRecord),
-    /// It is in no spool of this node. If a split's source shard has moved away, it may still be in that one's.
+    /// The payment is in no spool of this node, so look in the archive. It may also still be in the spool of a split's
+    /// source shard, if that shard has moved away.
     Archive {
         serial: u64,
     },

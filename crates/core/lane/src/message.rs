@@ -25,7 +25,7 @@ pub enum LaneMessage {
     /// Asks who leads the shard that has this group's first prefix.
     Probe {
         group: GroupId,
-        /// Of the leader in the asker's map.
+        /// The term of the leader that the asker's range map names.
         term: u64,
         lane: u8,
     },
@@ -37,9 +37,9 @@ pub enum LaneMessage {
     },
     /// A node sends this repeatedly while it has no memory for more coins. Every member gets it, since any may lead next.
     Full(GroupId),
-    /// The same while it has no disk for more of the spool.
+    /// Like `Full`, but sent while the node has no disk space for more of the spool.
     DiskFull(GroupId),
-    /// With the sender's wall clock, from which leaders derive ledger time.
+    /// A message between replicas, with the sender's wall clock, from which leaders derive ledger time.
     Replica(tollgate_multiraft::ReplicaMessage, Timestamp),
     Directory {
         lane_key: u8,

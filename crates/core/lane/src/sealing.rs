@@ -1,7 +1,7 @@
 //! A lane's part in sealing: it reads the expired IDs of a shard that it leads, and hands them out for the archive.
 //!
-//! The read is queued on the disk while the shard's horizon is still below those IDs, and so ahead of any job that could
-//! free them. A list that lacked one would have the archive call an accepted payment expired.
+//! The read is queued on the disk while the shard's horizon is still below those IDs, and so ahead of any job that
+//! could free them. If the list lacked an ID, the archive would report that accepted payment as expired.
 
 use tollgate_ledger::SealPart;
 use tollgate_multiraft::MultiRaft;
@@ -16,7 +16,7 @@ pub(crate) struct Sealing<D> {
     disk: D,
     max_ids: usize,
     is_under_way: bool,
-    /// Shards take turns, so that one which keeps failing does not hold up the rest.
+    /// The shard that sealed last. Shards take turns, so that one which keeps failing does not hold up the rest.
     last: Option<GroupId>,
     /// Read from disk, and yet to be handed out.
     pub read: Option<ExpiredRows>,

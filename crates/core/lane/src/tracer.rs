@@ -13,7 +13,8 @@ use tollgate_trace::{Sampling, Span, SpanId, SpanKind};
 
 use crate::LaneMessage;
 
-/// Bounds the open submissions, the open calls and the spans not yet taken. A client can choose IDs that are sampled.
+/// Bounds the open submissions, the open calls and the spans not yet taken. A bound is needed because a client can
+/// deliberately choose IDs that are sampled.
 const MAX_SPANS: usize = 4096;
 /// A call whose reply was lost is forgotten after this long.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -30,7 +31,7 @@ pub(crate) struct Tracer {
     pub finished: Vec<Span>,
 }
 
-/// One lane may be both ends of a call.
+/// Identifies an open call. It says which end is meant, since one lane may be both the caller and the callee.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct CallKey {
     is_served_here: bool,

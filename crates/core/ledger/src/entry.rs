@@ -17,7 +17,7 @@ const ADVANCE_TIME: u64 = 6;
 const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 
-/// `bytes` is a guess at the size.
+/// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
     let (mut to, mut last) = (Packer::with_capacity(bytes), Ticket::default());
     for write in writes {
@@ -105,8 +105,9 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
     }
 }
 
-/// A Commit's `after` is either zero or near its ticket's time. Exchanging it with the bits in which the two
-/// differ makes both cases short, and doing so again undoes it.
+/// Makes a Commit's `after` small, so that it packs into few bytes. It is either zero or close to its ticket's time,
+/// and XOR with that time shortens the second case. Zero and the time itself are left alone, so a second call always
+/// restores the value.
 fn shorten(after: u64, ticket: Ticket) -> u64 {
     if after == 0 || after == ticket.time_us { after } else { after ^ ticket.time_us }
 }
@@ -133,7 +134,7 @@ mod tests {
 
     use super::*;
 
-    /// Often repeated, and often rivals for one place in the packer's memory.
+    /// IDs and keys that often repeat, and often compete for one entry of the packer's cache.
     fn name() -> impl Strategy<Value = [u8; 32]> {
         prop_oneof![any::<[u8; 32]>(), (0..4u8).prop_map(|n| [n * 64; 32])]
     }

@@ -22,25 +22,26 @@ pub struct Ticket {
 /// A change to a shard. A log entry is a list of these.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Write {
-    /// To the coin's shard: hold it for this payment, unless another has it.
+    /// Sent to the coin's shard: hold the coin for this payment, unless another payment holds it.
     Claim { payment: PaymentId, ticket: Ticket, input: Input },
-    /// To the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions,
-    /// which ascend. All the others must be at home. `after` is the highest watermark at which one of the claims
-    /// was granted, or zero if there are none.
+    /// Sent to the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions, which
+    /// ascend. All the others must be at home. `after` is the highest watermark at which one of the claims was granted,
+    /// or zero if there are none.
     Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp },
-    /// To the home: unless the payment is accepted, make sure that this ticket never commits.
+    /// Sent to the home: unless the payment is accepted, make sure that this ticket never commits.
     Abort { payment: PaymentId, ticket: Ticket },
-    /// To the coin's shard: the payment that holds it was accepted. There is no reply.
+    /// Sent to the coin's shard: the payment that holds the coin was accepted, so delete it. There is no reply.
     Settle { coin: CoinId },
-    /// To the coin's shard: this ticket can never commit. There is no reply.
+    /// Sent to the coin's shard: this ticket can never commit, so remove it from the claim. There is no reply.
     Release { coin: CoinId, ticket: Ticket },
-    /// The leader's own: every ticket up to this one is dead, and needs no abort record.
+    /// Made by the leader itself: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
-    /// The leader's own: the archive holds the shard's stream up to here, so the spool need not.
+    /// Made by the leader itself: the archive holds the shard's stream up to here, so the spool can drop it.
     TrimSpool(StreamCursor),
-    /// The leader's own: the ledger time is now at least this.
+    /// Made by the leader itself: the ledger time is now at least this.
     AdvanceTime(Timestamp),
-    /// The leader's own: the archive lists the accepted IDs that expire below this, so history need not.
+    /// Made by the leader itself: the archive lists the accepted IDs that expire below this, so the history can drop
+    /// them.
     RaiseHorizon(Expiry),
 }
 
@@ -60,7 +61,7 @@ pub enum Op {
 }
 
 impl Write {
-    /// The ID whose shard this is for.
+    /// The ID by which this write is routed to its shard. The leader's own writes have none.
     #[inline]
     pub fn address(&self) -> Option<PaymentId> {
         match self {
@@ -162,28 +163,30 @@ pub struct Requester {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ShardReply {
-    /// To a dry run that succeeded.
+    /// The dry run succeeded.
     Granted,
-    /// To a Claim that succeeded. The coin's parent has a timestamp no later than this watermark of its shard.
+    /// The Claim succeeded. The coin's parent has a timestamp no later than this watermark of its shard.
     Claimed { watermark: Timestamp },
     /// The payment is accepted, by this attempt or another.
     Accepted,
-    /// To a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
+    /// A reply to a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
     Dead { floor: Ticket },
-    /// To a Commit or a read of a status: the home's time is past the expiry, and the payment was not accepted.
-    /// So it never will be.
+    /// A reply to a Commit or a status read: the home's time is past the expiry, and the payment was not accepted. So
+    /// it never will be.
     Expired,
-    /// The payment expires below the home's horizon. It has no claims anywhere, and only the archive knows its fate.
+    /// The payment expires below the home's horizon. It has no claims anywhere, and only the archive knows whether it
+    /// was accepted.
     TooOld,
-    /// To a Claim, or to a Commit with the position of the input at fault.
+    /// A Claim or a Commit cannot take an input. For a Commit, `input` is the position of the input at fault.
     Refused { input: u16, obstacle: Obstacle },
-    /// To a read: no such payment or coin so far.
+    /// A reply to a read: there is no such payment or coin so far.
     NotFound,
-    /// To a read of a coin, which is unspent unless the payment that holds it has been accepted.
+    /// A reply to the read of a coin: it is unspent, unless the payment that holds it has been accepted.
     Present { output: Output, holder: Option<PaymentId> },
-    /// To a read of a coin: it is spent, or never had that owner and amount.
+    /// A reply to the read of a coin: it is spent, or never had that owner and amount.
     Spent,
-    /// The write waits for a coin or a parent, however fast the shard is. Another reply follows.
+    /// The write is waiting for a coin or a parent, so its delay does not mean that the shard is slow. Another reply
+    /// follows.
     Parked { for_parent: bool },
     /// The request should be retried later. An earlier copy of it may still take effect.
     Busy(RetryReason),
@@ -194,10 +197,11 @@ pub enum ShardReply {
 /// Why an input cannot be taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Obstacle {
-    /// The input names no coin that there ever was or will be.
+    /// The input names a coin that never existed and never will.
     Invalid(RejectReason),
-    /// The coin is spent: by another payment if `spender` is given or the reply is from the home, and otherwise
-    /// perhaps by this one. Without a `spender` it may instead have another owner, which its tag cannot show.
+    /// The coin is spent. If `spender` is given or the reply is from the home, another payment spent it. Otherwise this
+    /// same payment may have. Without a `spender`, the coin may instead have a different owner than stated, since a tag
+    /// cannot distinguish the two cases.
     Spent {
         spender: Option<PaymentId>,
     },
@@ -209,8 +213,8 @@ pub enum Obstacle {
     /// Others want the coin too, so the payment must pass a new dry run before it may ask for it.
     Contested,
     ParentUnseen,
-    /// To a Claim: the time of the coin's shard is past the payment's expiry. That says nothing of the payment's
-    /// fate: it may have been accepted, or may yet be, under claims that were granted earlier.
+    /// A reply to a Claim: the time of the coin's shard is past the payment's expiry. That does not decide the payment,
+    /// which may have been accepted, or may yet be, under claims that were granted earlier.
     PastExpiry,
 }
 

@@ -35,7 +35,7 @@ pub struct SealPart {
 
 #[derive(Default)]
 pub(crate) struct Sealer {
-    /// What is sealed of the step under way. Its range begins with the shard's.
+    /// The part of the current step that is already sealed. Its range begins where the shard's does.
     sealed: Option<SealPart>,
     pause_until: Now,
 }
@@ -58,7 +58,8 @@ impl Sealer {
         })
     }
 
-    /// Returns the horizon to be logged, once the whole range is sealed. The part may have been an earlier replica's.
+    /// Returns the horizon to be logged, once the whole range is sealed. The part may have been requested by an earlier
+    /// replica of this shard on this node.
     pub fn finish<H: History>(
         &mut self,
         now: Now,

@@ -25,7 +25,8 @@ const SAMPLES: usize = 256;
 /// applied.
 const WARM_WRITES: usize = 128;
 
-/// A claim that is being resolved, with a prefix in each of the two shards that it needs.
+/// A claim that is being resolved. It has a prefix in each of the two shards that this needs: the coin's shard and the
+/// home.
 #[derive(Debug, Clone, Copy)]
 pub struct OldClaim {
     pub coin: u32,
@@ -45,7 +46,8 @@ pub struct Shard<H> {
     tracer: SyncTracer,
     uploader: Uploader,
     sealer: Sealer,
-    /// The oldest claim for each first byte of a home, so that claims whose home is down do not hide the rest.
+    /// The oldest claim for each value of the first byte of its holder's ID. Grouping them keeps the claims of one home
+    /// that is down from hiding all the others.
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
     next_look_at_claims: Now,
@@ -84,7 +86,7 @@ impl<H: History> Shard<H> {
         &self.state
     }
 
-    /// Gives the requests back if this replica does not lead.
+    /// Takes requests from a validator. It gives them back if this replica does not lead.
     pub fn take(
         &mut self,
         now: Now,
@@ -128,7 +130,7 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.begin_turn(&self.state));
     }
 
-    /// Whether it has work left for the next turn, which should then come at once.
+    /// Whether the shard has work left for the next turn, which should then come at once.
     pub fn has_backlog(&self) -> bool {
         self.proposer.as_ref().is_some_and(Proposer::has_backlog)
     }
@@ -171,7 +173,8 @@ impl<H: History> Shard<H> {
 
     pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {
         let trim = self.uploader.finish(now, outcome, &self.tuning.upload);
-        // The upload may have been an earlier replica's, which had applied more than this one.
+        // The upload may have been started by an earlier replica on this node, which had applied more than this one
+        // has.
         let trim = trim.filter(|cursor| cursor.position <= self.state.spool().end().position);
         if let (Some(cursor), Some(proposer)) = (trim, &mut self.proposer) {
             proposer.write(now, &self.state, Write::TrimSpool(cursor));
@@ -185,7 +188,7 @@ impl<H: History> Shard<H> {
         self.sealer.poll(now, &self.state, target)
     }
 
-    /// The part may be narrower than the one that was wanted.
+    /// Reports the outcome of a seal. The part may be narrower than the one that [`Self::poll_seal`] asked for.
     pub fn finish_seal(&mut self, now: Now, part: SealPart, is_sealed: bool) {
         let horizon = self.sealer.finish(now, &self.state, (part, is_sealed), &self.tuning.seal);
         if let (Some(horizon), Some(proposer)) = (horizon, &mut self.proposer) {
@@ -193,10 +196,10 @@ impl<H: History> Shard<H> {
         }
     }
 
-    /// Followers look too, so that a new leader need not start the clock again.
+    /// Scans the ages of the claims. Followers do so too, so that a new leader knows how old each claim is.
     fn look_at_claims(&mut self, now: Now) -> Vec<StaleTicket> {
         let (mut stale, mut oldest) = (Vec::new(), Duration::ZERO);
-        // A snapshot does not say how old its claims are, and a move must not start their clock again.
+        // A snapshot does not say how old its claims are, and moving a replica must not reset their ages to zero.
         let since = if std::mem::take(&mut self.restored) {
             now.saturating_sub(self.tuning.resolve_after)
         } else {
@@ -213,7 +216,7 @@ impl<H: History> Shard<H> {
                 }
             }
         }
-        // A follower may be looking at a claim that its group got rid of long ago.
+        // A follower may be behind, and see a claim that its group ended long ago.
         self.stats.oldest_claim =
             self.proposer.as_mut().map_or(Duration::ZERO, |proposer| oldest.max(proposer.longest_wait(now)));
         self.stats.longest_claim = self.stats.longest_claim.max(self.stats.oldest_claim);

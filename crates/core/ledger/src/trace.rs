@@ -57,7 +57,7 @@ impl TracedCall {
 pub struct TracedSync {
     pub call: TracedCall,
     pub is_leader: bool,
-    /// From appended to synced.
+    /// The time from when the entry was appended until it was synced.
     pub time: Range<Now>,
 }
 

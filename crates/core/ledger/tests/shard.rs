@@ -1,4 +1,4 @@
-//! One shard's rules, told as short stories. The simulator tells the long ones.
+//! Short examples of one shard's rules. The simulator tests long histories.
 
 #[path = "shard/contest.rs"]
 mod contest;

@@ -22,10 +22,11 @@ pub trait Disk: Clone {
     /// The groups of this lane that have a saved state. Called once, at the start.
     fn stored(&self) -> Result<Vec<StoredGroup>, Corrupt>;
 
-    /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only at the start.
+    /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only when the node starts.
     fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt>;
 
-    /// Entries from `first` on and before `end`, whose writes are done: at least one, then up to `max_bytes`.
+    /// Reads entries from `first` up to but not including `end`, whose writes must be done. It returns at least one,
+    /// and then up to `max_bytes`.
     fn entries(&self, group: GroupId, first: u64, end: u64, max_bytes: usize) -> Vec<Entry>;
 
     /// Starts a job without blocking. Log jobs finish in order, and so do all the others, but the two
@@ -53,8 +54,9 @@ pub trait History: Clone {
 /// What a shard remembers of an accepted payment, until its horizon has passed the expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryRecord {
-    /// How many payments its shard, and the shards that it was split from, had then accepted, itself included; below
-    /// 2^48. A shard that has not counted this far ignores the row, so history is never ahead of the coins.
+    /// The payment's number among those that its shard accepted, counting on from the shards that it was split from. It
+    /// is below 2^48. A shard ignores a row with a higher serial than its own count, so it never sees history that is
+    /// newer than its coins.
     pub serial: u64,
     pub outputs: u16,
 }
@@ -106,7 +108,8 @@ pub enum Piece {
     History(Vec<(PaymentId, HistoryRecord)>),
 }
 
-/// Where to go on reading a checkpoint: its state, then (for a shard) its pages and the history of its range.
+/// The position from which to continue reading a checkpoint. Its state comes first, and then, for a shard, its pages
+/// and the history of its range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Cursor {
     /// At the state piece with this number, from zero.
@@ -157,7 +160,7 @@ pub enum DiskJob {
     DeleteCheckpoint(GroupId),
     /// Frees the history of a range that the node no longer holds. Rows written by later jobs stay.
     ForgetHistory(IdRange),
-    /// The same for only those rows that expire below a horizon.
+    /// Like `ForgetHistory`, but frees only the rows that expire below a horizon.
     ForgetExpired(IdRange, Expiry),
     /// Reads the rows that were inserted before this job. If there are many more than `max_rows`, it reads only a
     /// first part of the range. Ends in [`DiskDone::ExpiredRead`].

@@ -1,10 +1,11 @@
 //! Which start of each other node is the current one.
 //!
 //! Messages from an earlier start must not count, since its disk may since have forgotten what it acknowledged.
-//! Incarnations are random and have no order, so we find the current one by sending a hello with a nonce. The nonce is
-//! drawn after the last reply, so whoever echoes it was alive after the start that we knew of until then. We therefore
-//! never go back to a start that has ended, however late messages are. We can go back to one that was only paused,
-//! which [`crate::starts`] deals with.
+//! Incarnations are random and have no order, so we find the current one by sending a hello with a nonce.
+//!
+//! The nonce is drawn after the last reply arrived, so a process that echoes it was alive later than the start that we
+//! knew until then. We therefore never go back to a start that has ended, however late its messages are. We can go back
+//! to a start that was only paused, which [`crate::starts`] deals with.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,7 @@ pub(crate) struct Incarnations(BTreeMap<NodeId, PeerIncarnation>);
 
 #[derive(Default)]
 struct PeerIncarnation {
-    /// With the time of the last reply that confirmed it.
+    /// The peer's current incarnation, and the time of the last reply that confirmed it.
     current: Option<(Incarnation, Now)>,
     nonce: Option<u64>,
     /// When each group may next send a hello. A hello takes the same route as its group's messages, so one group whose

@@ -26,7 +26,7 @@ pub(crate) struct HostContext<D> {
     pub incarnations: Incarnations,
     /// A few other nodes, to ask whether a group has moved on.
     pub non_members: Vec<NodeId>,
-    /// Nodes that a starting replica has waited for in vain, and that have not spoken since.
+    /// Nodes that a starting replica has waited for without an answer, and that have sent nothing since.
     pub unreachable: BTreeSet<NodeId>,
     /// For each shard, a range that it has held undivided during this start of the node, and the start under which it
     /// rejoined. Any shard that begins inside such a range was split off during this start.
@@ -94,8 +94,9 @@ impl<D> HostContext<D> {
 
     /// If `group` was split off during this start of the node, returns the start under which its source had rejoined.
     ///
-    /// A shard that knows of a later start was split off while this process hung, and that start may have made promises
-    /// in it. The source shard's range then proves nothing, though the replica there has yet to hear so.
+    /// If the new shard knows of a later start of this node, it was split off while this process hung, and that later
+    /// start may have made promises in it. The source shard's range then proves nothing, even though the source's
+    /// replica here has not yet heard of the later start.
     pub fn start_before_split(&self, group: GroupId) -> Option<Start> {
         let proves_new = |&&(range, own): &&(IdRange, Start)| {
             let is_inside =

@@ -10,7 +10,7 @@ use crate::disk::{CheckpointHeader, Disk, Entry, Position};
 use crate::io::encode;
 
 /// The most that is read from disk for one message to a follower that is catching up. Without a limit, that follower
-/// would take the whole processor of a small leader.
+/// could use up all the CPU time of a leader on a small machine.
 const MAX_BYTES_FROM_DISK: usize = 16 << 10;
 
 pub(crate) struct RaftLog<D> {
@@ -28,7 +28,7 @@ pub(crate) struct RaftLog<D> {
     initial: RaftState,
     /// The checkpoint on disk.
     pub checkpoint: Option<CheckpointHeader>,
-    /// A new checkpoint is needed, whatever the size of the log.
+    /// True if a new checkpoint is needed, whatever the size of the log.
     pub checkpoint_wanted: Cell<bool>,
 }
 

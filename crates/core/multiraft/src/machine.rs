@@ -25,7 +25,7 @@ pub trait StateMachine: Sized {
     /// Whether [`StateMachine::take_proposal`] has anything to give.
     fn has_proposal(&self) -> bool;
 
-    /// The next log entry, which is not empty. It goes into the leader's log without fail.
+    /// The next log entry, which is not empty. The caller always appends it to the leader's log.
     fn take_proposal(&mut self) -> Vec<u8>;
 
     /// Closes the batch of reads that wait for a quorum, if there are any. Later reads join the next batch.

@@ -61,7 +61,7 @@ pub(crate) struct Envelope {
     pub recipient: Incarnation,
     pub from: ReplicaId,
     pub to: ReplicaId,
-    /// The recipient was added to the group during this very start of its node.
+    /// True if the recipient was added to the group during this very start of its node.
     pub is_new_member: bool,
     /// Every start that the sender knows of, its own included. Empty if the host replies on a replica's behalf.
     pub starts: ReplicaStarts,
@@ -114,7 +114,7 @@ pub(crate) struct RaftMessage(pub Box<eraftpb::Message>);
 
 impl BorshSerialize for RaftMessage {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
-        // As a `Vec<u8>` would be written, without copying the entries into one first.
+        // Writes the same bytes as a `Vec<u8>` would, without first copying the entries into one.
         self.0.compute_size().serialize(writer)?;
         Ok(self.0.write_to_writer(writer)?)
     }

@@ -268,8 +268,9 @@ impl<D: Disk> RaftNode<D> {
 
     /// Forgets what `node` has acknowledged, and drops the messages that are queued for it.
     ///
-    /// Safe because a new leader starts from the same ignorance, the commit index never falls, and messages may be
-    /// lost. It is needed because `raft` assumes that a follower never loses an entry that it acknowledged.
+    /// Safe because a new leader also starts with no knowledge of its followers' logs, the commit index never falls,
+    /// and messages may be lost. It is needed because `raft` assumes that a follower never loses an entry that it
+    /// acknowledged.
     pub fn forget_progress(&mut self, node: NodeId) {
         let (next_index, raft) = (self.last_index() + 1, &mut self.0.raft);
         raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);

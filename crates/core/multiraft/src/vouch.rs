@@ -1,4 +1,5 @@
-//! The operator's word that this disk has forgotten nothing, which lets a replica rejoin without every voter.
+//! A vouch is the operator's statement that this disk has forgotten nothing. It lets a replica rejoin without hearing
+//! from every voter.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -21,7 +21,7 @@ pub fn take_reached() -> BTreeMap<&'static str, u64> {
     REACHED.take()
 }
 
-/// A tempting shortcut that breaks a promise.
+/// A deliberate bug. Each is a tempting shortcut that breaks a promise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
     /// A shard releases an old claim without asking the home.
@@ -44,7 +44,7 @@ pub enum Bug {
     LimitFromLedgerTime,
     /// A payment's timestamp moves its home's ledger time.
     TimestampMovesTime,
-    /// A validator says `expired` on the word of an input's shard.
+    /// A validator answers `expired` merely because an input's shard has passed the expiry.
     TrustExpiredClaim,
     /// A validator answers `expiring` without asking the home, which may have a final answer.
     SkipHomeWhenExpiring,
@@ -106,7 +106,8 @@ pub enum Bug {
     TrustTwins,
     /// A replica forgets a member's starts on hearing of its removal, before it has applied that.
     ForgetHeardRemoval,
-    /// A range proves a shard new, even after that shard has named a later start of this node.
+    /// A replica takes a shard for newly split off because of its range, even after that shard has reported a later
+    /// start of this node.
     TrustUnsplit,
     /// A replica that has rejoined takes over a higher generation of its own process.
     AdoptOwnGeneration,

@@ -27,7 +27,8 @@ name! {
 }
 
 name! {
-    /// One start of a node. It is random, because neither the disk nor the clock can be trusted to count.
+    /// Identifies one start of a node. It is random, because neither the disk nor the clock can be trusted to give a
+    /// number that was never used.
     pub struct Incarnation(pub u64);
 }
 
@@ -39,7 +40,7 @@ name! {
 name! {
     /// One node's place in one Raft group. A node that leaves and returns has a new one.
     pub struct ReplicaId {
-        /// The version of the membership that added it.
+        /// The version of the membership that added this replica.
         pub serial: u32,
         pub node: NodeId,
     }
@@ -93,7 +94,7 @@ impl GroupId {
         Self::shard(first, self.lane_key())
     }
 
-    /// Never zero.
+    /// The ID as a number, which is never zero.
     pub fn to_bits(self) -> u64 {
         self.0
     }

@@ -31,12 +31,13 @@ impl Route {
         if changed {
             self.membership = other.membership.clone();
         }
-        // A term without a leader is no news: the candidate may crash before it has synced that term.
+        // Ignore a term that has no leader, since the candidate may crash before it has synced that term.
         let elected = other.leader.is_some() && (self.leader.is_none() || other.term > self.term);
         if elected {
             (self.term, self.leader) = (other.term, other.leader);
         }
-        // A new shard that has never moved has version zero, as a guess does. Its leader tells which is right.
+        // A new shard that has never moved has membership version zero, and so does a guess. The right one is the
+        // membership that includes the shard's leader.
         let has_leader =
             |route: &Route| self.leader.is_some_and(|leader| route.membership.on(leader).is_some());
         let corrected = self.membership.version == 0 && !has_leader(self) && has_leader(other);
@@ -83,8 +84,8 @@ impl RangeMap {
         self.firsts.partition_point(|&first| first <= prefix) - 1
     }
 
-    /// A prefix for each request that the client request needs: each input on another shard than its home, then the home.
-    /// Sharing the home's slot is not enough, since a split may lie inside a slot.
+    /// The prefixes of the shards that a client request needs: that of each input which is not on the home shard, and
+    /// then the home's. An input in the home's slot may still be on another shard, since a split may lie inside a slot.
     pub fn prefixes_needed_by<'a, P: AsRef<Payment>>(
         &self,
         request: &'a ClientRequest<P>,
@@ -104,10 +105,11 @@ impl RangeMap {
         &self.routes
     }
 
-    /// Merges news of a shard. Returns whether it was news.
+    /// Merges a route into the map. Returns whether anything in it was new.
     pub fn learn(&mut self, news: &Route) -> bool {
-        // A range that ends early betrays a new shard, which began with its source's members. It goes first,
-        // so that the guess comes from an ancestor and not from `news`, which may have moved since.
+        // A range that ends early implies a new shard after it, which began with its source shard's members. The new
+        // shard is added first, so that its members are guessed from the older route and not from `news`, whose members
+        // may have changed since the split.
         let has_split = news.range.last.checked_add(1).is_some_and(|next| {
             let source = self.route(next).clone();
             self.divide_at(next, &Route { group: source.group.new_shard_at(next), term: 0, ..source })
@@ -117,12 +119,12 @@ impl RangeMap {
         self.routes[position].merge(news) || added || has_split
     }
 
-    /// Makes a route like `template` start at `first`, unless one does.
+    /// Adds a route that starts at `first` and is otherwise a copy of `template`, unless a route starts there already.
     fn divide_at(&mut self, first: u32, template: &Route) -> bool {
         let position = self.position(first);
         let Some((lower, upper)) = self.routes[position].range.split(first) else { return false };
         self.routes[position].range = lower;
-        // Version zero makes the members a guess, which any word from the shard itself replaces.
+        // Version zero marks the members as a guess, which any report from the shard itself replaces.
         let membership =
             Membership { version: 0, made_by: Position::default(), ..template.membership.clone() };
         self.firsts.insert(position + 1, first);

@@ -45,7 +45,8 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The voter that the move under way replaces. It is in the log so that any leader can finish the move.
     pub leaving: Option<ReplicaId>,
-    /// The entry that made it, so that whoever hears of it knows what is committed.
+    /// The position of the entry that made this membership. Whoever hears of the membership thereby learns that this
+    /// entry is committed.
     pub made_by: Position,
 }
 

@@ -16,9 +16,9 @@ pub struct GroupChange {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ChangeKind {
-    /// Adds a replica on `to`, and once it is whole swaps it for the one on `from`. From its first log entry on,
-    /// the group's leaders finish or undo the move by themselves. If a move to `to` is under way already, it
-    /// replaces `from` instead, provided that `from` is silent.
+    /// Adds a replica on `to`, and once it has caught up swaps it for the replica on `from`. After the move's first log
+    /// entry, the group's leaders finish or undo it by themselves. If a move to `to` is already under way, that move is
+    /// changed to replace `from`, provided that `from` is silent.
     Move { from: Option<NodeId>, to: NodeId },
     /// Removes a voter without a successor, if it is silent and the others are up to date. Only for a node whose disk
     /// is known to be gone: one that is merely silent may come back with a copy that the group needs.

@@ -37,7 +37,7 @@ pub enum Scope {
 pub struct Scopes(u32);
 
 impl Scopes {
-    /// Whether they are a client's, as opposed to a monitor's.
+    /// Whether these are the scopes of a client (`pay` or `feed`), as opposed to those of a monitoring system.
     pub fn is_client(self) -> bool {
         self.allows(Scope::Pay) || self.allows(Scope::Feed)
     }

@@ -28,7 +28,7 @@ impl Sampling {
         Self { below: (1u64 << 32).checked_div(payments.into()).unwrap_or(0) }
     }
 
-    /// It reads bytes of the digest that neither placement nor the expiry replaces.
+    /// Whether the payment is traced. This reads bytes of the digest that neither placement nor the expiry replaces.
     #[inline]
     pub fn includes(self, PaymentId(id): &PaymentId) -> bool {
         u64::from(u32::from_be_bytes([id[24], id[25], id[26], id[27]])) < self.below
@@ -81,7 +81,7 @@ pub enum SpanKind {
     },
     /// In the admission queue.
     Admission,
-    /// From there until a lane has the payment.
+    /// From leaving the admission queue until a lane has the payment.
     Signatures,
     /// A validator's call to a shard, from its first sending to the reply.
     Claim,

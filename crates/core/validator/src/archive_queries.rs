@@ -1,4 +1,4 @@
-//! Questions about payments below the horizon, which the node puts to the archive for the validator.
+//! Queries about payments below the horizon, which the node looks up in the archive for the validator.
 
 use std::collections::BTreeMap;
 

@@ -48,7 +48,7 @@ pub enum CallKind {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
-    /// Deliver this until it is answered or no longer [wanted](Attempt::wants).
+    /// Send this request until it is answered or no longer [wanted](Attempt::wants).
     Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket> },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
@@ -94,8 +94,8 @@ enum AttemptStage {
     Claiming,
     Committing,
     Aborting(Next),
-    /// An input's shard has refused for good, but perhaps only because this very payment was accepted. The home
-    /// must say. This is the answer if the payment has neither been accepted nor expired there.
+    /// An input's shard has refused for good, but perhaps only because this very payment was accepted, so the home is
+    /// being asked. The verdict here is given if the payment has neither been accepted nor expired there.
     Confirming(Verdict),
     Over,
 }
@@ -103,7 +103,7 @@ enum AttemptStage {
 /// What the attempt does after it has released its claims.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Next {
-    /// Take a new ticket. If an input is named, it has left home and must be claimed.
+    /// Take a new ticket. If an input is named, it turned out not to be on the home shard, and must be claimed.
     Again(Option<u16>),
     Confirm(Verdict),
     Answer(Verdict),
@@ -147,7 +147,7 @@ impl Attempt {
         }
     }
 
-    /// Takes the reply to a call. One that is no longer wanted is ignored.
+    /// Handles the reply to a call. The reply to a call that is no longer wanted is ignored.
     pub fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut impl AttemptContext) {
         if !self.wants(call) {
             return;
@@ -256,7 +256,8 @@ impl Attempt {
         self.ask(CallKind::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
     }
 
-    /// After a dry run even the inputs at home are claimed, since a Commit would need them all free at one moment.
+    /// Handles a dry run that succeeded. Afterwards even the inputs at home are claimed, since otherwise the Commit
+    /// would need them all to be free at one moment.
     fn passed(&mut self, input: Option<u16>, world: &mut impl AttemptContext) {
         match input {
             Some(input) => (self.inputs[usize::from(input)], self.awaited) = (Hold::Wanted, self.awaited - 1),
@@ -317,7 +318,8 @@ impl Attempt {
         }
     }
 
-    /// Even if another attempt got the payment accepted, the claimed coins are spent and must be settled.
+    /// Ends the attempt as accepted. Even if it was another attempt that succeeded, the coins claimed here are spent
+    /// and must be settled.
     fn accepted(&mut self, world: &mut impl AttemptContext) {
         for input in self.granted_inputs() {
             world.emit(Effect::Tell(Write::Settle { coin: self.payment.input(input).coin }));

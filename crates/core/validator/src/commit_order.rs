@@ -1,8 +1,8 @@
 //! Sends the Commits of a chain of payments in order, parents first.
 //!
-//! The payments' claims are granted in any order. The shard would park each Commit that came before its
-//! parent's, and judge it twice, on the one thread that the whole chain depends on. So a Commit waits here
-//! while the parent of its first input is still claiming at this validator. To the shard it is only a late
+//! The payments' claims are granted in any order. The shard would park each Commit that came before its parent's, and
+//! judge it twice, on the one thread that the whole chain depends on. So a Commit waits here while the parent of its
+//! first input is still claiming at this validator. This cannot affect safety, since the shard sees only a delayed
 //! message.
 
 use std::collections::VecDeque;
@@ -43,7 +43,7 @@ impl<T> CommitOrder<T> {
         }
     }
 
-    /// Sends all that waits behind the payment, parents first.
+    /// Stops holding up the payment's descendants, and sends their Commits, parents first.
     pub fn step_aside(&mut self, payment: PaymentId, mut send: impl FnMut(T)) {
         let mut free = VecDeque::from(self.behind.remove(&payment).unwrap_or_default());
         while let Some((child, commit)) = free.pop_front() {

@@ -18,9 +18,9 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// A congested shard may have as many calls outstanding as it answered in the last period, plus this many.
 const SPARE_CALLS: usize = 32;
 
-/// How much longer to wait before and between probes, in a cluster of this many shards. A large cluster's
-/// validators each send a shard only the odd request, and eager probes would be a hundred times that traffic
-/// just when the cluster is slow.
+/// The extra delay before and between probes, in a cluster of this many shards. In a large cluster each validator sends
+/// a shard only an occasional request, so frequent probes would be a hundred times that traffic, just when the cluster
+/// is slow.
 pub(crate) fn restraint(shards: usize) -> Duration {
     Duration::from_millis(shards.saturating_sub(128).min(1000) as u64)
 }

@@ -45,7 +45,7 @@ pub(crate) struct ShardClient<T> {
     limits: Vec<ShardLimit>,
     /// Statistics of the batch of replies that is being processed.
     replies: Period,
-    /// True if the route of some outstanding call may have changed.
+    /// True if the map has changed in a way that may affect some outstanding call.
     news: bool,
 }
 
@@ -229,7 +229,7 @@ impl<T> ShardClient<T> {
         let route = self.map.route(prefix);
         if self.healths.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
             let probe = || Dispatch::Probe { group: route.group, term: route.term };
-            // A new shard's members are a guess until we hear from it. If its source shard had moved before the
+            // A new shard's members are a guess until we hear from that shard. If its source shard had moved before the
             // split, the guess may name only nodes that are gone, so the source's members are asked too.
             let below = self.map.routes()[..self.map.position(prefix)].iter().rev();
             let mut related =
@@ -256,7 +256,8 @@ impl<T> ShardClient<T> {
             let route = &self.map.routes()[position];
             *owed[position].get_or_insert(0) += usize::from(!call.parked);
             let is = |state: &dyn Fn(&ShardHealth) -> bool| self.healths.get(&route.group).is_some_and(state);
-            // A copy would only add to the queue.
+            // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the
+            // queue.
             let lost =
                 now >= call.resend_at && (!is(&|it| it.has_queued(call.sent)) || !wanted(&call.purpose));
             if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {

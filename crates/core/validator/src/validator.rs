@@ -25,8 +25,8 @@ use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
-/// A shard may always wait this long, however near the deadline is.
-/// Otherwise the last moments would be spent on one attempt after another.
+/// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
+/// deadline would be spent on a rapid series of attempts.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
@@ -360,7 +360,8 @@ fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
 }
 
 impl TaskKind {
-    /// Returns whether the task is over even if it gave no answer.
+    /// Handles a reply, and returns true if that ends the task. A task that has produced a response is over whatever
+    /// this returns.
     fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut TaskContext) -> bool {
         world.answer = Some(match (&mut *self, reply) {
             (Self::Submit(attempt), reply) => {
@@ -375,7 +376,7 @@ impl TaskKind {
                 world.is_too_old = true;
                 return false;
             }
-            // In both cases the claim has long ended, and was seen on an old state.
+            // In both cases the claim ended long ago, and was seen on a replica that is behind.
             (Self::Holder(_) | Self::Resolve { .. }, ShardReply::TooOld) => {
                 return self.give_up(RetryReason::Overloaded, world);
             }

@@ -25,7 +25,7 @@ fn main() {
     }
 }
 
-/// Each batch counts with the best of several tries, so that a busy machine matters less.
+/// Times each batch several times and takes the best, so that a busy machine matters less.
 fn cost_us(verifier: &mut Verifier, payments: &[SignedPayment], size: usize) -> f64 {
     let mut time = |batch| {
         let started = Instant::now();

@@ -39,7 +39,7 @@ macro_rules! hex_bytes {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
 
-        /// As numbers, which hashers take much faster than a slice.
+        /// Hashes the bytes as a few integers, which hashers process much faster than a slice.
         impl Hash for $name {
             #[inline]
             fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -109,13 +109,14 @@ impl PaymentId {
         u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
     }
 
-    /// The last four bytes. So an ID alone tells where in time to look for its payment.
+    /// The payment's expiry, which is the last four bytes of its ID. So an ID alone tells which span of the history or
+    /// the archive to search.
     #[inline]
     pub fn expiry(&self) -> Expiry {
         Expiry(u32::from_be_bytes([self.0[28], self.0[29], self.0[30], self.0[31]]))
     }
 
-    /// This ID, but for its last four bytes.
+    /// This ID with its last four bytes replaced by `expiry`.
     pub fn with_expiry(mut self, expiry: Expiry) -> Self {
         self.0[28..].copy_from_slice(&expiry.0.to_be_bytes());
         self

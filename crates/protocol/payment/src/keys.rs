@@ -77,7 +77,8 @@ impl SecretKey {
         Self { seed: *seed, key, public }
     }
 
-    /// The key that is paid for one invoice and for nothing else, so that its coins prove what they paid for.
+    /// Derives the key for one invoice. Nothing else is paid to that key, so a coin that it owns was paid for that
+    /// invoice.
     pub fn for_invoice(&self, invoice: &str) -> Self {
         let hmac = Hmac::<Sha256>::new_from_slice(&self.seed).expect("HMAC takes a key of any length");
         Self::from_seed(

@@ -1,8 +1,8 @@
 //! Payments and coins: what they are, how they are written, and who must sign them.
 //!
-//! A [`Draft`] is a payment being put together. Sealing it checks the rules and gives a [`Payment`]:
-//! the canonical bytes and their ID. A [`SignedPayment`] adds the signatures, and is what a client sends.
-//! Everything here needs only the payment itself. Whether its coins exist is the ledger's question.
+//! A [`Draft`] is a payment being put together. Sealing it checks the rules and gives a [`Payment`]: the canonical
+//! bytes and their ID. A [`SignedPayment`] adds the signatures, and is what a client sends. Everything here needs only
+//! the payment itself. Only the ledger can say whether its coins exist.
 
 mod address;
 mod draft;

@@ -195,7 +195,7 @@ reasons!(RetryReason {
 });
 
 impl RetryReason {
-    /// Whether another endpoint might do better.
+    /// Whether the cause may lie at this node, so that another endpoint might do better.
     pub fn may_be_local(self) -> bool {
         matches!(self, Self::NoMajority | Self::ArchiveUnavailable | Self::ShuttingDown | Self::NotValidating)
     }

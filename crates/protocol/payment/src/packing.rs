@@ -9,7 +9,8 @@ use bytes::{BufMut, BytesMut};
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
 use crate::{Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PublicKey};
 
-/// Packer and unpacker both cache this many names, each at the index that its middle byte picks.
+/// The packer and the unpacker each cache this many recent IDs and keys (*names*), each at the index that its middle
+/// byte picks.
 const PLACES: usize = 64;
 /// Written instead of a cache index, to say that the name follows in full.
 const NEW_NAME: u8 = 0xff;
@@ -99,7 +100,7 @@ impl Packer {
     }
 }
 
-/// Reads what a [`Packer`] wrote, in the same order. It panics at anything else.
+/// Reads what a [`Packer`] wrote, in the same order. It panics on any other input.
 pub struct Unpacker<'a> {
     bytes: &'a [u8],
     names: [IdOrKey; PLACES],
@@ -197,7 +198,8 @@ impl<'a> Unpacker<'a> {
     }
 }
 
-/// Both ends of an ID are shared by many: the first bytes are its slot, and the last its expiry.
+/// The name's index in the cache. It comes from a middle byte, because many IDs share their first bytes (the slot) and
+/// their last (the expiry).
 fn place_of(name: &IdOrKey) -> usize {
     usize::from(name[16]) % PLACES
 }

@@ -313,7 +313,7 @@ impl Header {
     }
 }
 
-/// The owners of a submission's inputs and then of its outputs, or none if it is misshapen. Unlike decoding, this
+/// The owners of a submission's inputs and then of its outputs, or none if it is malformed. Unlike decoding, this
 /// hashes nothing.
 pub fn owners_in(bytes: &[u8]) -> impl Iterator<Item = PublicKey> {
     let (inputs, outputs) = Header::read(bytes).map_or((0, 0), |it| (it.inputs.into(), it.outputs.into()));

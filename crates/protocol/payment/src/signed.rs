@@ -25,8 +25,8 @@ pub enum SignError {
     Invalid(#[from] InvalidPayment),
 }
 
-/// A payment that obeys the rules, pays no weak key, and has the right number of signatures, which may yet
-/// be forged.
+/// A payment that obeys the rules, pays no weak key, and has the right number of signatures, which have not been
+/// verified yet.
 #[derive(Debug, Clone, Eq)]
 pub struct SignedPayment {
     payment: Payment,

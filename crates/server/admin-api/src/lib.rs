@@ -93,10 +93,10 @@ pub struct CredentialInfo {
     pub name: String,
     pub scopes: BTreeSet<Scope>,
     pub expires_unix_s: Option<u64>,
-    /// The cost of the requests that it may send in a second, at each node. Only `null` means no limit.
+    /// The total cost of the requests that its holder may send in a second, at each node. Only `null` means no limit.
     #[serde(default = "default_rate_limit")]
     pub rate_limit: Option<NonZeroU32>,
-    /// If there are any, the feed shows it only their payments.
+    /// If this is not empty, the feed shows the holder only the payments of these owners.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub owners: BTreeSet<PublicKey>,
 }
@@ -112,7 +112,7 @@ pub struct Issued {
     pub token: String,
 }
 
-/// Sums are strings in JSON, which JavaScript cannot round.
+/// Writes sums as strings in JSON, so that JavaScript cannot round them.
 mod as_text {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 

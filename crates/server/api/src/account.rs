@@ -1,7 +1,7 @@
 //! Tracks which client owns a connection, and so which limits apply to it: that client's quotas, or the
 //! allowance of an anonymous connection.
 //!
-//! This comes before routing, so it bounds every route alike.
+//! This accounting happens before routing, so it bounds every route alike.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,16 +1,16 @@
-//! Limits on anonymous connections: those that have not yet shown a credential with the `pay` scope.
+//! Limits on anonymous connections: those that have not yet shown a credential with the `pay` or `feed` scope.
 //!
 //! Every connection starts as one, since its TLS handshake comes before any token. Whatever they send, and whatever
 //! route they ask for, they are bound in the same three ways:
 //!
-//! - **CPU.** They run one at a time, addresses taking turns, and together use at most a quarter of a core. The handlers
-//!   of HTTP/2 requests run outside those turns, but only a turn can start one or send its response.
+//! - **CPU.** They run one at a time, addresses taking turns, and together use at most a quarter of a core. The
+//!   handlers of HTTP/2 requests run outside those turns, but only a turn can start one or send its response.
 //! - **Memory.** Each may send only so many bytes and requests in its whole life. The rest of a refused body is
 //!   [discarded](crate::linger).
 //! - **Number.** When there are too many, the address that has the most loses its oldest. So they cannot use up the
-//!   places of clients that have a credential. A newcomer that does not come from a less crowded address displaces
-//!   only a connection that has had time for its handshake. Otherwise a crowd that keeps reconnecting would never
-//!   finish one.
+//!   places of clients that have a credential. Unless a new connection's address has fewer, it displaces only a
+//!   connection that has had time for its handshake. Otherwise many clients that kept reconnecting would displace each
+//!   other before any handshake finished.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -33,7 +33,7 @@ use crate::linger::Linger;
 
 /// After this many requests, a connection is asked to close. It is dropped at twice as many.
 const REQUESTS_PER_CONNECTION: usize = 32;
-/// After this many, it is no longer read, and is asked to close.
+/// After this many bytes, a connection is no longer read, and is asked to close.
 const BYTES_PER_CONNECTION: usize = 128 << 10;
 /// A turn has one read of at most this size, which keeps it short.
 const BYTES_PER_TURN: usize = 4 << 10;
@@ -59,7 +59,8 @@ struct PoolMembers {
 
 #[derive(Default)]
 struct ClientNetwork {
-    /// Only its holder waits for the pool's turn, so a network with many connections gets no more turns.
+    /// A connection must hold this lock before it waits for the pool's turn, so a network with many connections gets no
+    /// more turns than a network with one.
     turn: Arc<FairMutex<()>>,
     /// Each connection's arrival time and the token that closes it, oldest first.
     connections: BTreeMap<u64, (Instant, CancellationToken)>,
@@ -89,7 +90,7 @@ impl AnonymousPool {
         Arc::new(Self { limit, grace, members: Mutex::default(), turn: FairMutex::default() })
     }
 
-    /// Returns nothing if there is no room.
+    /// Admits a new connection, and returns its allowance. Returns `None` if there is no room.
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Arc<Allowance>> {
         let (mut members, network) = (self.members.lock(), network_of(from));
         if members.count >= self.limit {

@@ -17,7 +17,7 @@ pub struct Caller {
     pub scopes: Scopes,
 }
 
-/// A handler that takes one runs only for a credential with the `pay` scope.
+/// An extractor. A handler that takes one runs only for a credential with the `pay` scope.
 pub(crate) struct Payer(pub Caller);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

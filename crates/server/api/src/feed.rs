@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status};
 
 use crate::{Limits, Service, auth::bearer_token, quota::Quota};
 
-/// The longest silence, by which a reader tells an idle ledger from a node that hangs.
+/// A keepalive is sent after this much silence, so that a reader can tell an idle ledger from a node that hangs.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct FeedService {

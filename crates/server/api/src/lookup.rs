@@ -27,7 +27,8 @@ impl dyn Service {
         }
     }
 
-    /// Shards keep no owners, so a coin's ID alone has to be completed from its parent.
+    /// Looks up a coin by its ID alone. Shards keep no owners, so the owner and the amount are first read from the
+    /// coin's parent.
     pub(crate) async fn look_up_coin(self: &Arc<Self>, caller: Caller, coin: CoinId) -> CoinStatus {
         let parent = match self.look_up_payment(caller, coin.payment).await {
             PaymentLookup::Accepted(record) => SignedPayment::decode(record.signed),

@@ -30,7 +30,7 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
-    /// The owners whose payments the feed may show to this token. None means all.
+    /// The owners whose payments the feed may show to this token. An empty set means all owners.
     fn visible_owners(&self, _bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
         Ok(BTreeSet::new())
     }
@@ -55,7 +55,7 @@ pub trait Service: Send + Sync + 'static {
 pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, ClientResponse)>>>);
 
 impl Replier {
-    /// The channel needs no bound of its own: it holds no more answers than requests were let in.
+    /// The channel needs no bound of its own, since it holds at most one response for each admitted request.
     pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, ClientResponse)>>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(Arc::new(sender)), receiver)

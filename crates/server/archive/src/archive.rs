@@ -17,7 +17,7 @@ use crate::{
 
 /// Enough for the index of the largest segment, so that one read usually fetches it.
 const FIRST_READ_BYTES: u64 = 16 << 10;
-/// A longer index is a damaged length. The largest sealed file needs under 600 KiB.
+/// An index that claims to be longer than this has a damaged length. The largest sealed file needs under 600 KiB.
 const MAX_INDEX_BYTES: usize = 4 << 20;
 
 /// What is fixed for the life of an archive.
@@ -65,8 +65,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Founds the archive of a new ledger that starts with `shards`. It may be repeated with the same
-    /// arguments. Call it only when founding: at any other time an absent archive is a fault.
+    /// Creates the archive of a new ledger that starts with `shards`. It may be repeated with the same arguments. Call
+    /// it only when the ledger is founded, since at any other time an absent archive is a fault.
     pub async fn create(store: &Store, manifest: ArchiveManifest, shards: &[IdRange]) -> Result<()> {
         let epoch = Epoch::first(shards.iter().copied());
         epoch.check(manifest.period_seconds)?;
@@ -169,7 +169,7 @@ impl Archive {
         self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger(), &bytes)).transpose()
     }
 
-    /// Takes one ranged read, or two for a long index.
+    /// Reads a file's index. That takes one ranged read, or two for a long index.
     pub(crate) async fn read_index<R: Row>(&self, name: &str) -> Result<Option<Index<R::Header>>> {
         let Some(mut head) = self.store.get_range(name, 0..FIRST_READ_BYTES).await? else { return Ok(None) };
         let end = INDEX_OFFSET + head.get(INDEX_OFFSET..).and_then(frame::length).unwrap_or(0);
@@ -190,7 +190,7 @@ pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send +
     }
 }
 
-/// The form of the files that people read too. The checksum is of the exact text of `body`.
+/// The wrapper of the archive's JSON files. The checksum is of the exact text of `body`.
 #[derive(Serialize, Deserialize)]
 struct Json {
     version: u32,

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 /// What a key and its place in a map cost, roughly.
 const ENTRY_BYTES: usize = 256;
 
-/// Two generations, each of half the budget. A hit moves an entry to the young one; when that is full,
-/// the old one is dropped.
+/// The cache has two generations, each with half of the budget. A hit moves an entry to the young generation. When that
+/// is full, the old generation is dropped and the young one becomes the old.
 pub(crate) struct Cache<T> {
     generation_bytes: usize,
     state: Mutex<Generations<T>>,

@@ -1,4 +1,4 @@
-//! Every way in which the archive can fail. None of them is an answer about a payment.
+//! Every way in which the archive can fail. An error says nothing about whether a payment was accepted.
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the same call may succeed later with nobody's help.
+    /// Whether the same call may succeed later without an operator's help.
     pub fn is_transient(&self) -> bool {
         matches!(
             self,

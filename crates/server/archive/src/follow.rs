@@ -104,7 +104,7 @@ impl Archive {
         Ok((best.position > from.position).then_some(cursors))
     }
 
-    /// As [`Archive::idle_mark`], in any epoch.
+    /// Like [`Archive::idle_mark`], but in any epoch.
     pub async fn idle_mark_in(&self, epoch: u32, shard: u32) -> Result<Option<IdleMark>> {
         self.read_small(&names::idle_mark(epoch, shard)).await
     }

@@ -1,4 +1,4 @@
-//! The checksummed frame around all that the archive says of itself in binary.
+//! The checksummed frame that wraps all of the archive's binary metadata.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::LedgerId;

@@ -1,4 +1,4 @@
-//! Answering for one payment, in a number of requests that does not grow with the archive's age.
+//! Looking up one payment, with a number of requests that does not grow with the archive's age.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ const ORIGIN_READS_AT_ONCE: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lookup {
-    /// [`Archive::fetch`] gives the payment and its timestamp.
+    /// A sealed file lists the ID. [`Archive::fetch`] gives the payment and its timestamp.
     Accepted(AcceptedId),
     /// A sealed file covers this ID and does not list it. This is final.
     NeverAccepted,
@@ -27,8 +27,8 @@ pub enum Lookup {
 }
 
 impl Archive {
-    /// Asks the sealed files. With warm caches it takes one ranged read; with cold ones, at most eight
-    /// listings and three reads.
+    /// Looks the ID up in the sealed files. With warm caches that takes one ranged read, and with cold ones at most
+    /// eight listings and three reads.
     pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
         let _permit = self.lookups.try_acquire().map_err(|_| Error::Busy)?;
         let Some(coverage) = self.coverage_of(id).await? else {
@@ -47,7 +47,7 @@ impl Archive {
         let covering = |span, ranges: &[IdRange]| {
             ranges.iter().find(|range| range.contains(id)).map(|&range| Coverage { epoch, range, span })
         };
-        // A cached listing may be out of date, so it can only show that a file is there.
+        // A cached listing may be out of date, so it can show that a file exists, but not that one is absent.
         let cached = |span| covering(span, &self.sealed_ranges.get(&names::sealed_folder(epoch, span))?);
         if let Some(coverage) = spans().find_map(cached) {
             return Ok(Some(coverage));
@@ -91,7 +91,7 @@ impl Archive {
     }
 
     async fn fetch_in(&self, epoch: u32, id: &PaymentId, serial: u64) -> Result<Option<(u32, Accepted)>> {
-        // The streams that have held this ID are a line of descent, in which names and serials ascend.
+        // Each stream that has held this ID was split from the one before, so their names and serials both ascend.
         let home = |origins: &[StreamCursor]| {
             let held = origins.iter().filter(|origin| origin.range.contains(id) && origin.serial < serial);
             held.map(StreamCursor::shard).max()

@@ -12,7 +12,7 @@ use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, SegmentHeader, name
 
 use crate::table::{GroupReader, GroupWriter, Key, Row};
 
-/// A row group is what one look-up reads. Smaller ones would swell the index and slow a scan.
+/// A row group is what one look-up reads. Smaller ones would enlarge the index and slow a scan.
 const PAYMENT_GROUP_BYTES: usize = 256 << 10;
 const ID_GROUP_ROWS: usize = 2048;
 

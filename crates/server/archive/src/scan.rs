@@ -32,7 +32,7 @@ pub struct Survey {
 #[derive(Debug, Clone)]
 pub struct StreamSurvey {
     pub origin: StreamCursor,
-    /// How far the stream is unbroken.
+    /// The end of the stream's unbroken part.
     pub end: StreamCursor,
     /// The watermark at `end`.
     pub watermark: u64,
@@ -119,7 +119,7 @@ impl Archive {
         watermark: u64,
         depth: Depth,
     ) -> Result<(StreamSurvey, Vec<(StreamCursor, u64)>)> {
-        // Evidence of later records is gathered first, so that an upload during the walk is not taken for a gap.
+        // Look for later records before the walk, so that an upload during the walk is not taken for a gap.
         let mark = self.idle_mark(origin.shard()).await?;
         let listed = self.store.list(&names::stream(origin.epoch, origin.shard())).await?;
         let mut unvisited: BTreeMap<_, _> =

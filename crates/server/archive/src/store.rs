@@ -77,7 +77,8 @@ impl Store {
         self.put(name, bytes, PutMode::Create).await
     }
 
-    /// Makes the name of somebody else's file durable. Its writer may have died just before doing so.
+    /// Makes the directory entry of a file that another process wrote durable. That process may have died just before
+    /// doing so.
     pub(crate) async fn sync_name(&self, name: &str) -> Result<()> {
         let Some(root) = &self.directory else { return Ok(()) };
         let folders: Vec<_> =

@@ -1,8 +1,8 @@
 //! Parquet files that can also be read one checked row group at a time.
 //!
-//! Parquet's own checksums leave out the footer and the page headers, on which a ranged read relies. So
-//! each file starts with an index of ours, in a gap that Parquet readers never visit. It says what the
-//! file is, and gives each row group's place, first key and checksum.
+//! Parquet's own checksums leave out the footer and the page headers, on which a ranged read relies. So each file
+//! starts with an index of ours, in a gap that Parquet readers never visit. The index says what the file is, and gives
+//! each row group's place, first key and checksum.
 
 use std::{io::Write, ops::Range, sync::Arc};
 
@@ -29,7 +29,7 @@ pub(crate) const INDEX_OFFSET: usize = 4;
 
 /// A kind of row, and so a kind of file.
 pub(crate) trait Row: Sized {
-    /// What the file says of itself.
+    /// The metadata that identifies a file of this kind.
     type Header: BorshSerialize + BorshDeserialize + Copy;
 
     fn schema() -> &'static SchemaDescriptor;

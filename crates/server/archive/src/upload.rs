@@ -84,8 +84,9 @@ impl Archive {
         self.confirm(&name, is_stored).await.map(|()| Appended::TrimTo(end))
     }
 
-    /// Ends every write that the caller will rely on. If a directory was unmounted for any part of it, the write used
-    /// the mount point instead. So the archive must be there now, and after that the file must be read back from it.
+    /// Confirms a write that the caller will rely on. If the directory was unmounted for any part of the write, it went
+    /// to the empty mount point instead. So this checks that the archive is there now, and then reads the file back
+    /// from it.
     async fn confirm(&self, name: &str, is_stored: impl Future<Output = Result<bool>>) -> Result<()> {
         self.check_present().await?;
         if !self.store.is_directory() || is_stored.await? {
@@ -174,7 +175,7 @@ impl Archive {
     }
 }
 
-/// S3 refuses a create that races another, even if that one then fails.
+/// The error for a create that S3 refused because it raced another. S3 does that even if the other create then fails.
 fn collision_in_progress(name: &str) -> Error {
     Error::unwritable(format!("{name} is taken but cannot be read yet"))
 }

@@ -23,7 +23,8 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, Error> {
-        // Each cluster's authority has its own name, so that a stranger's is reported as unknown.
+        // Each cluster's authority has its own name, so that a certificate from another cluster is reported as having
+        // an unknown issuer.
         let name = format!("Tollgate cluster {:08x}", rand::random::<u32>());
         let mut params = params(&name, Vec::new(), SystemTime::now() + DAY * AUTHORITY_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

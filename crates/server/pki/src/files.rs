@@ -12,14 +12,14 @@ use crate::Error;
 /// The authority's certificate, which nodes and clients trust.
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const AUTHORITY_KEY_FILE: &str = "ca.key";
-/// What a node shows to other nodes.
+/// The certificate that a node shows to other nodes.
 pub const NODE_FILE: &str = "node.pem";
 pub const NODE_KEY_FILE: &str = "node.key";
-/// What it shows to clients.
+/// The certificate that a node shows to clients.
 pub const API_FILE: &str = "api.pem";
 pub const API_KEY_FILE: &str = "api.key";
 
-/// Replaces a file, all at once, with one that only its owner could ever read.
+/// Replaces a file atomically. The new file is readable only by its owner from the moment that it is created.
 pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
     write(path, text, 0o600)
 }

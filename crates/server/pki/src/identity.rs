@@ -20,7 +20,7 @@ use tollgate_topology::NodeId;
 
 use crate::{Certificate, Credentials, Error, PeerRejection, certificate::expiry, provider};
 
-/// Timers do not follow the wall clock, so a wait for an expiry looks at the clock this often.
+/// Timers do not follow the wall clock, so a wait for a certificate's expiry reads the clock again this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
 
 /// Clones share the credentials, and what is known of peers.
@@ -86,8 +86,8 @@ impl Identity {
         self.current.borrow().certificate.clone()
     }
 
-    /// For the public API: offers HTTP/2 and HTTP/1.1, asks no certificate of clients, and follows
-    /// [`Identity::replace`] by itself.
+    /// The configuration for the public API. It offers HTTP/2 and HTTP/1.1, asks clients for no certificate, and picks
+    /// up a new certificate after [`Identity::replace`].
     pub fn api_server_config(&self) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
@@ -98,12 +98,13 @@ impl Identity {
         Arc::new(config)
     }
 
-    /// For one handshake on the peer port, which [`Identity::admit`] must follow.
+    /// The configuration for accepting one connection on the peer port. Call [`Identity::admit`] after the handshake.
     pub fn peer_server_config(&self) -> Arc<ServerConfig> {
         self.current.borrow().peer_server.clone()
     }
 
-    /// For one handshake with [`crate::ANY_NODE`], which [`Identity::admit`] must follow.
+    /// The configuration for dialling one peer, under the name [`crate::ANY_NODE`]. Call [`Identity::admit`] after the
+    /// handshake.
     pub fn peer_client_config(&self) -> Arc<ClientConfig> {
         self.current.borrow().peer_client.clone()
     }
@@ -116,7 +117,7 @@ impl Identity {
         Ok(peer)
     }
 
-    /// Refuses an admitted peer that says it is `node`, if that ID is known to be another's.
+    /// Refuses an admitted peer that says it is `node`, if that ID is known to belong to another certificate name.
     pub fn check_id(&self, peer: &Certificate, node: NodeId) -> Result<(), PeerRejection> {
         match self.peers.borrow().names.get(&node).filter(|name| **name != peer.name) {
             Some(name) => Err(PeerRejection::Impostor { node, name: name.clone(), shown: peer.name.clone() }),

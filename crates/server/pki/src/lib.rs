@@ -26,8 +26,8 @@ pub use files::{
 pub use identity::Identity;
 use rustls::crypto::{CryptoProvider, ring};
 
-/// The one host name in every node's certificate, and in no API's. Nodes ask it of each other instead of a host name, since the
-/// way to a peer may lead through proxies and translated addresses.
+/// The host name that is in every node's certificate, and in no certificate of the public API. Nodes verify this name
+/// instead of a real host name, since a peer may be reached through proxies and translated addresses.
 pub const ANY_NODE: &str = "node.tollgate.invalid";
 
 /// The cryptography behind every TLS connection.

@@ -21,7 +21,8 @@ use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A lane's work comes in rounds: this many inserts, and for each a sixth of a miss and a sixth of a hit.
+/// A lane works in rounds of this many inserts. For every six inserts it also looks up one absent ID and one present
+/// ID.
 const ROUND_ROWS: u64 = 600;
 const RECENT_ROWS: u64 = 100_000;
 /// A lane's rows that have one expiry.

@@ -1,8 +1,8 @@
 //! Checkpoints: a sealed file for each group, with a frame for each piece of its state.
 //!
-//! The history of accepted payments is not in these files: its rows never change, so one store serves all of the
-//! node's checkpoints. Replaying the log cannot restore rows from before a checkpoint, so each checkpoint
-//! records the oldest edition of the history's manifest that has its rows.
+//! The history of accepted payments is not in these files: its rows never change, so one store serves all of the node's
+//! checkpoints. Replaying the log cannot restore rows from before a checkpoint, so each checkpoint records the oldest
+//! edition (version number) of the history's manifest that has all the rows it needs.
 //!
 //! A new group has no checkpoint, so a missing file does not prove damage. A separate list names the groups
 //! that have one. A group is added to the list after its first checkpoint is in place, and removed from it
@@ -143,8 +143,8 @@ impl Checkpoints {
         })
     }
 
-    /// Makes the draft the group's checkpoint, and returns the previous one. Dropping that frees its file in
-    /// slow steps, so the caller should report completion first.
+    /// Makes the finished file the group's checkpoint, and returns the previous one. Dropping the previous one frees
+    /// its file in slow steps, so the caller should report completion first.
     pub fn finish(
         &self,
         draft: CheckpointWriter,

@@ -13,9 +13,9 @@
 //! DAMAGED        there once damage has been found
 //! ```
 //!
-//! A lane's thread reads from disk itself, but only queues its writes as jobs. One thread writes the log,
-//! with one sync for all waiting jobs (group commit). Another writes checkpoints and history, in steps small
-//! enough not to delay those syncs.
+//! A lane's thread reads from disk itself, but only queues its writes as jobs. One thread writes the log, with one sync
+//! for all waiting jobs (group commit). Another thread writes checkpoints and history, in steps small enough not to
+//! delay those syncs.
 //!
 //! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
 //! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
@@ -126,10 +126,11 @@ struct SharedStorage {
 }
 
 impl Storage {
-    /// Creates `dir` if need be, and leaves alone other files in it.
+    /// Opens the data directory, and creates it if need be. Files in it that are not ours are left alone.
     ///
-    /// `on_failure` is for failures after this returns. It is called at most once, on any thread, and should
-    /// end the process. If it returns, that thread unwinds: the read gives no result and the job is never done.
+    /// `on_failure` is for failures after this returns. It is called at most once, on any thread, and should end the
+    /// process. If it returns, that thread unwinds: a read that failed never returns, and a job that failed is never
+    /// reported as done.
     pub fn open(
         dir: &Path,
         options: StorageOptions,

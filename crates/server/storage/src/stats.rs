@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Totals since the start, and present sizes.
+/// Totals since the node started, and current sizes.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StorageStats {
     pub log_written_bytes: u64,

@@ -28,7 +28,7 @@ enum Damage {
 
 impl Damage {
     fn draw(round: usize, file_bytes: usize, random: &mut SmallRng) -> Self {
-        // Headers and end marks are small, and deserve more than their share.
+        // Headers and end marks are small, so aim at them more often than chance would.
         let reach = if random.random() { file_bytes } else { file_bytes.min(100) };
         let from_edge = random.random_range(0..reach);
         let at = if random.random() { from_edge } else { file_bytes - 1 - from_edge };

@@ -22,7 +22,7 @@ const GROUP: GroupId = GroupId::DIRECTORY;
 const STEP_WRITES: usize = 20;
 const STEP_ROWS: u64 = 500;
 
-/// The same writes in parent and child.
+/// Produces the same writes in the test's process and in its child process.
 fn script(seed: u64) -> (ExpectedLog, SmallRng) {
     (ExpectedLog([(GROUP, (vec![1], Vec::new()))].into()), SmallRng::seed_from_u64(seed))
 }
@@ -51,7 +51,8 @@ fn a_kill_loses_nothing_that_was_done() {
             let (node, (mut model, mut random)) = (TestStorage::open(dir.path()).unwrap(), script(seed));
             let mut matches = (1..=(done + 1) * STEP_WRITES).map(|written| {
                 model.step(&mut random);
-                // Comparing with an older log than the disk's panics if it reads entries that were dropped since.
+                // The comparison with a model that is older than the disk's log would panic, if it read entries that
+                // have since been dropped.
                 written >= done * STEP_WRITES
                     && catch_unwind(AssertUnwindSafe(|| node.has_log(&model))).unwrap_or(false)
             });

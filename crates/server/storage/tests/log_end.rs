@@ -18,7 +18,7 @@ mod harness;
 const FILE: &str = "log/0000000000000001.raftlog";
 const BLOCK_BYTES: usize = 4096;
 
-/// What a start makes of a log.
+/// What the node finds when it opens a log.
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum StartOutcome {
     Damage,
@@ -127,7 +127,7 @@ fn after_a_crash_every_cut_is_damage() {
     }
 }
 
-/// Found by fuzzing: the other slot was believed, and it is one write behind.
+/// Found by fuzzing: with one slot damaged, the node believed the other slot, which is one write behind.
 #[test]
 fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
     let log = Log::write(&[10, 10]);
@@ -139,7 +139,7 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
     }
 }
 
-/// Found by fuzzing: without its format file the directory passed for new, and got a new record of syncs.
+/// Found by fuzzing: without its format file the directory was taken for a new one, and got a new record of syncs.
 #[test]
 fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
     let log = Log::write(&[10, 10]);

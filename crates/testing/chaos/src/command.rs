@@ -122,7 +122,7 @@ async fn watch_outside_cluster(args: &Args) -> Result<ScenarioReport> {
     let text = std::fs::read_to_string(issuer).with_context(|| format!("reading {}", issuer.display()))?;
     let mut secret = [0; 32];
     hex::decode_to_slice(text.trim(), &mut secret).context("the issuer's file holds no key")?;
-    // Any seed that was used on this ledger before would name coins that are spent.
+    // Draw a new seed, since one that was used on this ledger before would name coins that are spent.
     let (issuer, seed) = (SecretKey::from_seed(&secret), rand::random::<u32>().into());
 
     let (endpoints, threads) = (args.connect.endpoints()?, args.load.threads());

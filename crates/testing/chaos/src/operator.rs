@@ -29,7 +29,7 @@ impl Operator {
         timeout(QUICK_TIMEOUT, self.nodes[node].stats()).await.ok()?.ok()
     }
 
-    /// Of the nodes that answer promptly.
+    /// The statistics of the nodes that answer promptly.
     pub async fn all_stats(&self) -> Vec<NodeStats> {
         join_all((0..self.nodes.len()).map(|node| self.stats(node))).await.into_iter().flatten().collect()
     }

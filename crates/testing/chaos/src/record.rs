@@ -1,8 +1,8 @@
 //! The record: everything that one load machine sent and got back, as a plain file.
 //!
 //! A file is a magic line and then borsh [`RecordEntry`]s in no particular order. Times are microseconds on that
-//! machine's monotonic clock, and mean nothing in any other file. IDs are cut to a [`ShortId`], and keys and
-//! amounts are left out: the cluster checks those against each other when the run ends by spending.
+//! machine's monotonic clock, and mean nothing in any other file. IDs are cut to a [`ShortId`], and keys and amounts
+//! are left out: the closing checks spend the coins, so the cluster itself checks those.
 
 use std::fmt;
 use std::fs::File;
@@ -53,7 +53,7 @@ pub enum RecordEntry {
     },
     /// A failure that shows in no exchange, such as a bad audit.
     Failure(Promise, String),
-    /// The faults and the load were over by now, and the closing questions began.
+    /// The faults and the load were over by now, and the closing checks began.
     Closing(Micros),
     /// The run got to its end.
     End,
@@ -61,17 +61,17 @@ pub enum RecordEntry {
     Misstated(ShortId, ShortCoinId),
     /// The archive holds this payment, with valid signatures.
     Archived(ShortId),
-    /// The whole archive has been read, after the closing questions and with every spool empty.
+    /// The whole archive has been read, after the closing checks and with every spool empty.
     ArchiveRead,
     /// A reader of the feed has stored this payment.
     Fed(ShortId),
-    /// That reader's watermark has passed the end of the closing questions.
+    /// That reader's watermark has passed the end of the closing checks.
     FeedRead,
     /// An output of this payment was called spent or missing before the payment's expiry, by a clock that is trusted.
     CalledSpentBeforeExpiry(ShortId),
 }
 
-/// One question to one endpoint, and its reply. A retry is an exchange of its own.
+/// One request to one endpoint, and its reply. A retry is an exchange of its own.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RecordedExchange {
     /// A time at or before the moment when the request was sent.

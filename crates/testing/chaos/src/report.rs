@@ -43,7 +43,7 @@ impl ScenarioReport {
         self.figures.insert(name, (value * 1e3).round() / 1e3);
     }
 
-    /// The greatest value that is given for this figure.
+    /// Records a figure, keeping the greatest value that is given for it.
     pub fn worst(&mut self, name: &'static str, value: f64) {
         self.figure(name, self.figures.get(name).map_or(value, |earlier| earlier.max(value)));
     }

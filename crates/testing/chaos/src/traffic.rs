@@ -50,7 +50,7 @@ impl LoadArgs {
 pub struct RecordedLoad {
     pub recording_client: Arc<RecordingClient>,
     pub endpoints: Vec<Endpoint>,
-    /// The load is either resting or running.
+    /// The load while it is not running.
     idle: Option<Load>,
     running: Option<RunningLoad>,
     side_traffic: JoinSet<()>,
@@ -81,8 +81,8 @@ impl RecordedLoad {
         })
     }
 
-    /// The highest rate that holds for a moment, in a search that begins at `first`; or as much of it as the
-    /// cluster keeps up through checkpoints. Call it before [`RecordedLoad::start`].
+    /// Finds the highest rate that holds in short trials, starting from `first`, and lowers it to what the cluster
+    /// sustains in a longer trial with checkpoints. Call it before [`RecordedLoad::start`].
     pub async fn find_capacity(&mut self, first: u64) -> Result<u64> {
         let (mut tried, mut next) = (Vec::new(), Some(first));
         while let Some(rate) = next {
@@ -95,7 +95,8 @@ impl RecordedLoad {
         Ok(rate.min(self.try_rate(rate, LONG_TRIAL_S).await?.accepted_per_s() as u64))
     }
 
-    /// The load checks these answers by itself, and the record takes them for mints.
+    /// Runs one trial. The load checks these responses by itself, and the record lists the accepted payments as if they
+    /// were starting mints.
     async fn try_rate(&mut self, rate: u64, seconds: u64) -> Result<Tally> {
         let recording_client = self.recording_client.clone();
         let observer: Observer = Arc::new(move |exchanges| {

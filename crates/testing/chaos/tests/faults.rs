@@ -9,7 +9,8 @@ use tollgate_local::{LocalCluster, Spec};
 const CHAOS: &str = env!("CARGO_BIN_EXE_tollgate-chaos");
 const LIGHT: [&str; 4] = ["--rate", "500", "--coins", "20000"];
 
-/// A cluster under the light load keeps about two cores busy, and claims have 10 s however many share them.
+/// Limits how many clusters run at once. Each keeps about two cores busy, and the 10 s limit on claims applies however
+/// many share the machine.
 static ROOM: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(6)));
 

@@ -1,4 +1,5 @@
-//! Every scenario of hot coins and overload, briefly and lightly. Aims for speed are not held to here.
+//! Runs every scenario of hot coins and overload, briefly and under a light load. The aims for speed are not checked
+//! here.
 
 use std::process::Command;
 

@@ -44,7 +44,7 @@ const ROUTES: [(Form, &str); 11] = [
     (Form::Path, "/v1/"),
 ];
 
-/// Stands behind the API and answers at once. What a node does with a question is the simulator's subject.
+/// A service behind the API that answers at once. The simulator tests what a real node does with a request.
 struct EmptyLedger;
 
 impl Service for EmptyLedger {

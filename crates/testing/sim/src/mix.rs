@@ -63,7 +63,7 @@ impl Mix {
                 grace_s: rng.pick(&[2, 4, 8]),
                 moves_per_node: rng.pick(&[1, 2]),
                 replicas_per_node: Some(rng.pick(&[1, 2, 3])),
-                // The longest keeps the horizon still, and the run cheap.
+                // The longest grace period keeps the horizon from moving, which makes the run cheap.
                 horizon_grace_s: rng.pick(&[0, 0, 2, u32::MAX]),
                 max_lifetime_s: MAX_LIFETIME.as_secs() as u32,
             },

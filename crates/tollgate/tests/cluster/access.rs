@@ -25,7 +25,7 @@ async fn secure_cluster() -> TestCluster {
     TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await
 }
 
-/// The second node, since credentials are issued through the first.
+/// The endpoint of the second node. Credentials are issued through the first, so this also tests that they spread.
 fn door(cluster: &TestCluster, token: Option<&str>) -> Endpoint {
     let endpoint = Endpoint::new(cluster.endpoints[1].url()).unwrap();
     let endpoint = endpoint.with_ca(fs::read(cluster.local.ca_path()).unwrap());
@@ -202,7 +202,7 @@ async fn a_certificate_is_replaced_while_the_node_serves() {
     eventually("the new certificate", async || (expiry().await != before).then_some(())).await;
     cluster.assert_spendable(&cluster.coins(6).await).await;
 
-    // One that no peer would accept is not taken up.
+    // A certificate that no peer would accept is not loaded.
     let tomorrow = SystemTime::now() + std::time::Duration::from_secs(86_400);
     let stranger = Authority::generate().unwrap().issue(&node.name, &[], tomorrow).unwrap();
     let elsewhere = tempfile::tempdir().unwrap();

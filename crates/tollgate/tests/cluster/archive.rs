@@ -79,7 +79,7 @@ async fn payments_reach_s3_as_they_were_sent_and_duckdb_reads_them() {
     let cluster =
         TestCluster::start_as(Spec { archive: Some("s3://bucket/ledger".into()), env, ..spec(&[]) }).await;
 
-    // A chain that wanders over the shards, so that its order is that of the timestamps.
+    // The payments form a chain across the shards, so their timestamps must ascend in the same order.
     let mut chain = vec![cluster.sign(&Draft::mint(1, vec![to(&cluster.alice, 10)]))];
     for (number, shard) in cluster.shards().await.iter().cycle().take(20).enumerate() {
         let draft = cluster.draft(&[chain[number].payment().spend(0)]);

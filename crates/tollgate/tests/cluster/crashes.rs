@@ -35,7 +35,8 @@ async fn a_validator_dies_between_its_claims_and_the_decision() {
     crash_the_validator(&mut cluster, &payment, paused).await;
 }
 
-/// Six nodes and a validator; a shard that stays open, one that pausing two nodes closes, and a third.
+/// Starts six nodes and a validator. Returns a shard that keeps its majority, one that loses it when two nodes are
+/// paused, and a third shard.
 async fn cluster_with_a_shard_to_close() -> (TestCluster, [ShardStatus; 3], [usize; 2]) {
     let cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(NODES) }).await;
     let status = eventually("the cluster's status", async || cluster.admin(0).status().await.ok()).await;
@@ -55,7 +56,7 @@ async fn three_and_two(cluster: &TestCluster, three: &ShardStatus, two: &ShardSt
     join_all([three, three, three, two, two].map(|shard| cluster.coin_on(shard, &cluster.alice))).await
 }
 
-/// Checks that the payment is all or nothing in time, and says which.
+/// Checks that the payment happens wholly or not at all within the time limit, and returns whether it was accepted.
 async fn crash_the_validator(cluster: &mut TestCluster, payment: &SignedPayment, paused: [usize; 2]) -> bool {
     let claims = async |cluster: &TestCluster, node| cluster.admin(node).stats().await.unwrap().claims;
     paused.iter().for_each(|&node| cluster.local.node_mut(node).pause());

@@ -1,4 +1,4 @@
-//! A payment is on two nodes only. One stays down, and the other's log is harmed.
+//! A payment is on two nodes only. One stays down, and the other's log is damaged.
 
 use std::{fs, path::PathBuf};
 
@@ -77,7 +77,7 @@ async fn spend_and_damage(damage: impl FnOnce(&mut Vec<u8>, usize)) -> (TestClus
     (cluster, coins)
 }
 
-/// The rest is room that was set aside.
+/// The length of the log without the space that was preallocated at its end.
 fn used_bytes(log: &[u8]) -> usize {
     log.iter().rposition(|&byte| byte != 0).unwrap() + 1
 }

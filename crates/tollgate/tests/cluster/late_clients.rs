@@ -12,7 +12,7 @@ use tollgate_payment::{Draft, Expiry, PaymentId};
 
 use crate::support::{TestCluster, eventually, to};
 
-/// Waits until the shard of `near` has passed `expiry`.
+/// Waits until the ledger time of the shard that owns `near` has passed `expiry`.
 async fn outlast(cluster: &TestCluster, near: PaymentId, expiry: Expiry) {
     let mut invented = near.with_expiry(expiry);
     invented.0[16] ^= 1;
@@ -100,7 +100,7 @@ async fn an_import_that_is_run_again_below_the_horizon_mints_nothing() {
     eventually("every horizon to pass the mints", has_passed).await;
     assert_eq!(import(&cluster).await, expiries);
 
-    // With the sealed files away it must wait, and not take the mints for expired.
+    // While the sealed files are moved away, the import must wait, and must not take the mints for expired.
     let (epochs, away) = (cluster.local.archive_dir().join("epochs"), cluster.local.dir().join("away"));
     std::fs::rename(&epochs, &away).unwrap();
     assert!(timeout(Duration::from_secs(2), import(&cluster)).await.is_err());

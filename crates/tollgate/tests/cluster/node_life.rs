@@ -74,7 +74,7 @@ async fn a_restart_is_not_allowed_from_the_moment_that_a_replica_is_gone() {
     let is_allowed =
         async || (replacement.is_ready().await || admin.check_restartable().await.is_ok()).then_some(());
     eventually("either of the two to say yes", is_allowed).await;
-    // If that was said too early, this node waits for the lost disk for ever.
+    // If the cluster reported too early that a restart is safe, this node now waits for the lost disk for ever.
     cluster.local.node_mut(1).restart().unwrap();
     eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
     cluster.coins(30).await;

@@ -19,7 +19,7 @@ fn tollgate(dir: &Path, args: &str) -> Command {
     command
 }
 
-/// What it prints.
+/// Runs a command that must succeed, and returns what it prints.
 #[track_caller]
 fn succeeds(dir: &Path, args: &str) -> String {
     let output = tollgate(dir, args).output().unwrap();

@@ -12,7 +12,7 @@ use tollgate_payment::{
     Amount, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
 };
 
-/// For whatever has no promised time. It is long, since the machine may be small and busy.
+/// The timeout for anything that has no promised time limit. It is long, since the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// One expiry for all tests, so that signing a draft twice gives the same payment.
@@ -116,7 +116,7 @@ impl TestCluster {
         self.accept_all(&Vec::from_iter(coins.iter().map(|coin| self.spend(&[*coin])))).await;
     }
 
-    /// It must pass.
+    /// Audits the ledger, and panics unless the audit passes.
     pub async fn audit(&self) -> Audit {
         let audit = audit_when_quiet(&self.endpoints[0]).await.unwrap();
         assert_eq!(audit.problems, [""; 0]);

@@ -13,7 +13,8 @@ use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Sett
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_millis(250);
-/// A node needs nobody's help to list its own alarms, and a hung one must not delay the report on the others.
+/// A short timeout is enough, since a node lists its own alarms without asking others. A hung node must not delay the
+/// report on the rest.
 const ALARMS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(25);
 /// A node closes a connection that has been idle for 10 s, and a request that crosses that close is lost.

@@ -1,7 +1,7 @@
 //! The operator's side of a node's API: the JSON that its routes take and give, and a client for them.
 //!
-//! [`Admin`] talks to one node. Any node can speak for the whole cluster; only [`Admin::stats`],
-//! [`Admin::is_ready`], [`Admin::own_alarms`] and [`Admin::vouch_here`] are about the node itself.
+//! [`Admin`] talks to one node. Any node answers for the whole cluster, and only [`Admin::stats`], [`Admin::is_ready`],
+//! [`Admin::own_alarms`] and [`Admin::vouch_here`] are about the node itself.
 
 mod client;
 

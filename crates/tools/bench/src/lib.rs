@@ -7,9 +7,9 @@
 //! # use {std::sync::Arc, tollgate_client::Endpoint, tollgate_bench::*, tollgate_payment::*};
 //! # async fn example(endpoints: &[Endpoint], ledger: Ledger, issuer: &SecretKey) -> anyhow::Result<()> {
 //! let stock = Arc::new(Stock::new(ledger, &Workload::retail(), 1_000_000, 7)?);
-//! mint_stock(endpoints, issuer, &stock, Part::WHOLE, &ProgressBar::hidden()).await?;
+//! mint_stock(endpoints, issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
 //!
-//! let load = Load::new(Workload::retail(), stock, Part::WHOLE, 1)?;
+//! let load = Load::new(Workload::retail(), stock, LoadPart::WHOLE, 1)?;
 //! let run = load.start(endpoints, Plan::new(20_000, 3600)).await?;
 //! // The load runs in the background, while we break things.
 //! let (load, tally) = run.stop().await?;

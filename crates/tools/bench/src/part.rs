@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use anyhow::{Context, Error, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Every `count`th item, starting at `index`. People write it from one: `1/4` to `4/4`.
+/// A share of the work: every `count`th item, starting at `index`. Its text form counts from one, as in `1/4` to `4/4`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LoadPart {
     index: u64,

@@ -49,7 +49,7 @@ pub struct Stock {
     ledger: Ledger,
     seed: u64,
     coins: u64,
-    /// Of all the mints. It is part of every starting coin's ID.
+    /// The expiry of all the mints. It is part of every starting coin's ID.
     expiry: Expiry,
     owners: Vec<Keys>,
     owners_by_key: OnceLock<HashMap<PublicKey, Owner>>,
@@ -82,7 +82,8 @@ impl Stock {
         })
     }
 
-    /// For processes that share a stock, and so must agree on its expiry. Otherwise it leaves time for one import.
+    /// Sets the mints' expiry, for processes that share a stock and so must agree on it. The default leaves time for
+    /// one import.
     pub fn expiring(self, expiry: Expiry) -> Self {
         Self { expiry, ..self }
     }
@@ -114,7 +115,8 @@ impl Stock {
         self.draft(number).seal().expect("a mint of two coins obeys the rules")
     }
 
-    /// A mint scatters, so its ID is its digest and expiry. Every input needs one, and sealing would cost twice as much.
+    /// Computes a mint's ID without sealing it, which would cost twice as much. A mint scatters, so its ID is just its
+    /// digest and expiry.
     pub(crate) fn mint_id(&self, number: u64) -> PaymentId {
         PaymentId(Sha256::digest(self.draft(number).encode().expect("two outputs fit")).into())
             .with_expiry(self.expiry)
@@ -163,8 +165,8 @@ impl Stock {
 
     /// The owner's starting coin number `n`.
     ///
-    /// Each owner counts from a place of its own. Otherwise a run would spend coins in the order of their
-    /// minting, from a corner of the servers' memory that fits their caches.
+    /// Each owner's coins are numbered from a different offset. Otherwise a run would spend coins in the order of their
+    /// minting, and touch so small a part of the servers' memory that it would fit their caches.
     pub(crate) fn coin(&self, owner: Owner, n: u32) -> StockCoin {
         let round = (self.scramble(owner.into()) + u64::from(n)) % u64::from(self.held_by(owner));
         let number = round * u64::from(self.owners()) + u64::from(owner);

@@ -1,4 +1,4 @@
-//! The load engine's checks can fail: it runs against a ledger in memory that has one fault at a time.
+//! Shows that the load engine's checks can fail, by running it against a ledger in memory that has one fault at a time.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

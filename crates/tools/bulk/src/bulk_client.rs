@@ -1,8 +1,9 @@
-//! Getting a final answer to each of very many questions, whatever the endpoints do.
+//! Getting a final answer to each of very many requests, however the endpoints fail.
 //!
-//! Questions go out in batches: each to the next endpoint in turn, or as the SDK would route them for some
-//! [`Senders`]. A `retry` is obeyed. The open questions of an endpoint that breaks or falls
-//! silent go to the others. The owner calls [`BulkClient::collect`] and [`BulkClient::dispatch`] from one thread.
+//! Requests go out in batches, each to the next endpoint in turn, or routed as the SDK would route them for the given
+//! [`Senders`]. After a `retry`, the request is sent again once its delay has passed. If an endpoint breaks or falls
+//! silent, its open requests go to the others. The owner calls [`BulkClient::collect`] and [`BulkClient::dispatch`]
+//! from one thread.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,16 +24,16 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 /// as latency.
 pub type Observer = Arc<dyn Fn(&[Exchange]) + Send + Sync>;
 
-/// One question to one endpoint. A retry is an exchange of its own.
+/// One request to one endpoint. A retry is an exchange of its own.
 pub struct Exchange<'a> {
-    /// Its position among the endpoints.
+    /// The endpoint's position in the list.
     pub endpoint: usize,
     pub request: &'a ClientRequest<Bytes>,
     /// Whether this is a payment with a wrong signature.
     pub forged: bool,
-    /// No later than the question left.
+    /// A time at or before the moment when the request was sent.
     pub asked: Instant,
-    /// No earlier than the answer came, or the wait for it was given up.
+    /// A time at or after the moment when the response arrived, or the client stopped waiting.
     pub ended: Instant,
     pub response: Option<ClientResponse>,
 }
@@ -61,14 +62,15 @@ pub struct BulkClient<P> {
     calls: Slab<BulkCall<P>>,
     due: VecDeque<usize>,
     due_apart: Vec<usize>,
-    /// By when they are due. Those refused together share an entry, which keeps a large backlog cheap.
+    /// Calls that were told to retry, by when they are due. Those refused together share an entry, which keeps a large
+    /// backlog cheap.
     deferred: BTreeMap<Instant, Vec<usize>>,
     observer: Option<Observer>,
     pub retries: BTreeMap<RetryReason, u64>,
     /// How many of those were answers to submissions.
     pub payments_put_off: u64,
     pub failovers: u64,
-    /// Answers to no open question.
+    /// The number of responses that matched no open request.
     pub strays: u64,
 }
 
@@ -122,7 +124,7 @@ impl<P: Purpose> BulkClient<P> {
         }
     }
 
-    /// How many questions have no final answer yet.
+    /// How many requests have no final answer yet.
     pub fn open(&self) -> usize {
         self.calls.len()
     }
@@ -131,7 +133,7 @@ impl<P: Purpose> BulkClient<P> {
         self.due.push_back(self.calls.insert(BulkCall::new(purpose, request)));
     }
 
-    /// Like [`BulkClient::ask`], in a batch of its own kind and so normally at another endpoint.
+    /// Like [`BulkClient::ask`], but in a separate batch, and so normally at another endpoint.
     pub fn ask_apart(&mut self, purpose: P, request: ClientRequest<Bytes>) {
         self.due_apart.push(self.calls.insert(BulkCall::new(purpose, request)));
     }
@@ -238,7 +240,7 @@ impl<P: Purpose> BulkClient<P> {
         Some(BulkReply { purpose, request, response, at })
     }
 
-    /// Makes the questions that are out on `link` due again. Returns whether there were any.
+    /// Makes the requests that are out on `link` due again. Returns whether there were any.
     fn recall(&mut self, link: usize) -> bool {
         if !self.links[link].as_ref().is_some_and(BulkLink::owes_responses) {
             return false;

@@ -26,7 +26,8 @@ use crate::progress::bar;
 
 /// Changing either would change the coins' IDs, and so make an earlier import unsafe to repeat.
 const ROWS_PER_MINT: usize = 16;
-/// Three groups are in memory at a time, of about 50 MB each: one is read, one minted and one written out.
+/// Three groups are in memory at a time, of about 50 MB each: one being read, one being minted and one being written
+/// out.
 const MINTS_PER_GROUP: u64 = 65_536;
 const MOST_ERRORS_SHOWN: usize = 20;
 

@@ -28,8 +28,8 @@ pub(crate) struct BulkLink {
     session: BulkConnection,
 }
 
-/// One connection. When it is dropped, so are its late answers. The channels need no bounds of their own:
-/// they hold no more than the owner has open.
+/// One connection. Dropping it discards any responses that arrive later. The channels need no bounds of their own,
+/// since they hold no more than the owner has open.
 struct BulkConnection {
     requests: UnboundedSender<RequestBatch>,
     responses: UnboundedReceiver<ResponseBatch>,
@@ -46,7 +46,7 @@ impl BulkLink {
         Self { endpoint: endpoint.clone(), runtime, patience: FIRST_PATIENCE, session }
     }
 
-    /// Only an endpoint that has agreed to the stream is up, so a paused one stays down.
+    /// An endpoint counts as up only once it has accepted the stream, so a paused node stays down.
     pub fn is_up(&self) -> bool {
         self.session.is_up.load(Relaxed)
     }

@@ -1,22 +1,23 @@
 //! Minting a list of mints exactly once, with no record of earlier runs and no clock.
 //!
 //! A mint has no inputs, so nothing stops two copies with different expiries from both being accepted. Here the
-//! expiries come from a fixed ladder, with a rung every five minutes from the ledger's founding, and two rules hold.
+//! expiries come from a fixed series, the *ladder*. It has one expiry, or *rung*, every five minutes from a day before
+//! the ledger's founding. Two rules hold.
 //!
 //! 1. A mint is signed for a rung only if it is known not to have been accepted at any lower one.
 //! 2. Of the mints that are left at a rung, the first is the *pilot*. No other is signed for that rung until the
 //!    pilot has been accepted at it.
 //!
-//! By rule 2, one `expired` for the pilot shows that nobody signed anything else for that rung, so an unused rung
-//! costs one status query. Every step depends only on final answers. So any run, at any time and beside any other,
-//! signs the same payments, and a repeated run is told of each what the first was told.
+//! By rule 2, one `expired` for the pilot shows that nobody signed anything else for that rung, so an unused rung costs
+//! one status query. Every step depends only on final answers. So any run, at any time and beside any other, signs the
+//! same payments, and a repeated run gets the same answer for each as the first run did.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tollgate_payment::{Draft, Expiry, LedgerId, Payment, PaymentId};
 
-/// Changing either would make every earlier import unsafe to repeat.
+/// Changing this constant or the next would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
 /// The ladder starts this long before the founding, in case the founder's clock was fast.
 const HEAD_START_SECONDS: u32 = 86_400;
@@ -80,7 +81,7 @@ impl Ladder {
         Ok(expiries)
     }
 
-    /// Moves to the next rung at which `pilot` has not expired. It only asks, since rule 1 forbids signing.
+    /// Moves to the next rung at which `pilot` has not expired. It only queries statuses, since rule 1 forbids signing.
     async fn climb_past_expired(&mut self, service: &mut impl MintService, pilot: &Draft) -> Result<()> {
         let mut rungs = 1;
         loop {

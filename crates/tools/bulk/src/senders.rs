@@ -1,4 +1,4 @@
-//! Which link each question of a [`BulkClient`](crate::BulkClient) takes.
+//! Which link each request of a [`BulkClient`](crate::BulkClient) takes.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -31,7 +31,7 @@ impl Senders {
         Self { endpoints, routers: (0..endpoints).map(router).collect(), weights: None, last }
     }
 
-    /// Each sender starts at a random endpoint, and each question is drawn for a sender by these weights.
+    /// Each sender starts at a random endpoint, and each request is given to a sender that is drawn by these weights.
     pub fn weighted(endpoints: usize, weights: &[f64], leaders: Option<Arc<Leaders>>) -> Self {
         let routers =
             weights.iter().map(|_| Router::new(Router::random_order(endpoints), leaders.clone())).collect();
@@ -52,7 +52,7 @@ impl Senders {
         self.last = (self.last + 1) % self.routers.len();
     }
 
-    /// The sender of a new question.
+    /// The sender of a new request.
     pub(crate) fn choose(&self) -> usize {
         self.weights.as_ref().map_or(self.last, |weights| rand::rng().sample(weights))
     }

@@ -1,6 +1,6 @@
 //! Plain calls that survive the faults of nodes and networks.
 //!
-//! Every question is safe to repeat, since the same bytes are the same payment. So whatever goes wrong,
+//! Every request is safe to repeat, since the same bytes are the same payment. So whatever goes wrong,
 //! the client asks again, at the next endpoint if this one is to blame, until the deadline.
 
 use std::sync::{Arc, OnceLock};
@@ -29,8 +29,9 @@ pub(crate) fn pauses() -> ExponentialBackoff {
 pub struct Timeouts {
     /// The time limit for a whole call, with all its retries.
     pub deadline: Duration,
-    /// The time limit for one response from one endpoint. Keep it above the two seconds for which a node parks an early
-    /// child. The client leaves an endpoint that has died silently sooner, after about a second.
+    /// The time limit for one response from one endpoint. Keep it above the two seconds for which a node parks a
+    /// payment whose parent has not arrived. The client leaves an endpoint that has died silently sooner, after about a
+    /// second.
     pub patience: Duration,
 }
 
@@ -162,7 +163,8 @@ impl Client {
         Ok(*self.shared.ledger.get_or_init(|| ledger))
     }
 
-    /// `Ok` means accepted, for good. It never signs: however late it is called again, the payment happens once.
+    /// Submits a payment. `Ok` means that it is accepted, for good. This never signs anything, so however late it is
+    /// called again, the payment happens once.
     pub async fn submit(&self, payment: &SignedPayment) -> Result<(), Error> {
         let outcome = self.submit_bytes(payment.bytes().clone()).await;
         if outcome.as_ref().is_err_and(Error::is_expired) {
@@ -173,7 +175,8 @@ impl Client {
 
     /// Submits a payment that was encoded elsewhere.
     pub async fn submit_bytes(&self, payment: Bytes) -> Result<(), Error> {
-        // It might not fit in a batch, and would then end the stream that other calls share.
+        // Refuse an oversized payment here. It might not fit in a batch, and would then end the stream that other calls
+        // share.
         if payment.len() > MAX_SIGNED_BYTES {
             return Err(Error::Rejected(Rejection { reason: RejectReason::Malformed, input: None }));
         }
@@ -201,7 +204,8 @@ impl Client {
         self.persist(Some(&request), look_up, Error::Unavailable).await
     }
 
-    /// `false` means not so far. [`Client::status`] also tells whether the payment may still be accepted.
+    /// `false` means that the payment is not accepted so far. [`Client::status`] also tells whether it may still be
+    /// accepted.
     pub async fn is_accepted(&self, payment: PaymentId) -> Result<bool, Error> {
         Ok(self.status(payment).await? == PaymentState::Accepted)
     }
@@ -220,7 +224,7 @@ impl Client {
         self.persist(Some(&request), look_up, Error::Unavailable).await
     }
 
-    /// One question to the endpoint in use, with no retry and no failover.
+    /// One request to the endpoint in use, with no retry and no failover.
     pub async fn ask_once(&self, request: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
         let response = timeout(self.timeouts.patience, self.link(self.in_use()).ask(request)).await;
         response.unwrap_or_else(|_| Err(ConnectionError::silent()))
@@ -241,8 +245,8 @@ impl Client {
         }
     }
 
-    /// Tries until `attempt` succeeds. At the deadline, `give_up` is told of the last setback, and of the last
-    /// reason that a node gave.
+    /// Tries until `attempt` succeeds. At the deadline, `give_up` gets the last try's error, and the last retry reason
+    /// that a node gave.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, TryError>>>(
         &self,
         request: Option<&ClientRequest<Bytes>>,

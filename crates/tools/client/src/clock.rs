@@ -1,8 +1,8 @@
 //! The time from which a client counts a payment's lifetime.
 //!
 //! No answer depends on it, but the two ways of being wrong are not alike. An expiry that is too early costs one
-//! `expired`, which is final. One that is a year ahead leaves the payment in doubt for a year. So the client takes
-//! the earlier of its own clock and a node's, and passes over a clock only when the ledger has shown it to be slow.
+//! `expired`, which is final. One that is a year ahead leaves the payment in doubt for a year. So the client takes the
+//! earlier of its own clock and a node's, and ignores a clock only when the ledger has shown it to be slow.
 //!
 //! The ledger's time can itself be ahead, and then stands still until true time has caught up. A client follows it
 //! meanwhile, but must come back afterwards, or all its payments would expire too far ahead to be admitted.
@@ -25,11 +25,12 @@ struct ClockReadings {
     node: Option<Reading>,
     /// The latest expiry that the ledger is known to have passed.
     passed: Expiry,
-    /// The ledger's time is at least this, by the answers `expired`, unless it has stood still since.
+    /// A lower bound on the ledger's time, derived from `expired` answers. It is too high if the ledger's time has
+    /// stood still since.
     floor: Option<Reading>,
 }
 
-/// Another clock, carried forward by the monotonic one.
+/// A reading of another clock, which is extrapolated with the monotonic clock.
 #[derive(Debug, Clone, Copy)]
 struct Reading {
     time: SystemTime,

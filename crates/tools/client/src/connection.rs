@@ -77,7 +77,7 @@ impl Connection {
         Ok(self.feed.clone().read(self.request(v1::FeedRequest::from(request))).await?.into_inner())
     }
 
-    /// Opens a stream. Keep reading its answers, or the node stops taking its questions.
+    /// Opens a stream. Keep reading its answers, or the node stops taking its requests.
     pub async fn stream(&self) -> Result<(RequestSender, ResponseReceiver), ConnectionError> {
         let (sender, mut receiver) = mpsc::channel(QUEUED_BATCHES);
         let batches = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
@@ -117,7 +117,7 @@ async fn connect(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error
 pub struct RequestSender(mpsc::Sender<v1::Questions>);
 
 impl RequestSender {
-    /// Sends any number of questions. It waits while the node is not reading.
+    /// Sends any number of requests. It waits while the node is not reading.
     pub async fn send(
         &self,
         requests: impl IntoIterator<Item = (Tag, ClientRequest<Bytes>)>,
@@ -152,7 +152,7 @@ impl RequestSender {
     }
 }
 
-/// Questions that were packed ahead of time, so that sending them takes none.
+/// Requests that were packed in advance, so that sending them takes almost no time.
 #[derive(Debug, Default)]
 pub struct PackedRequests(Vec<v1::Questions>);
 

@@ -1,4 +1,4 @@
-//! Where a cluster is, and what it takes to get in.
+//! Where a cluster is, and the credentials for connecting to it.
 
 use std::{fmt, fs, path::Path, path::PathBuf};
 

@@ -32,7 +32,7 @@ pub enum ConnectionError {
 }
 
 impl ConnectionError {
-    /// Transport errors say little at the top, and name their cause at the bottom.
+    /// The outermost transport error says little, so this reports the innermost cause.
     pub(crate) fn root_cause(error: &dyn std::error::Error) -> Self {
         error.source().map_or_else(|| Self::Broken(error.to_string()), Self::root_cause)
     }

@@ -26,7 +26,7 @@ const AVOID_FOR: Duration = Duration::from_secs(10);
 /// Gives each wanted payment once, in its shard's order, and reconnects for as long as it takes.
 ///
 /// Store [`Self::cursor`] together with whatever you make of the payments. A reader that starts from that cursor then
-/// goes on with no gap and no copy.
+/// goes on with no gap and no duplicate.
 pub struct FeedReader {
     sources: Vec<FeedSource>,
     leaders: Option<Arc<Leaders>>,
@@ -70,7 +70,7 @@ impl FeedReader {
         Ok(Self { sources, leaders, cursor, owners, plan_at: Instant::now(), turn: 0, trouble: None })
     }
 
-    /// It has passed exactly the payments that [`Self::next`] has returned.
+    /// The cursor, which has passed exactly the payments that [`Self::next`] has returned.
     pub fn cursor(&self) -> &FeedCursor {
         &self.cursor
     }
@@ -85,8 +85,8 @@ impl FeedReader {
         self.trouble.as_ref().filter(|(at, _)| at.elapsed() < AVOID_FOR).map(|(_, why)| why.as_str())
     }
 
-    /// The next payments of one shard. It returns at least once a second, with none if only a watermark has moved or
-    /// nothing has. An error is never [`FeedError::Unavailable`], so trying again will not help. It is safe to cancel.
+    /// The next payments of one shard. It returns at least once a second, with an empty list if there are no new
+    /// payments. An error is never [`FeedError::Unavailable`], so trying again will not help. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<Accepted>, FeedError> {
         if Instant::now() >= self.plan_at {
             self.plan_at = Instant::now() + PLAN_EVERY;

@@ -1,6 +1,6 @@
 //! The Rust SDK, in layers.
 //!
-//! - A [`Connection`] streams batches of tagged questions to one node, and never retries.
+//! - A [`Connection`] streams batches of tagged requests to one node, and never retries.
 //! - A [`Client`] has plain calls. It batches them, retries with the same bytes, fails over between
 //!   endpoints, and gives up at a deadline. [`Client::sweep`] runs a chain of payments at full speed.
 //! - A [`feed::FeedReader`] follows the accepted payments from a cursor, through any fault.

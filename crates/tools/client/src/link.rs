@@ -11,7 +11,8 @@ use tollgate_proto::{MAX_BATCH_REQUESTS, Tag};
 
 use crate::{Connection, ConnectionError, Endpoint, RequestSender, ResponseReceiver};
 
-/// An endpoint that owes answers may be dead, or just waiting for a shard. So it is asked for a sign of life.
+/// An endpoint that has been silent for this long may be dead, or just waiting for a shard. So it is sent a request
+/// that it can answer at once.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
 const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_millis(750);
 
@@ -22,13 +23,13 @@ type ClientCall = (ClientRequest<Bytes>, ResponseSlot);
 pub(crate) struct EndpointLink {
     pub endpoint: Endpoint,
     calls: mpsc::Sender<ClientCall>,
-    /// For the calls that no stream carries. It reconnects by itself.
+    /// The connection for unary calls. It reconnects by itself.
     unary: OnceCell<Connection>,
 }
 
 impl EndpointLink {
-    /// A stream on which calls wait, and nothing is heard for `patience`, is given up. If the client
-    /// `has_others` to turn to, so is one whose endpoint gives no sign of life.
+    /// A stream is given up if calls wait on it and nothing is heard for `patience`. If the client `has_others` to turn
+    /// to, a stream is also given up when its endpoint fails the check for liveness.
     pub fn spawn(endpoint: Endpoint, patience: Duration, has_others: bool) -> Self {
         let (calls, receiver) = mpsc::channel(MAX_BATCH_REQUESTS);
         tokio::spawn(run(endpoint.clone(), receiver, patience, has_others));
@@ -81,7 +82,7 @@ async fn run(
     }
 }
 
-/// The callers whose questions are on the stream. Its two halves run side by side, so that neither blocks the other.
+/// The callers whose requests are on the stream. Its two halves run side by side, so that neither blocks the other.
 #[derive(Default)]
 struct WaitingCalls(Mutex<HashMap<Tag, ResponseSlot>>);
 

@@ -10,7 +10,7 @@ use tollgate_payment::{ClientRequest, PaymentId};
 
 use crate::leaders::Leaders;
 
-/// An endpoint that has failed gets no requests for its shards for this long. By then they have other leaders.
+/// An endpoint that has failed gets no requests for its shards for this long. By then those shards have other leaders.
 const AVOID_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -47,7 +47,7 @@ impl Router {
         order
     }
 
-    /// The endpoint for whatever has no better one.
+    /// The endpoint for requests that have no better one, such as their home's leader.
     pub fn in_use(&self) -> usize {
         self.order[self.place]
     }

@@ -1,8 +1,8 @@
 //! A sweep chain: each link spends the last one's output and one receipt, and makes the next output.
 //!
-//! A link's ID does not depend on any answer, so links are sent without waiting, in order, on one stream.
-//! All of them follow their first input, so they meet in one shard's log. And a link cannot be accepted
-//! before its parent, so the accepted links are always a prefix, and one ack speaks for all before it.
+//! A link's ID does not depend on any answer, so links are sent without waiting, in order, on one stream. All of them
+//! follow their first input, so they meet in one shard's log. And a link cannot be accepted before its parent, so the
+//! accepted links are always a prefix, and the ack of one link implies that all earlier links were accepted.
 //!
 //! A link's ID depends on its expiry, and so do the IDs of all later links. A merchant who signed a link twice with
 //! different expiries, not knowing which was accepted, would lose track of the coin that holds everything. So a
@@ -28,14 +28,14 @@ use crate::{
 
 /// The largest window, which is the number of links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
-/// A refusal leaves a gap that holds up every later link. So the window is halved, though not below this.
+/// A refused link holds up every later link, so the window is then halved, though not below this size.
 const NARROWEST_WINDOW: usize = 2048;
 /// The window grows by one for every so many accepted links. It grows quickly up to half of its largest size so far,
 /// since the cause may have been a brief stall, and slowly from there.
 const LINKS_TO_WIDEN: u64 = 4;
 const LINKS_TO_WIDEN_FURTHER: u64 = 32;
-/// It is also halved when a link takes this much longer than the quickest did. More links would only stand in a
-/// queue at their shard, and everybody else would wait behind them.
+/// The window is also halved when a link takes this much longer than the quickest did. More links would only wait in a
+/// queue at their shard, and delay other clients' payments.
 const QUEUEING: Duration = Duration::from_millis(40);
 /// Links are signed on other threads, up to this many at a time on each.
 const LINKS_PER_CHUNK: usize = 128;
@@ -50,8 +50,8 @@ pub struct Swept {
     pub links: u64,
 }
 
-/// Each case says how far the chain is known to have come. The fault lies with the next link. If that was
-/// rejected for its input 0, it is the head that cannot be spent, and leaving out receipts will not help.
+/// Why a sweep stopped. Each case says how far the chain is known to have come, and the error concerns the next link.
+/// If that link was rejected for its input 0, the head itself cannot be spent, and leaving out receipts will not help.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum SweepError {
     #[error("link {}: {}", .0.links, .1)]
@@ -162,9 +162,9 @@ struct Chain<'a, L, A> {
     width: usize,
     /// Where the window ended when it was last halved. Trouble with earlier links does not halve it again.
     narrowed_at: Tag,
-    /// On the present stream.
+    /// The shortest time in which a link was accepted on the current stream.
     quickest: Duration,
-    /// Those of the window to send, or to send again, once it is `resume_at`.
+    /// The links of the window that are to be sent, or sent again, at `resume_at`.
     unsent: BTreeSet<Tag>,
     resume_at: Instant,
     /// When a link was last accepted, or the window last stood empty.
@@ -269,7 +269,8 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                     let before = Swept { head: self.window[position].0.payment().input(0), links: tag };
                     let error = Error::Rejected(rejection);
-                    // This is the ending only if all earlier links prove to be accepted. One that is not replaces it.
+                    // This error is final only if all earlier links turn out to be accepted. Otherwise the error of an
+                    // earlier link replaces it.
                     self.ending = Some(Err(if error.is_expired() {
                         self.client.heard_expired(self.window[position].0.payment().expiry());
                         SweepError::Expired(before)
@@ -286,7 +287,8 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                     if retry.reason == RetryReason::Overloaded {
                         self.narrow(tag);
                     }
-                    // Only the earliest link that waits sets the pause, or its children would keep putting it off.
+                    // Only the earliest waiting link sets the pause. Otherwise its descendants would keep postponing
+                    // the resend.
                     if self.unsent.first().is_none_or(|first| tag < *first) {
                         self.resume_at = Instant::now() + retry.after();
                     }

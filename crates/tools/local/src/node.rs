@@ -114,8 +114,9 @@ impl LocalNode {
         for (key, value) in &self.settings {
             command.arg("--set").arg(format!("{key}={value}"));
         }
-        // A supervised node ends when its input closes, which it does however we end. A paused node cannot
-        // notice, so Linux kills it, and other systems hang up on its stopped process group.
+        // A supervised node exits when its standard input closes, which happens however this process ends. A paused
+        // node cannot notice that, so on Linux it is killed by the parent-death signal, and on other systems it gets
+        // SIGHUP as a stopped, orphaned process group.
         command.stdin(Stdio::piped()).process_group(0);
         command.envs(self.env.iter().cloned()).stdout(log.try_clone()?).stderr(log);
         let process = spawn(command).with_context(|| format!("cannot run {}", self.binary.display()))?;

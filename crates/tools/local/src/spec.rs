@@ -36,7 +36,7 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// Three replicas in three zones, as far as the nodes go, run by the program that is running now.
+    /// A cluster with three replicas in three zones, if there are enough nodes. Its nodes run the current executable.
     pub fn new(nodes: usize) -> Self {
         Self {
             nodes,
@@ -64,7 +64,7 @@ fn this_program() -> PathBuf {
 /// Where the nodes listen.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum Addresses {
-    /// Node `n` has the `n`th loopback address from this one to itself.
+    /// Node `n` has a loopback address of its own, the `n`th from this one.
     OwnHosts { first: Ipv4Addr },
     /// Node `n` serves clients on 127.0.0.1 at the `n`th port from this one.
     OwnPorts { first: u16 },

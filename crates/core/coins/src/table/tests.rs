@@ -1,4 +1,5 @@
-//! The table against a plain map. Parts hold at most 100 coins here, so they are divided and merged all the time.
+//! Compares the table with a plain map. Parts hold at most 100 coins in tests, so they are divided and merged all the
+//! time.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,7 @@ use tollgate_payment::{PaymentId, PublicKey};
 use super::*;
 use crate::TagKey;
 
-/// Where the coins fall.
+/// How the test's tags are distributed.
 #[derive(Debug, Clone, Copy)]
 enum Spread {
     Even,

@@ -1,4 +1,5 @@
-//! A tally of load by node and by lane. Each lane is one thread, so it can be the limit on a node with time to spare.
+//! A tally of load by node and by lane. Each lane is one thread, so one lane can be the bottleneck even on a node that
+//! has idle cores.
 
 use tollgate_topology::NodeId;
 

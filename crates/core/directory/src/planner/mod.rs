@@ -32,7 +32,8 @@ const NODE_CHANGE_DELAY: Duration = Duration::from_secs(2);
 const SET_GOALS_EVERY: Duration = Duration::from_secs(2);
 /// An order that has shown no effect in this time is assumed to be lost.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
-/// After this long with nothing to do, whatever is still uneven needs finer shards.
+/// If the planner has had nothing to do for this long, any imbalance that remains can be cured only by splitting
+/// shards.
 const CALM_AFTER: Duration = Duration::from_secs(3);
 
 /// The nodes on which each group belongs.
@@ -40,7 +41,7 @@ type Goals = BTreeMap<GroupId, Vec<NodeId>>;
 
 #[derive(Default)]
 pub(crate) struct Planner {
-    /// The nodes that were wanted when it last looked, and since when.
+    /// The nodes that should hold replicas, as of the planner's last round, and since when that set has been unchanged.
     wanted: Vec<NodeId>,
     wanted_since: Now,
     teams: Vec<Team>,

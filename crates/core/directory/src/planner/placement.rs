@@ -1,7 +1,7 @@
 //! Chooses each group's goal: the nodes on which it belongs.
 //!
-//! It starts from the earlier goals and changes one only for a clear gain. Every such change leaves two teams or nodes
-//! lighter than the heavier of them was, so the search ends.
+//! The search starts from the earlier goals, and changes one only for a clear gain. After every change, both teams or
+//! nodes involved are lighter than the heavier of them was before, so the search terminates.
 
 use std::{cmp::Reverse, collections::BTreeSet, mem};
 
@@ -64,7 +64,7 @@ impl<'a> DraftPlacement<'a> {
         draft
     }
 
-    /// Gives each group to the team that it is nearest to, or else to the lightest.
+    /// Gives each group to the team that already has most of its replicas, or else to the lightest team.
     fn assign_all(&mut self) {
         let mut team_of = self.cluster.hosts.each(None);
         for (position, team) in self.teams.iter().enumerate() {
@@ -89,8 +89,8 @@ impl<'a> DraftPlacement<'a> {
         self.teams[team].iter().map(|&node| self.loads.at(node, group)).min().unwrap_or(0)
     }
 
-    /// Chooses a group's members: its team, then those that it has, then the lightest nodes. If that is not
-    /// enough, a replica on a node that is not wanted is better than none.
+    /// Chooses a group's members: first the nodes of its team, then its present members, and then the lightest other
+    /// nodes. If there are still too few, a replica on a node that is not wanted is better than none.
     fn assign(&mut self, position: usize, team: Option<usize>) {
         let (group, hosts) = (&self.cluster.groups[position], &self.cluster.hosts);
         let mut earlier = self.set_goal(position, Vec::new());
@@ -141,8 +141,8 @@ impl<'a> DraftPlacement<'a> {
         }
     }
 
-    /// A team's weight with a group of weight `extra` added; or more, if one group is so heavy that its leader
-    /// would be the busiest however the others were led.
+    /// A team's weight after adding a group of weight `extra`. The result is raised if one group is so heavy that its
+    /// leader would be the team's busiest node, whichever nodes led the other groups.
     fn burden(&self, team: usize, extra: u64) -> u64 {
         let (weight, heaviest) =
             (self.team_loads[team].weight + extra, self.weights(team).fold(extra, u64::max));
@@ -154,8 +154,9 @@ impl<'a> DraftPlacement<'a> {
         self.team_loads[team].groups.iter().map(|&group| self.cluster.groups[group].weight)
     }
 
-    /// The group that costs the fewest copies to pass on; among those, one for the taker's idlest lane and from
-    /// the giver's busiest; and among those, the one that best closes the gap.
+    /// Chooses the group to move from `giver` to `taker`. It prefers first the group that needs the fewest replicas
+    /// copied, then one that goes from the giver's busiest lane to the taker's idlest, and last the one that best evens
+    /// out their weights.
     fn best_group_to_pass(&self, giver: usize, burden: u64, taker: usize) -> Option<usize> {
         let groups = &self.cluster.groups;
         let gap = self.team_loads[giver].weight - self.team_loads[taker].weight;

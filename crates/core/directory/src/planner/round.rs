@@ -206,7 +206,7 @@ impl<'a> PlanningRound<'a> {
     pub fn move_leaders(&mut self, goals: &Goals) {
         let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
         let mut leader_load = LeaderLoad::new(cluster);
-        // While a node is still taking groups on, it is too early to tell what it will lead.
+        // While a node is still receiving groups, it is too early to tell which it will lead.
         let mut filling = hosts.each(false);
         let mut at_goal = Vec::new();
         for group in &cluster.groups {

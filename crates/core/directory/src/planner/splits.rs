@@ -1,4 +1,5 @@
-//! When to split a shard, and where. Shards never merge, so every rule here has a floor.
+//! When to split a shard, and where. Shards never merge, so every rule here has a size below which it splits no
+//! further.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! What operators ask, and what they are refused.
+//! Operators' commands, and the cases in which the directory refuses them.
 
 use tollgate_directory::{
     CommandError, CommandReply, Credential, DirectoryCommand, NodeLifecycle, NodeProfile, Settings,

@@ -7,7 +7,7 @@ use tollgate_topology::{GroupId, NodeId};
 
 use crate::model::{SimulatedCluster, WorkDone, genesis};
 
-/// Checks that the cluster is even and whole, and that noisy load then moves nothing for five minutes.
+/// Checks that the cluster is balanced and fully replicated, and that noisy load then moves nothing for five minutes.
 pub fn assert_even_and_still(model: &mut SimulatedCluster) {
     let (status, (busiest, _)) = (model.status(), model.balance());
     assert!(busiest <= 1.2, "the busiest node has {busiest} times the mean load");

@@ -12,7 +12,7 @@ use super::PendingWrite;
 #[derive(Default)]
 pub(super) struct Backlog {
     queues: BTreeMap<ClientId, Queue>,
-    /// Each client with a queue, by the work that it has cost.
+    /// Each client that has a queue, ordered by the work that it has cost so far.
     order: BTreeSet<(u64, ClientId)>,
     /// The position in `order` of the last write taken, which is where a new client starts.
     served: u64,
@@ -51,7 +51,7 @@ impl Backlog {
         queue.writes.push_back(pending);
     }
 
-    /// The next write. [`Backlog::charge`] must follow, once its cost is known.
+    /// Takes the next write. The caller must call [`Backlog::charge`] once the write's cost is known.
     pub fn pop(&mut self) -> Option<PendingWrite> {
         let client;
         (self.served, client) = self.order.pop_first()?;

@@ -28,7 +28,8 @@ pub(crate) struct Capacity {
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.
     queued_outputs: u64,
-    /// The spool is spilling, and some replica has no disk left for it. Then no payment at all is admitted.
+    /// True if the spool has outgrown its memory, and some replica has no disk space left for it. No payment at all is
+    /// then admitted.
     pub is_disk_full: bool,
 }
 

@@ -21,11 +21,12 @@ use super::parking::Awaited;
 use super::{PendingWrite, Proposer, coin_at, coins_taken};
 use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
 
-/// A coin stays contested for between one and two generations after it was last fought over.
+/// Contested coins are kept in two generations, which last this long each. So a coin stays contested for one to two
+/// generations after its last conflict.
 const GENERATION: Duration = Duration::from_secs(10);
 /// A generation also ends when it has this many coins.
 const GENERATION_COINS: usize = 32 << 10;
-/// A wait for a coin counts as unbroken over a gap this long, in which a client may be coming back.
+/// A wait for a coin counts as unbroken across a gap of up to this long, since the client may be about to retry.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -34,7 +35,7 @@ pub(super) struct Contests {
     newer: HashMap<CoinId, Option<Ticket>>,
     older: HashMap<CoinId, Option<Ticket>>,
     generation_ends: Now,
-    /// When requests were first and last seen to wait for each coin. It serves only the statistics.
+    /// When requests were first and last seen to wait for each coin. This is used only for statistics.
     waits: HashMap<CoinId, (Now, Now)>,
 }
 
@@ -102,7 +103,8 @@ impl Proposer {
         }
         let is_repeated = || state.has_ticket(&coin, ticket) || self.taking.get(&coin) == Some(&payment);
         let is_contested = self.contests.get(&coin).is_some();
-        // A further ticket would prolong the claim, so it must not overtake a rival or the resolver.
+        // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
+        // resolver.
         let must_queue = holder == Some(payment)
             && (is_stale(self) || (is_contested && self.parking.has(Awaited::Coin(coin))));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {

@@ -39,7 +39,8 @@ use crate::{
     Ticket, UploadTuning, Waiting, Write, entry,
 };
 
-/// A queue that takes longer to drain than validators wait holds only work that nobody wants any more.
+/// The queue holds at most this many entries' worth of writes. A longer one would take longer to drain than validators
+/// wait, so its work would be wasted.
 const MAX_QUEUED_ENTRIES: usize = 16;
 
 /// Timings and bounds, for each shard. None of them bears on safety.
@@ -60,8 +61,8 @@ pub struct LedgerTuning {
     /// How often a shard that has nothing else to log logs the time.
     pub idle_time_interval: Duration,
     pub max_entry_bytes: usize,
-    /// The limit on writes on their way through the log. Those that finish a payment may go to four times as
-    /// much.
+    /// The limit on the bytes of writes on their way through the log. Writes that finish a payment are allowed four
+    /// times as much.
     pub max_queued_bytes: usize,
     pub max_parked_bytes: usize,
     pub max_waiting_reads: usize,
@@ -95,7 +96,8 @@ impl Default for LedgerTuning {
     }
 }
 
-/// A ticket that has been on a claim for too long. Only the payment's home can say what becomes of it.
+/// A ticket that has been on a claim for too long. Only the payment's home can say whether to settle or release that
+/// claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StaleTicket {
     pub coin: CoinId,
@@ -107,11 +109,12 @@ pub struct StaleTicket {
 pub struct ShardStats {
     /// Requests received while leading, since this replica started.
     pub requests: u64,
-    /// Writes that it has put into the log.
+    /// The writes that this replica has put into the log.
     pub writes: u64,
     pub queued_bytes: usize,
     pub parked_bytes: usize,
-    /// The longest that a coin has now been unavailable: under one claim, or waited for under any number.
+    /// The longest time for which any coin is currently unavailable: either held by one claim, or waited for while it
+    /// passed from claim to claim.
     pub oldest_claim: Duration,
     /// The greatest that `oldest_claim` has been.
     pub longest_claim: Duration,
@@ -245,7 +248,8 @@ impl Proposer {
             _ if waiting >= self.tuning.max_waiting_reads => {
                 caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded))
             }
-            // An idle shard's time is seconds old, and one entry turns "not so far" into "never".
+            // An idle shard's ledger time may be seconds old. If one new entry would turn `NotFound` into the final
+            // `Expired`, wait for that entry.
             (_, Read::Status(payment)) if self.timekeeper.hurry_past(&payment) => {
                 self.reads_awaiting_time.push((caller, read))
             }
@@ -253,7 +257,7 @@ impl Proposer {
         }
     }
 
-    /// Queues a write of the leader's own.
+    /// Queues a write that the leader makes itself, and not on behalf of a validator.
     pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
         let (caller, client, waiting, progress) =
             (ReplyTo(None), ClientId(0), Waiting::default(), ScreeningProgress::New);
@@ -337,7 +341,7 @@ impl Proposer {
         write: &Write,
         tags: &[Tag],
     ) -> Result<(), ShardReply> {
-        // The coins are in the cache by now, and the spenders are not.
+        // The coins are in the CPU's cache by now, while the table of spenders is not, so the coins are checked first.
         let mut gone = coins_taken(state.range(), write)
             .zip(tags)
             .filter(|&((at, _), &tag)| !state.has_tagged(tag, input_at(write, at).amount));
@@ -359,7 +363,7 @@ impl Proposer {
             return Some(RetryReason::ExpiryTooFar);
         }
         let share = match write {
-            // Whatever ends a claim goes on, so no coin stays held for lack of disk.
+            // Writes that end a claim are still admitted, so that no coin stays held for lack of disk space.
             Write::Claim { .. } | Write::Commit { .. } if self.capacity.is_disk_full => {
                 reached("spool: a payment refused for lack of disk");
                 return Some(RetryReason::LedgerFull);
@@ -367,9 +371,11 @@ impl Proposer {
             Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
                 return Some(RetryReason::LedgerFull);
             }
-            // Nobody would send these again, and there are no more of them than there are claims.
+            // Settles and Releases are never refused. Nobody would send them again, and there are no more of them than
+            // there are claims.
             Write::Settle { .. } | Write::Release { .. } => return None,
-            // To refuse some of a payment's claims is to waste the others.
+            // A ticket's later claims get more room than its first, since refusing one would waste those already
+            // admitted.
             Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,
             _ => 4,
@@ -470,7 +476,7 @@ impl Proposer {
             }
             _ => {}
         }
-        // The whole range of IDs, since a split may have come between queueing and applying.
+        // Use the whole range of IDs, since a split may have narrowed the shard's range since the write was queued.
         for (_, coin) in coins_taken(IdRange::ALL, write) {
             if self.taking.remove(&coin).is_some() {
                 self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
@@ -560,7 +566,7 @@ impl Proposer {
             || (age >= self.tuning.resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
     }
 
-    /// Drops the tickets whose end is in the queue already. Resolving them again would only lengthen it.
+    /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.
     pub fn omit_resolved(&self, stale: &mut Vec<StaleTicket>) {
         if stale.is_empty() {
             return;

@@ -40,7 +40,7 @@ impl Parking {
         self.waiting.contains_key(&awaited)
     }
 
-    /// The coins that are waited for. They sort before the parents.
+    /// The coins that requests are waiting for. They come first in the map, since coins sort before parents.
     pub fn coins(&self) -> impl Iterator<Item = CoinId> {
         self.waiting.keys().map_while(|awaited| match awaited {
             Awaited::Coin(coin) => Some(*coin),

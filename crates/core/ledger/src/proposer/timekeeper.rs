@@ -45,7 +45,7 @@ impl Timekeeper {
         max_lifetime: Duration,
         idle_interval: Duration,
     ) {
-        // A leader that was paused does not save up its allowance for one leap.
+        // The step is capped, so a leader that was paused cannot move the time in one leap when it wakes.
         let elapsed = self.last_reading.map_or(Duration::ZERO, |(then, _)| now.saturating_sub(then));
         let (current, step) =
             (self.next.max(ledger_time), (elapsed * LEDGER_TIME_SPEED).min(LONGEST_TIME_STEP));
@@ -58,7 +58,8 @@ impl Timekeeper {
             if planted(Bug::LimitFromLedgerTime) { self.next } else { self.next.max(clocks.latest) };
         self.last_reading = Some((now, present + max_lifetime));
 
-        // A new leader does not wait as long, or frequent elections would stop the time.
+        // A new leader logs the time sooner than usual. Otherwise frequent elections could keep it from ever being
+        // logged.
         let wait = if elapsed.is_zero() { idle_interval / 5 } else { idle_interval };
         self.is_due |= is_first || now >= *self.idle_entry_at.get_or_insert(now + wait);
     }
@@ -68,8 +69,8 @@ impl Timekeeper {
         self.last_reading.is_some_and(|(_, latest)| u64::from(payment.expiry().0) > latest.seconds())
     }
 
-    /// Whether an entry that is proposed or could be proposed now will pass the payment's expiry. If so, it asks
-    /// for that entry.
+    /// Whether an entry that is already proposed, or could be proposed now, will move the ledger time past the
+    /// payment's expiry. If so, this also requests that entry.
     pub fn hurry_past(&mut self, payment: &PaymentId) -> bool {
         let passes = crate::state::is_past_expiry(self.next, payment);
         if passes && !crate::state::is_past_expiry(self.proposed, payment) {

@@ -39,7 +39,7 @@ impl Proposer {
     }
 
     pub(super) fn take_write<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite) {
-        // These are cheap, and free what others wait for.
+        // Writes that end a claim skip the backlog, since they are cheap and free the coins that others wait for.
         let ends_a_claim = !matches!(pending.write, Write::Claim { .. } | Write::Commit { .. });
         if ends_a_claim || self.has_allowance() {
             self.resume(state, pending);
@@ -68,7 +68,7 @@ impl Proposer {
         self.screened <= self.tuning.max_entry_bytes / ENTRY_BYTES_PER_INPUT
     }
 
-    /// Takes a write's screening up where it was left, and counts the inputs looked at.
+    /// Continues screening a write from where it stopped, and counts the inputs that it looks at.
     fn resume<H: History>(&mut self, state: &ShardState<H>, mut pending: PendingWrite) {
         let progress = std::mem::replace(&mut pending.progress, ScreeningProgress::Waited);
         // Judging all of a child's inputs as each of its parents arrives would be quadratic.

@@ -34,7 +34,8 @@ const SUMMARIES_PER_PIECE: usize = 8192;
 
 #[derive(Debug, Clone, Copy)]
 pub struct SpoolLimits {
-    /// A page ends with the record that brings it to this size. All replicas must use the same, so it is no setting.
+    /// A page ends with the record that brings it to this size. All replicas must use the same value, so operators
+    /// cannot set it.
     pub page_bytes: u64,
     /// Beyond this much of full pages in memory, the oldest go to disk.
     pub memory_bytes: u64,
@@ -97,7 +98,7 @@ pub struct Spool {
     full_bytes: u64,
     open: OpenPage,
 
-    // The rest differs between replicas.
+    // The fields below are not replicated, and differ between replicas.
     /// The contents of the last few full pages, and their size. The others are on disk.
     unwritten: VecDeque<Bytes>,
     unwritten_bytes: u64,
@@ -144,7 +145,8 @@ impl Spool {
         self.open.summary.end
     }
 
-    /// At or below the expiry of every payment here. It is lower if a full page is only partly trimmed.
+    /// A lower bound on the expiries of the payments in the spool. It may be too low if a full page is only partly
+    /// trimmed.
     pub(crate) fn lowest_expiry(&self) -> Option<Expiry> {
         self.pages.iter().chain([&self.open.summary]).filter_map(|page| page.lowest_expiry).min()
     }
@@ -158,7 +160,7 @@ impl Spool {
         }
     }
 
-    /// Whether it has outgrown its memory, so that every further payment takes up disk.
+    /// Whether the spool has outgrown its memory, so that every further payment takes up disk space.
     pub fn is_spilling(&self) -> bool {
         self.full_bytes > self.limits.memory_bytes
     }
@@ -259,7 +261,7 @@ impl Spool {
         self.pages.len() - self.unwritten.len()
     }
 
-    /// Gives up the oldest page in memory, if it has to go to disk.
+    /// Removes and returns the oldest page in memory, if it has to be written to disk.
     pub(crate) fn take_page(&mut self) -> Option<(u64, Bytes)> {
         let number = self.first_page + self.written_pages() as u64;
         let is_over_limit = self.unwritten_bytes > self.limits.memory_bytes;
@@ -273,7 +275,8 @@ impl Spool {
         self.obsolete_bytes
     }
 
-    /// The pieces of a checkpoint, in order. They name the full pages, which [`Self::take_page`] then gives up.
+    /// The spool's pieces of a checkpoint, in order. They only name the full pages, whose contents [`Self::take_page`]
+    /// then returns for writing.
     pub(crate) fn capture(&mut self) -> Vec<SpoolPiece> {
         (self.captured_pages, self.obsolete_bytes) = (self.pages().end, 0);
         let head =

@@ -1,7 +1,8 @@
 //! A page of a spool: consecutive records, encoded one after another.
 //!
-//! A record is the length of its submission, a time and 32 bytes of ID, and then the submission. A split has no
-//! submission, its watermark for a time, and its prefix at the start of the ID. Serials are counted, not stored.
+//! A record is the length of its submission, a timestamp, 32 bytes of ID, and then the submission. A split is stored as
+//! a record with no submission, whose timestamp is its watermark and whose ID begins with its prefix. Serials are not
+//! stored, but found by counting.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

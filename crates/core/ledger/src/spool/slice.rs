@@ -38,7 +38,7 @@ pub struct SpoolSlice {
 pub(super) struct SlicePage {
     pub number: u64,
     pub start: SpoolPlace,
-    /// `None` while it is only on disk.
+    /// The page's contents, or `None` while they are only on disk.
     pub bytes: Option<Bytes>,
 }
 
@@ -49,7 +49,7 @@ impl SpoolSlice {
         self.pages.iter_mut().filter(|page| page.bytes.is_none()).map(|page| (page.number, &mut page.bytes))
     }
 
-    /// `None` if one of the [`Self::pages_on_disk`] has not been put in.
+    /// Decodes the records. Returns `None` if the caller has not filled in all the [`Self::pages_on_disk`].
     pub fn records(&self) -> Option<Vec<Record>> {
         let mut records = Vec::new();
         for (number, page) in self.pages.iter().enumerate() {

@@ -14,14 +14,16 @@ use tollgate_topology::Now;
 use super::{Spool, SpoolFront, SpoolSlice, SpoolStart};
 use crate::ShardState;
 
-/// Twice the largest segment is enough to match any, even with the spool's own overhead.
+/// The bound on an offer that must match another leader's segment. Twice the largest segment is enough for any, even
+/// with the spool's own overhead.
 const LARGEST_OFFER_BYTES: u64 = 2 * MAX_SEGMENT_BYTES as u64;
 /// Failures shrink an offer to no less than this fraction of the usual.
 const LEAST_OFFER_DIVISOR: u64 = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub struct UploadTuning {
-    /// The time between uploads. It bounds what is lost if every node is, and sets how many files there are.
+    /// The time between uploads. It bounds how much is lost if all nodes are lost, and it determines how many files the
+    /// archive has.
     pub interval: Duration,
     /// A spool of this size is uploaded without waiting for the interval.
     pub due_at_bytes: u64,
@@ -64,7 +66,7 @@ pub enum UploadOutcome {
 #[derive(Default)]
 pub(crate) struct Uploader {
     is_under_way: bool,
-    /// When the last upload that succeeded began, and when the one under way did.
+    /// The start time of the last upload that succeeded. The next field is that of the upload under way.
     succeeded: Option<Now>,
     began: Now,
     /// No upload begins before this time, unless the spool has been trimmed up to `awaited_trim`.
@@ -75,12 +77,13 @@ pub(crate) struct Uploader {
     /// The size of the next offer, once an upload has ended. It is halved by a failure, or a backlog would never
     /// drain through a link on which a full upload runs out of time.
     offer_bytes: Option<u64>,
-    /// A position that the spool had reached at this time, and that was not archived at the last look.
+    /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
 }
 
 impl Uploader {
-    /// A time for which some record has surely waited. Followers measure it too, so that a new leader knows it.
+    /// A lower bound on how long the oldest record has waited for the archive. Followers measure it too, so that a new
+    /// leader knows it.
     pub fn measure_lag(&mut self, now: Now, spool: &Spool) -> Duration {
         if spool.front().place().position >= self.unarchived.0 {
             self.unarchived = (spool.end().position, now);
@@ -88,7 +91,7 @@ impl Uploader {
         now - self.unarchived.1
     }
 
-    /// Only a leader calls this.
+    /// Returns an upload if one is due. Only a leader calls this.
     pub fn poll<H: History>(
         &mut self,
         now: Now,

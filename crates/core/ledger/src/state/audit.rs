@@ -6,14 +6,14 @@ use tollgate_topology::IdRange;
 
 use super::ShardState;
 
-/// Equal on replicas that have applied the same entries.
+/// A summary of a shard's state. It is equal on replicas that have applied the same entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ShardAudit {
     pub range: IdRange,
     pub coins: u64,
     pub claims: u64,
     pub unspent: u128,
-    /// Only the sums of these two over all shards mean anything.
+    /// The amounts minted and redeemed. Only their sums over all shards mean anything.
     pub minted: u128,
     pub redeemed: u128,
     /// A digest of the unspent coins and the IDs of the accepted payments.
@@ -21,7 +21,8 @@ pub struct ShardAudit {
 }
 
 impl<H> ShardState<H> {
-    /// It reads no coin. The table keeps running sums, and checks them against its coins at every checkpoint.
+    /// Summarises the state without reading any coin. The table keeps running sums, and checks them against its coins
+    /// at every checkpoint.
     pub fn audit(&self) -> ShardAudit {
         let table = self.coins.totals();
         let (minted, redeemed) = (self.totals.minted, self.totals.redeemed);

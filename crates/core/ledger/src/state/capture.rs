@@ -1,4 +1,4 @@
-//! The book as the pieces of a checkpoint.
+//! Writing a shard's state as the pieces of a checkpoint, and loading it again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_coins::{CoinChunk, STORED_COIN_BYTES, Tag};

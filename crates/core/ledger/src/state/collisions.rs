@@ -31,7 +31,7 @@ fn output(amount: u64) -> Output {
     Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() }
 }
 
-/// A shard with one coin, that coin, and a made-up one that is to pass for it.
+/// Returns a shard with one coin, that coin, and a made-up coin that the tests give the same tag.
 fn coin_and_twin() -> (ShardState<NoHistory>, Input, Input) {
     let mut state = ShardState::new(IdRange::ALL, TagKey([7; 16]), NoHistory);
     let mint = Draft::mint(0, vec![output(10)]).seal().unwrap();

@@ -5,8 +5,9 @@
 //! 2. It is at or below the shard's own ledger time, so a payment below it can never again be accepted here.
 //! 3. Nothing reads history below it, since replicas free those rows at different moments.
 //!
-//! The leader that raises it keeps two more. The archive lists every accepted ID of the range below it. And it is
-//! at or below every shard's [`ShardState::finished_below`], so no claim needs to know what is forgotten.
+//! The leader that raises it must keep two more invariants. The archive lists every accepted ID of the range below it.
+//! And it is at or below every shard's [`ShardState::finished_below`], so resolving a claim never needs a forgotten
+//! payment.
 
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Expiry, PaymentId};

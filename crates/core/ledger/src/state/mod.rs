@@ -42,7 +42,7 @@ pub struct ShardState<H> {
     range: IdRange,
     tag_key: TagKey,
     coins: CoinTable,
-    /// Settle and Release name a coin by its ID alone.
+    /// The claims, keyed by coin ID, because Settle and Release name a coin by its ID alone.
     claims: HashMap<CoinId, Claim>,
     /// The tag of each claim, with its holder. This is what keeps a rival out.
     claimed_tags: HashMap<Tag, PaymentId>,
@@ -51,7 +51,7 @@ pub struct ShardState<H> {
     totals: Totals,
     history: H,
     pub(crate) spool: Spool,
-    /// The parts of the capture under way that come before the coins, last first.
+    /// The pieces of the capture under way that come before the coins, in reverse order.
     captured: Vec<Vec<u8>>,
 }
 
@@ -61,7 +61,7 @@ struct Claim {
     amount: Amount,
     holder: PaymentId,
     tickets: SmallVec<[Ticket; 1]>,
-    /// When this replica first looked and found the claim here, which is not replicated.
+    /// When this replica's periodic scan first found the claim. This is not replicated.
     seen: Option<Now>,
 }
 
@@ -70,10 +70,12 @@ struct Totals {
     floor: Ticket,
     time: ShardTime,
     horizon: Expiry,
-    /// Payments accepted by this shard and its ancestors: the serial of the last.
+    /// The number of payments accepted by this shard and the shards that it was split from. It is also the serial of
+    /// the last one.
     accepted: u64,
     accepted_digest: u64,
-    /// These two stay with the source shard in a split. Only their sums over all shards mean anything.
+    /// The amounts minted and redeemed stay with the source shard in a split. Only their sums over all shards mean
+    /// anything.
     minted: u128,
     redeemed: u128,
 }
@@ -114,7 +116,7 @@ impl<H: History> ShardState<H> {
         self.apply_prepared(write, &self.tags(write))
     }
 
-    /// The same, with the tags that [`ShardState::prepare`] gave for the write.
+    /// Like [`ShardState::apply`], with the tags that [`ShardState::prepare`] gave for the write.
     pub(crate) fn apply_prepared(&mut self, write: &Write, tags: &WriteTags) -> ShardReply {
         if let Err(reply) = self.judge_tagged(write, &tags.inputs, |_| false) {
             if let (Write::Commit { payment, .. }, ShardReply::Accepted, true) =
@@ -164,8 +166,8 @@ impl<H: History> ShardState<H> {
         ShardReply::Granted
     }
 
-    /// Whether the write would change anything, and if not, the reply. The outputs of an `expected` parent
-    /// are taken on trust: a leader knows of parents that are ahead in its log.
+    /// Returns `Ok` if applying the write would change the state, and otherwise the reply that it would get. The
+    /// outputs of an `expected` parent are assumed to exist, since a leader knows which parents are ahead in its log.
     pub fn judge(&self, write: &Write, expected: impl Fn(&PaymentId) -> bool) -> Result<(), ShardReply> {
         self.judge_tagged(write, &self.input_tags(write), expected)
     }
@@ -275,10 +277,10 @@ impl<H: History> ShardState<H> {
         expected: &impl Fn(&PaymentId) -> bool,
     ) -> Result<(), ShardReply> {
         let id = payment.id();
-        // An input that this payment has neither spent nor claimed shows that it is not accepted, which
-        // spares most payments a look into the history.
+        // If an input is here, and is free or held by another payment, this payment cannot have been accepted. That
+        // saves most payments a look-up in the history.
         let mut surely_new = false;
-        // Two inputs whose tags collide must not both count on one entry.
+        // Two inputs whose tags collide must not both be paid for by one coin of the table.
         let repeated = tags::repeated(tags).and_then(|at| self.inputs_here(payment).nth(at));
         let mut fault = repeated.map(|(position, _)| (position, Obstacle::Held { holder: id }));
         let mut tags = tags.iter();
@@ -302,7 +304,7 @@ impl<H: History> ShardState<H> {
         if !surely_new && self.record(&id).is_some() {
             return Err(ShardReply::Accepted);
         }
-        // A new ticket would only wait for the same parent again, and its client never learn why.
+        // A new ticket would only wait for the same parent again, and its client would never learn why.
         if !matches!(fault, Some((_, Obstacle::ParentUnseen))) {
             self.check_alive(id, ticket)?;
         }
@@ -422,8 +424,9 @@ impl<H: History> ShardState<H> {
         }
     }
 
-    /// Gives up everything from prefix `at` on. History needs no dividing: the node keeps it by ID. The
-    /// spool stays whole with this shard, and records the split; the new shard begins a stream of its own.
+    /// Moves everything from prefix `at` on into a new state. History need not be divided, since the node stores it by
+    /// ID for all its shards. The whole spool stays with this shard, and records the split. The new shard begins a
+    /// stream of its own.
     pub fn split(&mut self, at: u32) -> Self {
         let (lower, upper) = self.range.split(at).expect("the replica checked the split");
         self.range = lower;
@@ -447,7 +450,8 @@ impl<H: History> ShardState<H> {
         }
     }
 
-    /// Every ticket on a claim, with the claim's age. None is taken to be younger than `since`. In no particular order.
+    /// Every ticket on a claim, with the claim's age, in no particular order. Each claim is taken to date from `since`
+    /// at the latest.
     pub(crate) fn ticket_ages(
         &mut self,
         now: Now,

@@ -46,7 +46,7 @@ impl ShardTime {
     }
 }
 
-/// An expiry is the last second in which the payment may be accepted.
+/// Whether `time` is past the payment's expiry, which is the last second in which it may be accepted.
 pub(crate) fn is_past_expiry(time: Timestamp, payment: &PaymentId) -> bool {
     time.seconds() > u64::from(payment.expiry().0)
 }

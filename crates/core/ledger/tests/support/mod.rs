@@ -1,4 +1,4 @@
-//! A leader with the clock and the log in the test's hands.
+//! A shard's leader, whose clock and log the test controls.
 
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
@@ -18,7 +18,7 @@ pub const TAG_KEY: TagKey = TagKey([7; 16]);
 pub struct MemoryHistory(Rc<RefCell<BTreeMap<PaymentId, HistoryRecord>>>, Rc<Cell<usize>>);
 
 impl MemoryHistory {
-    /// The look-ups since this was last asked. Judging an input whose coin is absent takes one.
+    /// The number of look-ups since the last call. Judging an input whose coin is absent takes one look-up.
     pub fn take_lookups(&self) -> usize {
         self.1.take()
     }

@@ -11,7 +11,7 @@ use crate::replica::{Replica, SavedReplica};
 use crate::starts::{ReplicaStarts, Start};
 use crate::{ReplicaMessage, StateMachine};
 
-/// Each snapshot on its way in holds a second copy of at most one shard.
+/// Bounds the snapshots being fetched at once, since each holds a second copy of up to one shard in memory.
 const MAX_FETCHES: usize = 2;
 const MAX_PIECES_BEING_READ: usize = 16;
 
@@ -135,7 +135,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Tells a replica that still counts on a removed one what has become of the group.
+    /// Answers a message for a replica that has been removed from this node, by telling the sender who the group's
+    /// members now are.
     fn answer_for_the_removed(&mut self, group: GroupId, envelope: &Envelope) {
         let round = match envelope.payload {
             Payload::RecoveryRequest { round, .. } => round,

@@ -96,7 +96,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Learns of a committed membership. If it has removed the replica here, that replica is destroyed. If the replica
     /// is rejoining, it must hear from these voters.
     pub fn learn_membership(&mut self, group: GroupId, membership: &Membership) {
-        // Version zero may be a range map's guess.
+        // A membership of version zero may be only a range map's guess.
         if membership.version <= self.membership_hints.get(&group).map_or(0, |known| known.version) {
             return;
         }
@@ -124,8 +124,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Learns that some range map names a leader of this term. A leader of an earlier term steps down into it. Maps
-    /// accept only later terms, so they could otherwise stay wrong after a whole group was restored from old disks.
+    /// Learns that some range map names a leader of this term. A leader of an earlier term then steps down and moves to
+    /// this term. Range maps accept only later terms, so they could otherwise stay wrong after a whole group was
+    /// restored from old disks.
     pub fn learn_term(&mut self, group: GroupId, term: u64) {
         if let Some(replica) = self.replicas.get_mut(&group) {
             replica.learn_term(&self.io, term);

@@ -108,7 +108,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.learn_membership(io, &membership);
         if !self.is_removed() {
             self.raft.apply_conf_change(&conf_change);
-            // Otherwise a restart would bring back the old members, who may no longer have a majority.
+            // Save now. Otherwise a restart would bring back the old members, who may no longer have a majority.
             self.save(io);
         }
     }

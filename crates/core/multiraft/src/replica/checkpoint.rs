@@ -1,4 +1,4 @@
-//! Writing the state to disk, one piece at a time between entries, so that the log can be cut.
+//! Writing the state to disk, one piece at a time between entries, so that the log can be truncated.
 
 use std::time::Duration;
 
@@ -50,8 +50,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return 0.0;
         };
         let log = self.raft.store();
-        // A fetch names a checkpoint by its index. A second one there could be cut into other pieces, and a fetch
-        // that took some of each would lose state.
+        // Never take two checkpoints at one index. A fetch names a checkpoint by its index, and the second could be
+        // divided into different pieces, so a fetch that took some of each would lose state.
         if log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied) {
             return 0.0;
         }
@@ -79,7 +79,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
         state.write_pages(self.group, &io.disk);
-        // A random head start keeps replicas that grow alike from all writing at once.
+        // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
         let stage = CaptureStage::Resting(io.now);
         self.job.begin(CheckpointJob::Capturing(Capture {
@@ -142,7 +142,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
         let outdated = header.range != state.range;
 
-        // A live follower keeps the entries that it lacks, though not for longer than one more checkpoint.
+        // Keep the entries that a live follower still lacks, though only until the next checkpoint.
         let needed = self.slowest_live_follower(io).unwrap_or(u64::MAX);
         let log = self.raft.mut_store();
         let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);

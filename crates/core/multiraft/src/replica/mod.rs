@@ -53,7 +53,7 @@ pub(crate) struct Replica<M, D: Disk> {
     recovery: Recovery,
     pub job: CheckpointJob<M>,
     pub starts: ReplicaStarts,
-    /// The newest membership that it has heard of, which its log may not have reached. At first empty.
+    /// The newest membership that this replica has heard of, which its log may not have reached yet. It starts empty.
     heard: Membership,
     /// The shard here whose log holds the split that initialized this replica.
     pub source: Option<GroupId>,
@@ -323,7 +323,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         if self.raft.role() != StateRole::Leader && (self.recovery.is_fenced() || io.stopping) {
-            // It may not campaign, but must still notice that its leader has gone, or it would refuse to vote.
+            // This replica may not campaign, but it must still notice that its leader has gone, or it would refuse to
+            // vote.
             self.raft.tick_without_campaigning();
             return;
         }
@@ -425,7 +426,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn send_raft(&mut self, io: &mut HostContext<D>, message: eraftpb::Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
-            // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need keep no state.
+            // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
+            // repeat it.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
         }
         if message.msg_type == MessageType::MsgRequestVote {
@@ -439,7 +441,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if after_sync { self.send_once_saved(io, to, payload) } else { self.send(io, to, payload) }
     }
 
-    /// Sends it once all that this replica has written is synced.
+    /// Sends the payload once all that this replica has written is synced.
     pub fn send_once_saved(&mut self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
         let Some(envelope) = self.address(io, to, payload) else { return };
         match self.unsynced.back_mut() {
@@ -462,8 +464,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Makes its first promise wait for a second write. The last write of a log may be cut off as torn. If that took
-    /// the replica's very existence with it, the node would not know that it has a group to catch up in.
+    /// Makes a new replica's first vote or acknowledgement wait for a second write. The last write of a log may be cut
+    /// off as torn. If that were the write that created the replica, the node would not know that it has this group to
+    /// catch up in.
     pub fn note_creation(&mut self) {
         self.is_first_write = true;
     }

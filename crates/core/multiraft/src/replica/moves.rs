@@ -137,7 +137,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Whether the voters that stay, and were heard from `lately`, can do without `leaving`.
+    /// Whether the other voters, counting only those heard from within `lately`, can do without `leaving`.
     fn can_spare(
         &self,
         io: &HostContext<D>,

@@ -46,7 +46,8 @@ pub(super) enum Recovery {
 /// One attempt to hear from every other voter.
 pub(super) struct RecoveryRound {
     number: u64,
-    /// Every replica that has sent us anything is asked too, since an old disk may name only members that have left.
+    /// The replicas that are asked, each with its answer if it has come. Every replica that has sent us anything is
+    /// included, since an old disk may name only members that have left.
     answers: BTreeMap<ReplicaId, Option<RecoveryState>>,
     /// Begins once the voters have answered, or the disk is vouched for.
     query: Option<MembershipQuery>,
@@ -80,7 +81,7 @@ impl Recovery {
         Self::Rejoining(RecoveryRound::new(io))
     }
 
-    /// Whether it joined through a recovery round, as a replica that an earlier start may have held.
+    /// Whether the replica joined through a recovery round, which it must do if an earlier start may have held it.
     pub fn has_rejoined(&self) -> bool {
         self.rejoin_index().is_some_and(|rejoin_index| rejoin_index > 0)
     }
@@ -233,7 +234,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn learn_commit(&mut self, committed: Position) {
         if self.raft.leader().is_none() && self.raft.commit_to(committed) {
             reached("rejoin: learned of a commit without a leader");
-            // The votes that a candidate has gathered may not do for the membership that it is about to apply.
+            // The votes that a candidate has gathered may not be a majority of the membership that it is about to
+            // apply.
             self.raft.step_down(self.raft.term());
         }
     }
@@ -321,10 +323,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let round = self.recovery.round().expect("it was waiting");
         let (mut term, mut fence, mut rejoin_index) = (0, own.last, own.last.index);
         for (id, recovery_state) in round.answers.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))) {
-            // An uncommitted tail counts only if its replica can campaign, or we might never receive it. A learner
-            // cannot, nor can a removed replica, nor one that waits for the same silent voter as we did. Ignoring those
-            // tails is safe: a learner helps to commit only entries that also tell it of its promotion, and a disk that
-            // is vouched for has forgotten nothing.
+            // An uncommitted tail of a log counts towards the fence only if the replica that holds it can become
+            // leader. Otherwise we might never receive it. A learner cannot lead, nor can a removed replica, nor one
+            // that waits for the same silent voter as we did.
+            //
+            // Ignoring those tails is safe. A learner helps to commit only entries that also tell it of its promotion,
+            // and a disk that is vouched for has forgotten nothing.
             let tail_counts = (!is_vouched || (planted(Bug::FenceVouched) && !self.recovery.has_joined()))
                 && newest.voters().any(|voter| voter == *id);
             let position = if tail_counts { recovery_state.last } else { recovery_state.committed };

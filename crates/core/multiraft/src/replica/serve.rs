@@ -25,7 +25,8 @@ pub(super) struct Serving {
 
 /// The one batch of reads that is under way.
 enum ReadBatch {
-    /// The context is never used twice, even across restarts, so no late reply can confirm it.
+    /// A quorum has been asked. The context is never used twice, even across restarts, so a late reply to an earlier
+    /// batch cannot confirm this one.
     Asked {
         context: Vec<u8>,
     },
@@ -78,8 +79,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
         let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries;
-        // Propose nothing while a change is pending. Each entry after a promotion then tells the new voter that the
-        // promotion is committed, which rejoining relies on to find every entry.
+        // Propose nothing while a change of membership is pending. Each entry after a promotion then tells the new
+        // voter that the promotion is committed. Rejoining relies on that to find every committed entry.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }

@@ -203,7 +203,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.transition(|it| it.initialize(state));
         io.writes.push(LogWrite::Clear(self.group));
         self.save(io);
-        // The new Raft knows none of the old one's writes, but a vote that waits for one is still good.
+        // The new Raft instance knows nothing of the old one's pending writes, but a vote that waits for such a write
+        // is still valid.
         self.unsynced.iter_mut().for_each(|write| write.ready = 0);
         self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
     }

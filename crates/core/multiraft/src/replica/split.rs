@@ -120,7 +120,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.raft.commit_to(position) {
             reached("split: learned of from a snapshot");
             if self.raft.role() != StateRole::Follower {
-                // Its votes may not do for a membership that it is about to apply.
+                // A candidate's votes may not be a majority of the membership that it is about to apply.
                 self.raft.step_down(self.raft.term());
             }
         }

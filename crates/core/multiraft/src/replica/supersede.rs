@@ -11,7 +11,7 @@ use crate::message::{Envelope, Payload};
 use crate::starts::Start;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Learns the starts that an envelope names. Returns whether its payload should be handled.
+    /// Learns the starts that an envelope names. Returns whether the envelope's payload should be handled.
     pub fn admit(&mut self, io: &mut HostContext<D>, envelope: &Envelope) -> bool {
         if planted(Bug::TrustTwins) {
             return true;
@@ -53,7 +53,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.starts.of(self.id).expect("a replica claims a start when it is made")
     }
 
-    /// Returns whether the table has changed.
+    /// Handles a report of a start of this replica's own node. Returns whether the table has changed.
     fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, reported_by: ReplicaId) -> bool {
         if start.incarnation != io.incarnation {
             io.note_other_start(self.group, start);

@@ -19,7 +19,7 @@ fn fields(payment: &Payment) -> Draft {
     }
 }
 
-/// The rules once more, as plainly as they can be said.
+/// An independent statement of the rules, written as plainly as possible.
 fn obeys_the_rules(draft: &Draft) -> bool {
     let inputs: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
     let outputs: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();

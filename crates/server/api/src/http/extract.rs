@@ -108,7 +108,7 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
     }
     let mut reader = serde_json::Deserializer::from_slice(json);
     let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
-        // Serde takes an enum with no key, or with two, for broken JSON.
+        // Serde reports an enum with no key, or with two, as a syntax error, although the JSON is well formed.
         if error.inner().is_syntax() && serde_json::from_slice::<IgnoredAny>(json).is_ok() {
             let hint = "a payment is an object with one key, `encoded` or `fields`";
             return ApiError::bad_request(format_args!("{}: {hint}", error.inner()));

@@ -9,7 +9,7 @@ use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Only the limit under test can close a connection.
+/// Limits with long timeouts, so that only the limit under test can close a connection.
 fn patient() -> Limits {
     Limits { idle_timeout: 10 * PATIENCE, stop_timeout: A_WHILE, ..Limits::default() }
 }

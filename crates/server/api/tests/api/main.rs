@@ -1,4 +1,4 @@
-//! The server on real sockets, in front of a node that each test plays by hand.
+//! Tests of the server on real sockets. Each test plays the part of the node behind it.
 
 mod anonymous;
 mod grpc;

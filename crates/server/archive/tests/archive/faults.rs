@@ -39,7 +39,7 @@ async fn another_ledger_is_refused(site: &TestArchive) {
     let created = Archive::create(&site.store, other, &[IdRange::ALL]).await;
     assert!(matches!(created, Err(Error::OtherLedger { .. })));
 
-    // One file of theirs, which says that nothing was accepted, strays into ours.
+    // Copy one file of the other ledger's archive, which says that nothing was accepted, into ours.
     let folder = tempfile::tempdir().unwrap();
     let store = Store::directory(folder.path()).unwrap();
     Archive::create(&store, other, &[IdRange::ALL]).await.unwrap();
@@ -97,7 +97,7 @@ async fn no_changed_byte_and_no_truncation_changes_an_answer() {
 #[tokio::test]
 async fn a_directory_that_takes_no_files_is_unwritable() {
     let site = TestArchive::directory().await;
-    // Permissions would not stop root.
+    // Block the path with a file, since permissions would not stop a test that runs as root.
     fs::write(site.root.join(names::streams(0)), "in the way").unwrap();
     let result = site.open().await.append(origin(), payments(1, 1..=1), 0).await;
     assert!(matches!(result, Err(Error::Unwritable { .. })), "{result:?}");

@@ -45,7 +45,7 @@ async fn two_leaders_with_different_ends_make_one_stream(site: &TestArchive) {
     assert!(matches!(new.append(ten, payments(1, 12..=12), 0).await, Err(Error::Refused(_))));
 }
 
-/// Not on s3s-fs, which checks that a name is free and then writes it, in two steps.
+/// This does not run on s3s-fs, which checks that a name is free and then writes it, in two steps.
 #[tokio::test]
 async fn racing_leaders_are_all_told_the_same_end() {
     let site = TestArchive::directory().await;

@@ -13,12 +13,12 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-/// More than any of these writes takes.
+/// More file operations than any of these writes takes.
 const STEPS: usize = 40;
 
 /// Runs `test` for each step at which the directory may go, and each at which it may come back.
 fn for_each_outage(test: impl AsyncFn(&Unmount)) {
-    // With one thread for files, a call can be held up after each of its operations on them.
+    // The runtime has only one thread for file operations, so the test can hold a call up after each of them.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     let runtime = runtime.unwrap();
     for from in 0..STEPS {

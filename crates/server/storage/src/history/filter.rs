@@ -1,8 +1,8 @@
 //! A blocked Bloom filter: a look-up reads one cache line, and about one absent ID in a thousand is a false
 //! positive.
 //!
-//! An ID is already a digest, so its middle serves as the hash; its ends are a slot and an expiry. A client
-//! that searches for IDs that fool the filter causes only one wasted read with each.
+//! An ID is already a digest, so its middle bytes serve as the hash. (Its first bytes are a slot and its last an
+//! expiry.) A client can search for IDs that are false positives, but each causes only one wasted read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -4,10 +4,10 @@
 //! found in. There is no write-ahead log, since replaying the Raft log inserts again whatever a crash loses. A
 //! look-up never waits for a sync.
 //!
-//! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group, and
-//! once the horizons of the node's shards have passed a group, its runs are deleted with their filters. Large runs
-//! are never merged. Small ones are, so that clients who scatter their expiries cannot multiply
-//! the files: a group has fewer than eight small runs, and expiries are limited to a number of groups ahead.
+//! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group,
+//! and once the horizons of the node's shards have passed a group, its runs are deleted with their filters. Large runs
+//! are never merged. Small ones are, so that clients who scatter their expiries cannot multiply the files: a group has
+//! fewer than eight small runs, and the limit on lifetimes bounds the number of groups.
 //!
 //! One thread makes all changes.
 //!
@@ -69,7 +69,7 @@ struct Manifest {
     /// How many times the manifest has been replaced.
     edition: u64,
     next_number: u64,
-    /// Ascending.
+    /// The numbers of the runs, ascending.
     runs: Vec<u64>,
     forgotten: Vec<Forgotten>,
     /// The checkpoints that were in place when rows were last forgotten. Replaying from an older one could need those rows.
@@ -151,7 +151,8 @@ impl HistoryStore {
         self.scan_while(range, from, expiries, |rows, _| rows.len() < limit)
     }
 
-    /// All rows that expire in `expiries`, of a first part of `range` that has about `limit` of them at most.
+    /// All rows that expire in `expiries` and lie in `range`. If there are many more than `limit`, it narrows the range
+    /// to a first part that has about that many.
     pub fn scan_part(
         &self,
         range: IdRange,
@@ -206,10 +207,11 @@ impl HistoryStore {
         self.compact_and_save(runs)
     }
 
-    /// Hides the rows of `range` that expire below `below`, and frees the runs that this leaves all but empty.
-    /// `checkpoints` are those in place, which do not need the rows.
+    /// Hides the rows of `range` that expire below `below`, and frees the runs that this leaves nearly empty.
+    /// `checkpoints` are the checkpoints now in place, none of which needs the rows.
     pub fn forget(&self, range: IdRange, below: u64, checkpoints: CheckpointAges) -> Result<()> {
-        // Lanes call this at every start, mostly in vain. Recording those calls would cost a sync each.
+        // Lanes call this at every start, and usually there is nothing to forget. Recording those calls would cost a
+        // sync each.
         let mut runs = self.runs.read().clone();
         if !runs.may_have_rows(range, below)? {
             return Ok(());

@@ -19,7 +19,8 @@ use crate::failure::Result;
 /// A group's runs of fewer than [`SMALL_RUN_ROWS`] are merged once there are this many.
 const MAX_SMALL_RUNS: usize = 8;
 const SMALL_RUN_ROWS: u64 = 32_768;
-/// A run is given up once no more than one row in this many is left, so copying adds at most a third to the writes.
+/// A run is rewritten once no more than one row in this many is still needed, so copying adds at most a third to the
+/// writes.
 const LEFT_SHARE: u64 = 4;
 
 /// A range deletion: the rows of `range` that expire below `below` are ignored in every run whose number is
@@ -106,7 +107,7 @@ impl Runs {
         Ok(())
     }
 
-    /// The runs of one group that are due to be replaced by one with the rows that they have left.
+    /// The runs of one group that are due to be replaced by a single run with their remaining rows.
     pub fn due_for_compaction(&self) -> impl Iterator<Item = Vec<Arc<Run>>> {
         let due = |runs: &Vec<Arc<Run>>| {
             let is_small = |run: &Run| run.rows() < SMALL_RUN_ROWS;

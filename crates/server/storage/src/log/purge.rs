@@ -30,7 +30,8 @@ pub struct Purge {
 }
 
 impl Purge {
-    /// `live` is the live bytes of each file. The log has the files from `first` to `active`.
+    /// Decides what to purge, if anything. `live` has the live bytes of each file, and the log has the files from
+    /// `first` to `active`.
     pub fn plan(live: &BTreeMap<u64, u64>, (first, active): (u64, u64), file_bytes: u64) -> Option<Self> {
         let live_in = |file| live.get(&file).copied().unwrap_or(0);
         let live_files = live.values().sum::<u64>() / file_bytes;
@@ -54,7 +55,7 @@ impl Purge {
         if active - first >= self.max_rewrite_files {
             engine.purge_manager().must_rewrite_rewrite_queue();
         }
-        // Not on this thread, since a write may be waiting for the purge to end.
+        // Free the files on another thread, since a write may be waiting for the purge to end.
         let _ = thread::Builder::new().name("log-free".into()).spawn(|| free_slowly(files));
     }
 }

@@ -50,7 +50,7 @@ pub struct LogWriter {
     regions: BTreeMap<u64, Region>,
     digest: u32,
     active_file: u64,
-    /// Whether a file has filled up or entries were dropped since the last look at purging.
+    /// Whether a file has filled up or entries were dropped since purging was last considered.
     purge_due: bool,
     purger: Worker,
 
@@ -263,7 +263,7 @@ impl LogWriter {
         let (_, active_file) = log.engine.file_span(LogQueue::Append);
         if mem::replace(&mut self.active_file, active_file) != active_file {
             self.purge_due = true;
-            // Otherwise a new file could go missing after a power cut, and leave no trace.
+            // Record a new log file durably. Otherwise it could go missing after a power cut, and leave no trace.
             log.synced.sync()?;
         }
         Ok(bytes as u64)

@@ -7,10 +7,11 @@ use crate::record::ShortId;
 
 pub struct PaymentList {
     promise: Promise,
-    /// What being on the list is called.
+    /// The word that messages use for a payment that is on the list.
     listed: &'static str,
     payments: HashSet<ShortId>,
-    /// A run against an outside cluster does not read the archive, and most scenarios do not read the feed.
+    /// Whether the whole list was read. A run against an outside cluster does not read the archive, and most scenarios
+    /// do not read the feed.
     pub is_complete: bool,
 }
 

@@ -17,7 +17,7 @@ use super::{Judgement, Promise, facts::RecordFacts};
 use crate::record::{Micros, Outage, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
 const LONGEST_CLAIM_S: f64 = 10.0;
-/// If a refused client stays away for longer, the coin may have been free meanwhile.
+/// If a refused client waits longer than this before it retries, the coin may have been free meanwhile.
 const LONGEST_ABSENCE: Micros = 1_500_000;
 
 pub struct Claims<'a> {

@@ -37,13 +37,13 @@ pub struct RecordFacts {
 /// What became of one payment. A time is [`NEVER`] if the thing did not happen, and zero for a starting mint.
 #[derive(Clone, Copy)]
 struct PaymentHistory {
-    /// When its true bytes first left.
+    /// When it was first sent with valid signatures.
     sent: Micros,
     /// When an answer first called it accepted.
     acked: Micros,
     rejected: Micros,
     expired: Micros,
-    /// When a status query last left that did not find it, or zero.
+    /// When the last status query was sent that did not find it, or zero.
     last_not_found: Micros,
 }
 
@@ -152,8 +152,9 @@ impl Facts {
         self.parts[part].payments.get(payment).map_or(NEVER, |history_of| history_of.acked)
     }
 
-    /// Whether the payment's outputs never exist, and the cluster can have known that at time `at` of `part`. Some
-    /// answer said `expired` and none `accepted`, and nothing shows that the payment was still open at that time.
+    /// Whether the payment had certainly expired at time `at` on the clock of `part`, so that its outputs can never
+    /// exist. That needs some answer to have said `expired` and none `accepted`, and nothing to show that the payment
+    /// was still open at that time.
     pub fn had_lapsed(&self, part: usize, payment: &ShortId, at: Micros) -> bool {
         let was_open = self.called_spent_before_expiry.contains(payment)
             || self.parts[part]

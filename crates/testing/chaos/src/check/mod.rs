@@ -70,7 +70,7 @@ pub enum Promise {
     OnlySignedPayments,
     /// Value is conserved, no claim is left and replicas agree.
     AuditPasses,
-    /// Once the faults are over every question gets an answer, and no node stops by itself.
+    /// Once the faults are over every request gets an answer, and no node stops by itself.
     Recovers,
     /// What the scenario itself demands, such as that a rolling restart fails no payment.
     Scenario,
@@ -84,9 +84,9 @@ pub enum Promise {
 pub struct Judgement {
     pub exchanges: u64,
     pub accepted: u64,
-    /// Payments that still had no final answer when the closing questions began.
+    /// Payments that still had no final answer when the closing checks began.
     pub in_doubt: u64,
-    /// Answers that would have been violations had they denied an earlier ack.
+    /// The number of answers that would have been violations if they had denied an earlier ack.
     pub acks_probed: u64,
     pub longest_claim_s: f64,
     pub violations: u64,

@@ -149,7 +149,7 @@ impl ExchangeCheck<'_> {
         self.facts.had_lapsed(self.part, payment, self.exchange.answered)
     }
 
-    /// Whether something learnt at `time` was known before the question left.
+    /// Whether something learnt at `time` was known before the request left.
     fn knew(&self, time: Micros) -> bool {
         time < self.exchange.asked
     }

@@ -63,7 +63,7 @@ fn outage(from: u64, until: u64, names: &[u8], is_certain: bool) -> RecordEntry 
     RecordEntry::Outage(Outage { from: from * SECOND, until: until * SECOND, ranges, is_certain })
 }
 
-/// The closing questions begin at second 100.
+/// The closing checks begin at second 100.
 fn judge_parts(parts: &[&[RecordEntry]]) -> Judgement {
     let folder = tempfile::tempdir().unwrap();
     let paths: Vec<_> = (0..parts.len()).map(|part| folder.path().join(part.to_string())).collect();
@@ -227,7 +227,7 @@ fn a_coin_that_rivals_keep_from_its_owner_is_caught() {
     };
     assert_breaks(&refused_every(1, 11), &[]);
     assert_breaks(&refused_every(1, 12), &[ClaimsEnd]);
-    // An owner who seldom asks cannot tell that the coin was never free.
+    // An owner who retries only rarely cannot tell that the coin was never free.
     assert_breaks(&refused_every(5, 29), &[]);
     assert_breaks(&[refused_every(1, 29), vec![outage(2, 20, &[1], false)]].concat(), &[]);
 }
@@ -244,7 +244,8 @@ fn a_claim_that_outlives_its_limit_is_caught() {
     assert_breaks(&[watched(None)], &[ClaimsEnd]);
     assert_breaks(&[watched(None), outage(2, 20, &[], false)], &[ClaimsEnd]);
 
-    // The coin's shard and the holder's home can excuse it. The refused payment's home cannot.
+    // An outage of the coin's shard or of the holder's home excuses a long claim. An outage of the refused payment's
+    // home does not.
     for (down, broken) in [(MINT, &[][..]), (1, &[]), (2, &[ClaimsEnd])] {
         let outage = || outage(2, 20, &[down], false);
         assert_breaks(&[refused_at(29), vec![outage()]].concat(), broken);

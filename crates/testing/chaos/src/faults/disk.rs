@@ -52,8 +52,8 @@ pub fn flip_a_bit(path: &Path, random: &mut impl Rng) -> io::Result<()> {
     File::options().write(true).open(path)?.write_all_at(&[flipped], place as u64)
 }
 
-/// Makes every write by the process fail that reaches past `bytes` into a file. That needs no privileges,
-/// as a small file system would.
+/// Makes every write by the process fail if it reaches past `bytes` into a file. Unlike mounting a small file system,
+/// that needs no privileges.
 #[cfg(target_os = "linux")]
 pub fn limit_files(process: u32, bytes: u64) -> io::Result<()> {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};

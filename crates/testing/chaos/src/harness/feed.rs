@@ -1,7 +1,7 @@
 //! A reader of the feed that keeps crashing, as an index with a database would.
 //!
-//! It stores its cursor together with the payments, at random moments. A crash loses whatever came after that, and the
-//! next life starts from the stored cursor, at all endpoints or at only one.
+//! It stores its cursor together with the payments, at random moments. A crash loses whatever it read after that. It
+//! then restarts from the stored cursor, using either all endpoints or only one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
@@ -17,7 +17,7 @@ use tollgate_payment::PaymentId;
 use super::Harness;
 use crate::record::RecordEntry;
 
-/// For reading the rest, once the cluster is well and idle.
+/// The time allowed for reading the rest, once the cluster is healthy and idle.
 const FINISH_WITHIN: Duration = Duration::from_secs(90);
 
 pub(super) struct CrashingReader {
@@ -29,9 +29,9 @@ pub(super) struct CrashingReader {
 #[derive(Default)]
 struct FeedReadings {
     stored: Vec<PaymentId>,
-    /// Whatever was given in any life, stored or not.
+    /// Every payment that the reader has been given since the scenario began, whether or not it was stored.
     seen: HashSet<PaymentId>,
-    /// The highest watermark that each range has been given in any life.
+    /// The highest watermark that each range has been given since the scenario began.
     watermarks: BTreeMap<IdRange, u64>,
     copies: u64,
     lives: u64,

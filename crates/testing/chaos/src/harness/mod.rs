@@ -49,7 +49,7 @@ pub struct Harness {
     pub hot_rate: u64,
     /// How long the scenario is meant to last.
     pub seconds: u64,
-    /// Nodes that have reason to stop by themselves. They are started again, as a supervisor would.
+    /// Nodes that are expected to stop by themselves. They are started again, as a supervisor would.
     pub may_stop: BTreeSet<usize>,
     network: Network,
     claims: ClaimWatch,
@@ -182,7 +182,7 @@ impl Harness {
         self.note(what);
     }
 
-    /// Records a violation, and goes on. An error from a scenario is one too, and ends it.
+    /// Records a violation, and goes on. An error that a scenario returns is also a violation, and ends the scenario.
     pub fn fail(&mut self, promise: Promise, what: impl Display) {
         self.note(format_args!("VIOLATION: {what}"));
         self.recording_client.fail(promise, what.to_string());

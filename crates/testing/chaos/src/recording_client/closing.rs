@@ -1,4 +1,4 @@
-//! The closing questions, asked once the faults are over. The checker judges the answers.
+//! The closing checks, made once the faults are over. The checker judges the answers.
 //!
 //! Replies can all look right while the ledger is wrong: for example, the release of a losing payment may have freed
 //! the winner's coins. So the recording client also tries to spend the coins.
@@ -25,7 +25,7 @@ const TASKS: usize = 4;
 struct Closing {
     recording_client: Arc<RecordingClient>,
     open_per_task: usize,
-    /// After one question has gone unanswered for a minute, the rest are not asked.
+    /// After one request has gone unanswered for a minute, the rest are not asked.
     stuck: AtomicBool,
 }
 

@@ -26,7 +26,7 @@ use self::seen_payments::SeenPayments;
 use crate::check::Promise;
 use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedRequest, Recorder};
 
-/// How long to keep asking before a question counts as unanswerable.
+/// How long to keep asking before a request counts as unanswerable.
 const PERSIST_FOR: Duration = Duration::from_secs(60);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A payment that must be decided is signed again each time that it expires, up to this many times.
@@ -72,7 +72,7 @@ impl RecordingClient {
         })
     }
 
-    /// Records exchanges, and keeps in mind what the closing questions must come back to.
+    /// Records exchanges, and keeps in mind what the closing checks must come back to.
     ///
     /// It takes each lock once. Threads that took them for every exchange would keep all clients waiting, and
     /// that would pass for the cluster's latency.

@@ -1,6 +1,6 @@
-//! Deserters: clients that send a payment once and never retry it, unlike the load's clients.
+//! One-shot clients, which send a payment once and never retry it, unlike the load's clients.
 //!
-//! They leave claims that only the cluster can end, and payments in doubt for the closing questions.
+//! They leave claims that only the cluster can end, and payments in doubt for the closing checks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +26,7 @@ impl RecordingClient {
                 coins = outputs(payment.payment()).collect();
                 tokio::time::sleep(pause.mul_f64(rand::random_range(0.0..2.0))).await;
             }
-            // Being refused for these coins is how a client learns how long their claims last.
+            // Sometimes try to spend the abandoned coins. The refusals show how long their claims last.
             if rand::random() {
                 self.ask_until_final(submit(&self.take(coins))).await;
             }

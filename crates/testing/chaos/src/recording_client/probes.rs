@@ -1,7 +1,7 @@
-//! Is an ack visible at once, everywhere?
+//! Probes, which check that an ack is visible at once at every endpoint.
 //!
-//! The load's clients avoid an endpoint in trouble. The probes do not. While no acks come they repeat the
-//! last one, which is the likeliest to have been lost.
+//! The load's clients avoid an endpoint that is failing, but the probes do not. While no new acks arrive, they keep
+//! probing the last one, which is the likeliest to have been lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ impl RecordingClient {
         let mut ticks = tokio::time::interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         // The probes are not spawned as tasks, which could outlive this one and leave payments in doubt after the
-        // closing questions have begun.
+        // closing checks have begun.
         let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
         let acks = ticks.enumerate().flat_map(|(tick, _)| {
             let recent = &self.seen_payments.lock().recent;

@@ -1,4 +1,4 @@
-//! The payments that the closing questions will ask about.
+//! The payments that the closing checks will ask about.
 
 use std::collections::VecDeque;
 
@@ -28,7 +28,8 @@ pub struct SeenPayments {
     pub misstated: Vec<Input>,
 }
 
-/// An even sample of a stream of unknown length: the payments with enough zero bits at one place in their IDs.
+/// A uniform sample of a stream of unknown length. It keeps the payments whose IDs have enough zero bits at one place,
+/// and demands more zeros whenever the sample grows too large.
 #[derive(Default)]
 pub struct PaymentSample {
     pub payments: Vec<Payment>,

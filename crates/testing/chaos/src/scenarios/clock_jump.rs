@@ -24,7 +24,8 @@ pub const SCENARIO: Scenario = Scenario::new(
 );
 
 const YEAR_S: i64 = 365 * 24 * 3600;
-/// A node whose clock is a day behind takes the other nodes' certificates for not yet valid.
+/// How far a clock is set back. It is less than a day, since a node would then take the other nodes' certificates for
+/// not yet valid.
 const BACK_S: i64 = -12 * 3600;
 /// Longer than an idle shard takes to log the time.
 const ONE_WRONG_FOR_S: f64 = 6.0;
@@ -96,7 +97,8 @@ async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
     harness.report.figure("ledger_time_ahead_s", lead_s);
     ensure!(lead_s <= allowed_s, "ledger time gained {lead_s} s, and may gain {allowed_s:.0} s");
 
-    // By true time neither has expired yet. The answers must hold all the same, now that the clocks are back.
+    // By true time neither payment has expired yet. The earlier answers must still hold, now that the clocks are right
+    // again.
     for (payment, expected) in [(accepted, RecordedReply::Accepted), (unsent, RecordedReply::Expired)] {
         for request in [ClientRequest::Status(payment.id()), submit(&payment)] {
             let reply = harness.recording_client.ask_until_final(request).await;

@@ -11,7 +11,7 @@ use crate::harness::Harness;
 pub const SCENARIO: Scenario =
     Scenario::new("full-disk", "Make a node's writes fail", |harness| Box::pin(play(harness)));
 
-/// So that the node can still write why it stops.
+/// Files may grow to this size, so that the node can still log why it stops.
 const ROOM_IN_THE_LOG_BYTES: u64 = 16 << 10;
 const STOPS_WITHIN: Duration = Duration::from_secs(60);
 

@@ -34,7 +34,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
             break;
         }
     }
-    // The closing questions are too many to have a connection each.
+    // The closing checks are too many to have a connection each.
     harness.recording_client.use_http(None);
     Ok(())
 }

@@ -15,7 +15,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let status = harness.operator.status().await?;
         let group = if round % 3 == 1 { status.directory.clone() } else { harness.any_of(&status.shards) };
         harness.kill(&numbers(&status, group.leader));
-        // Sometimes it is back before the others have noticed.
+        // Sometimes the node is back before the others have noticed.
         let absence = if round % 3 == 2 { 0.0 } else { harness.random.random_range(1.0..4.0) };
         harness.wait(absence).await;
         let seconds = harness.recover().await?;

@@ -49,7 +49,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     for round in 0.. {
         let before = harness.operator.status().await?;
         let (began, mut victims) = (harness.now(), Vec::new());
-        // At most one disk forgets in a round, and it is mended before the next.
+        // At most one disk loses data in a round, and it is repaired before the next round.
         if harness.random.random_bool(0.4) {
             let node = harness.any_node();
             victims.push(node);

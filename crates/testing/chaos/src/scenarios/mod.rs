@@ -1,7 +1,7 @@
 //! What can be done to a cluster. To add a scenario, write a file like these and list it in [`ALL`].
 //!
 //! When a scenario begins, the load is already running. When it returns, the harness ends any remaining fault, waits
-//! for the cluster to recover, asks the closing questions and audits. So a scenario only has to inject its faults, and
+//! for the cluster to recover, runs the closing checks and audits. So a scenario only has to inject its faults, and
 //! to record when they took a majority away, since that restarts the 10 s that a claim is allowed.
 
 mod archive_outage;
@@ -92,10 +92,11 @@ pub struct Scenario {
     pub expire_after: Option<u64>,
     /// It sets a majority of clocks ahead, so a payment may rightly expire early.
     pub advances_clocks: bool,
-    /// It is about speed. So the nodes run as in production, with no proxies between them, and the load is
-    /// at half of their capacity.
+    /// The scenario measures speed. So the nodes run as in production, with no proxies between them, and the load is at
+    /// half of their capacity.
     pub is_timed: bool,
-    /// It has as many nodes as `--nodes` says, which is too many for proxies, and they first rest for a while.
+    /// The scenario has as many nodes as `--nodes` says, which is too many for proxies. They are first measured while
+    /// idle.
     pub is_large: bool,
 }
 

@@ -27,7 +27,7 @@ const INVENTED_IDS: usize = 20_000;
 struct AcceptedWithRival {
     payment: SignedPayment,
     rival: SignedPayment,
-    /// As it was read back at once.
+    /// The payment as it was read back just after its ack.
     found: FoundPayment,
 }
 
@@ -104,7 +104,7 @@ async fn keep(client: &RecordingClient, reader: &Client) -> Result<AcceptedWithR
     Ok(AcceptedWithRival { payment, rival: client.take(inputs), found })
 }
 
-/// Nothing can be said of an old payment, but its coins are what they were.
+/// Without the archive, an old payment's status is unavailable, but its coins must still be right.
 async fn without_archive(
     client: &RecordingClient,
     AcceptedWithRival { payment, rival, .. }: &AcceptedWithRival,

@@ -14,7 +14,7 @@ enum Shape {
     Alone,
     Mute,
     Deaf,
-    /// It loses one other zone, and the third still talks to both.
+    /// The leader's zone is cut off from one other zone, and the third zone still talks to both.
     Bridge,
     /// No zone reaches another, so no shard has a majority.
     Zones,
@@ -46,7 +46,7 @@ async fn partition(harness: &mut Harness, shape: Shape) -> Result<()> {
         Shape::Zones => [zone, other_zone].iter().for_each(|zone| harness.isolate(zone)),
     }
     let cut = harness.now();
-    // Every shard keeps a majority across a bridge, so claims get no more time, and the cut outlasts theirs.
+    // With a bridge every shard keeps a majority, so claims get no extra time. The cut lasts longer than their 10 s.
     harness.wait(if let Shape::Bridge = shape { 13.0 } else { 5.0 }).await;
     if let Shape::Zones = shape {
         harness.outage_since(cut, &[tollgate_topology::IdRange::ALL]);

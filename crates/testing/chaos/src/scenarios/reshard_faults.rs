@@ -1,4 +1,4 @@
-//! The cluster grows and shrinks while faults hit those who are in the middle of a move.
+//! The cluster grows and shrinks, while faults hit the nodes that are in the middle of a move.
 
 use std::collections::VecDeque;
 
@@ -37,7 +37,8 @@ enum Victim {
 
 async fn play(harness: &mut Harness) -> Result<()> {
     let old = old_payments(harness).await?;
-    // Small shards keep splitting, and one move at a time leaves time to aim a fault at it.
+    // With these settings, small shards keep splitting, and there is only one move at a time, so that a fault can be
+    // aimed at it.
     let split_coins = (harness.report.coins / 32).max(1);
     harness
         .operator

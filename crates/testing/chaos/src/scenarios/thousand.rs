@@ -79,7 +79,7 @@ async fn choose_victims(harness: &mut Harness) -> Result<BTreeSet<usize>> {
 
 /// The resources that node processes use, as they report them.
 struct ProcessUsage {
-    /// The mean of all.
+    /// The mean over all nodes.
     node: Rates,
     /// The node that leads the directory, which also does any node's work.
     directory: Rates,
@@ -110,7 +110,7 @@ impl ProcessUsage {
 }
 
 impl Rates {
-    /// Of nodes' figures before and after.
+    /// The mean rates, from pairs of one node's figures before and after.
     fn mean(spans: &[(&NodeStats, &NodeStats)]) -> Self {
         let growth =
             |of: fn(&NodeStats) -> f64| spans.iter().map(|(from, to)| of(to) - of(from)).sum::<f64>();

@@ -32,7 +32,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
 enum CrashPoint {
     /// The shards' answers are held back, so every claim is made and none is used.
     BeforeAnyCommit,
-    /// The payments are at every step of their way.
+    /// The payments are at every stage of the claim protocol.
     AtTheFirstAck,
 }
 
@@ -70,8 +70,8 @@ async fn crash(harness: &mut Harness, moment: CrashPoint) -> Result<()> {
         ensure!(claims > 0, "the validator left no claims, so nothing was tested");
     }
 
-    // Half of the payments' coins are wanted at once, which shows how soon they are free or spent. Nobody
-    // touches the others until their time is up, and the checker takes a refusal then for a violation.
+    // Half of the payments' coins are spent at once, which shows how soon they are free or spent. The others are left
+    // alone until their 10 s are up, and the checker counts a refusal after that as a violation.
     let (wanted, ignored) = left.split_at(left.len() / 2);
     let take = async |payment: &SignedPayment| {
         recording_client.ask_until_final(submit(&recording_client.take(payment.payment().inputs()))).await;

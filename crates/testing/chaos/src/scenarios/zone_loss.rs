@@ -34,7 +34,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     }
 }
 
-/// When, in the next [`WATCH_S`], the load first had less than a tenth of a second's payments overdue.
+/// Returns when, in the next [`WATCH_S`], the load's backlog first fell below a tenth of a second's payments.
 async fn watch_backlog(harness: &mut Harness) -> f64 {
     let (lost, mut caught_up) = (harness.now(), WATCH_S);
     // The load reports each second as it ends, so the first reports are from before the fault.
@@ -48,7 +48,7 @@ async fn watch_backlog(harness: &mut Harness) -> f64 {
     caught_up
 }
 
-/// So many mints reach every shard, and spending them in pairs takes claims between shards.
+/// With this many mints every shard gets some, and spending them in pairs needs claims between shards.
 async fn demand_service(Harness { recording_client, .. }: &Harness) -> Result<()> {
     let coins = recording_client.mint(1000, 1).await.context("a shard does not serve without the zone")?;
     let spend = |pair: &[_]| recording_client.ask_until_final(submit(&recording_client.take(pair.to_vec())));
@@ -58,7 +58,8 @@ async fn demand_service(Harness { recording_client, .. }: &Harness) -> Result<()
     Ok(())
 }
 
-/// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until it is told.
+/// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until an operator vouches
+/// for it.
 async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
     let status = harness.operator.status().await?;
     let (node, stalled) = (harness.any_node(), harness.now());

@@ -84,7 +84,8 @@ pub fn late_heartbeats(script: &mut AttackScript) {
     expect_an_election_despite(script, &heartbeats);
 }
 
-/// Only with an even number of voters does a removal lower the size of a majority. The leader is returned first.
+/// Removes one of five voters, since only with an even number of voters does a removal lower the size of a majority.
+/// The leader is first in the result.
 fn shrink_to_four_voters(script: &mut AttackScript) -> [NodeId; 4] {
     let [voters @ .., dead] = script.members::<5>();
     script.destroy(dead);

@@ -193,7 +193,7 @@ impl Attack {
                 grace_s: 30,
                 // The scripts' own payments have the latest expiry that there is.
                 max_lifetime_s: u32::MAX,
-                // The scripts count entries and checkpoints, to which a moving horizon would add.
+                // The scripts count entries and checkpoints, and a moving horizon would add more of both.
                 horizon_grace_s: u32::MAX,
                 replicas_per_node: Some(1),
                 ..drawn.settings

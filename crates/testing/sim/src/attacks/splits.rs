@@ -54,7 +54,7 @@ fn applied_on(script: &AttackScript, node: NodeId, group: GroupId) -> Option<u64
     replica.map(|(_, it)| it.status.applied)
 }
 
-/// The node lifts the mark of a torn write once its replicas have caught up. A replica that vanished with that write
+/// The node clears its record of a torn write once its replicas have caught up. A replica that vanished with that write
 /// would not be waited for, and could later rejoin under a vouch and vote a second time.
 pub fn torn_creation(script: &mut AttackScript) {
     let [leader, holder, voter] = script.members();

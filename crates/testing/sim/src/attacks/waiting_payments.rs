@@ -44,7 +44,7 @@ pub fn play(script: &mut AttackScript, event: LeaderEvent) {
     submit(script, &validators[..1], before);
     wait_for_answers(script);
 
-    // Either the followers never get the crowd's entries, or the leader never hears that they did.
+    // Either the followers never get the entries of the waiting payments, or the leader never hears that they did.
     let ways = [(vec![leader], followers.to_vec()), (followers.to_vec(), vec![leader])];
     let (from, to) = script.world.rng.pick(&ways);
     script.world.cuts.push(Cut { from, to, only: Some(SHARD) });
@@ -114,7 +114,7 @@ struct WaitingPayments {
     /// All spend one contested coin, and each a coin of its own on the other shard. Half have their home there, and so
     /// must claim the contested coin.
     rivals: Vec<Payment>,
-    /// A parent that comes late, and its line of children.
+    /// A parent that arrives late, and a chain of its descendants.
     family: Vec<Payment>,
     chain: Vec<Payment>,
 }

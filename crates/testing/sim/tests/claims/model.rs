@@ -49,7 +49,7 @@ enum ModelValidator {
     /// An attempt in progress, with the calls that it waits for.
     Attempting(Attempt, Vec<(CallKind, Arc<[u8]>)>),
     Answered(Verdict),
-    /// It said `retry`, or ran out of tickets.
+    /// The validator has answered `retry`, or has run out of tickets.
     Gone,
 }
 
@@ -114,7 +114,7 @@ impl ModelState {
         self.shards[self.shard(read.address().prefix())].state().read(&read)
     }
 
-    /// Turns to the archive if the shard has forgotten.
+    /// Reads from the shard, or from the archive if the shard has forgotten the payment.
     fn read(&self, read: Read) -> ShardReply {
         match self.read_shard(read) {
             ShardReply::TooOld => self.sealed_status.expect("only what is sealed is forgotten"),

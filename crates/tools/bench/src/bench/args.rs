@@ -63,7 +63,7 @@ pub(super) struct BenchOptions {
     /// How long after it is signed a payment expires. One that does counts as unanswered
     #[arg(long, default_value_t = DEFAULT_LIFETIME.as_secs(), value_name = "SECONDS", value_parser = value_parser!(u64).range(1..))]
     pub expire_after: u64,
-    /// Decides the owners, coins and payments [default: a new one]
+    /// The seed from which the owners, coins and payments are derived [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
     /// Threads that send [default: as the rate needs and the machine allows]
@@ -75,7 +75,7 @@ pub(super) struct BenchOptions {
     /// Trace one payment in this many, or none if it is 0. A running cluster must trace at least as many
     #[arg(long, default_value_t = Sampling::USUAL_ONE_IN, value_name = "N")]
     pub trace_one_in: u32,
-    /// Kept with the results, and names their curve in a report
+    /// A label that is kept with the results, and names their curve in a report
     #[arg(long, default_value = "", hide_default_value = true)]
     pub label: String,
     #[command(flatten)]
@@ -136,16 +136,16 @@ pub(super) struct RemoteArgs {
     /// Import this part's share of the coins, and stop
     #[arg(long, requires_all = ["seed", "import_expiry", "endpoints"], conflicts_with = "skip_import")]
     pub import_only: bool,
-    /// The coins of this seed are there already
+    /// Do not import, because the coins of this seed are already on the ledger
     #[arg(long, requires_all = ["seed", "import_expiry", "endpoints"])]
     pub skip_import: bool,
-    /// Note in this file which coins are left; if it exists, go on from those and import nothing
+    /// Save in this file which coins are left. If it exists, continue from those coins and import nothing
     #[arg(long, value_name = "FILE", requires_all = ["seed", "import_expiry", "endpoints"])]
     pub resume: Option<PathBuf>,
     /// When the first warm-up begins, the same for every part. Leave time for the set-up
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
-    /// With --start-at and several rates: the time between runs, for the last answers
+    /// With --start-at and several rates: the time between runs, in which the last answers can arrive
     #[arg(long, default_value_t = 20, value_name = "SECONDS")]
     pub pause: u64,
 }

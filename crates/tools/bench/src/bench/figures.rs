@@ -13,7 +13,8 @@ use crate::display::{millis, whole};
 use crate::{Second, SentMix};
 
 const P99_LIMIT_MS: f64 = 100.0;
-/// A backlog that is growing stays above what the limit allows through all these seconds of the window.
+/// The backlog counts as growing if it stays above what the latency limit allows, through this many seconds at the end
+/// of the window.
 const LAST_SECONDS: usize = 3;
 
 /// The servers' costs for each payment are `None` unless every node was measured.
@@ -30,7 +31,7 @@ pub struct Figures {
     pub max_ms: f64,
     pub worst_10s_p99_ms: f64,
     pub unanswered: u64,
-    /// Those of the window also count as unanswered.
+    /// Payments that expired. Those planned within the window also count as unanswered.
     pub expired: u64,
     pub final_backlog: u64,
     pub violations: u64,
@@ -52,7 +53,8 @@ pub struct Figures {
     pub traces: Option<TraceSummary>,
 }
 
-/// A run over time. The first five have a value for each second, the others for each span between samples.
+/// A run over time. The first five fields have a value for each second, and the others for each interval between
+/// samples.
 #[derive(Serialize)]
 pub struct Series {
     pub accepted: Vec<u64>,

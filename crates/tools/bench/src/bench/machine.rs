@@ -58,7 +58,8 @@ pub fn allow_many_connections() {
 
 /// The reference cost of a signature: one unbatched `verify_strict` of `ed25519-dalek`, including decoding the key.
 ///
-/// It is CPU time, taken while no load runs. A slower yardstick would flatter the servers.
+/// It is CPU time, measured while no load runs. Under load it would be higher, which would make the servers look better
+/// by comparison.
 pub fn reference_verify_us() -> f64 {
     let message = [7; 32];
     let sign = |_| {

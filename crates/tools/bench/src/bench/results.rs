@@ -39,7 +39,7 @@ pub struct Setup {
     pub settings: Vec<String>,
     pub import_s: Option<f64>,
     pub commit: String,
-    /// The machine that made the load, and timed the yardstick.
+    /// The machine that generated the load, and timed the reference check.
     pub machine: Machine,
     pub reference_verify_us: f64,
 }
@@ -66,7 +66,7 @@ impl Results {
         read().with_context(|| format!("cannot read results from {}", path.display()))
     }
 
-    /// With the figures of each run as well, for whoever opens the file.
+    /// Writes the results as JSON, with the figures of each run added for people who open the file.
     pub fn write(&self, path: &Path) -> Result<()> {
         let mut stored = json!(self);
         stored["figures"] = json!(self.figures());

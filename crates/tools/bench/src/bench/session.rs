@@ -107,7 +107,7 @@ impl<'a> BenchSession<'a> {
         Ok(Self { options, cluster, endpoints, admins })
     }
 
-    /// The cluster may have more nodes than we send to.
+    /// Counts the cluster's nodes, which may be more than the endpoints that we send to.
     async fn count_nodes(&self) -> usize {
         match self.admins[self.endpoints[0].url()].status().await {
             Ok(status) if self.cluster.is_none() => status.nodes.iter().filter(|node| node.up).count(),
@@ -115,7 +115,7 @@ impl<'a> BenchSession<'a> {
         }
     }
 
-    /// A payment leaves spans on nodes that we do not send to.
+    /// A client for every node of the cluster, since a payment also leaves spans on nodes that we do not send to.
     async fn every_node(&self) -> Vec<Admin> {
         let first = &self.endpoints[0];
         match self.admins[first.url()].status().await {
@@ -225,7 +225,7 @@ impl<'a> BenchSession<'a> {
         ))
     }
 
-    /// Only a cluster of our own is sure to be quiet.
+    /// Audits the ledger, but only on a local cluster, since other load machines may still be using any other.
     async fn audit(&mut self) -> Option<Vec<String>> {
         let mut failures = Vec::new();
         for node in self.cluster.as_mut()?.nodes_mut() {

@@ -19,13 +19,14 @@ use super::tracker::{Decision, LoadTracker};
 
 /// The payments that are due within this interval go out as one batch. The wait counts as latency.
 const TICK: Duration = Duration::from_millis(1);
-/// Of all threads together. Nodes keep only their recent spans, so the last payments are the ones to keep.
+/// The most sampled payments that all threads together keep. Nodes keep only their recent spans, so the latest payments
+/// are kept.
 const MOST_SAMPLED: u64 = 8192;
-/// A driver that is behind still looks at its answers after this many turns.
+/// A driver that is behind its schedule still collects responses after sending this many payments.
 const MOST_TURNS_AT_ONCE: u64 = 1024;
-/// Bounds the memory. Further turns wait, while their latency runs.
+/// Bounds the memory. Further payments are held back, and the wait counts in their latency.
 const MOST_UNDECIDED: usize = 500_000;
-/// Bounds the memory too. No further turn is played.
+/// Bounds the memory too. Once this many payments have expired, no more are sent.
 const MOST_EXPIRED: usize = 5_000_000;
 
 /// What a run and its drivers tell each other.
@@ -34,7 +35,7 @@ pub(super) struct SharedProgress {
     pub seconds: AtomicU64,
     pub abandoned: AtomicBool,
     pub accepted: AtomicU64,
-    /// Of each driver, what was decided in the last whole second, and its violations so far.
+    /// For each driver, what was decided in the last whole second, and its violations so far.
     pub latest: Mutex<Vec<(Second, u64)>>,
 }
 
@@ -80,7 +81,7 @@ impl Driver {
         }
     }
 
-    /// Returns when every question has its final answer, or `patience` after the window.
+    /// Returns when every request has its final answer, or `patience` after the window.
     pub fn run(
         mut self,
         Plan { patience, lifetime, retries_take_turns, .. }: Plan,
@@ -102,7 +103,8 @@ impl Driver {
                 self.close_second(due);
             }
 
-            // Turns that a swamped cluster has left no room or time for stay unsent, and count as unanswered.
+            // If the cluster is overloaded, there may be no room or time left for some planned payments. They stay
+            // unsent, and count as unanswered.
             let may_catch_up = !retries_take_turns && self.tracker.undecided() < MOST_UNDECIDED;
             is_sending &= now < end || now < end + patience / 2 && may_catch_up;
             let to_send = if is_sending { due.saturating_sub(self.sent) } else { 0 };
@@ -121,7 +123,7 @@ impl Driver {
         Ok(self.finish())
     }
 
-    /// Plays up to `turns` turns, and says how many.
+    /// Sends up to `turns` planned payments, and returns how many it sent.
     fn play(&mut self, turns: u64, now: Instant, expiry: Expiry) -> Result<u64, OutOfCoins> {
         let first = self.sent;
         if turns == 0

@@ -1,8 +1,8 @@
-//! The payments of a run, one turn after another, as the workload describes them.
+//! Generates the payments of a run as the workload describes them. Each planned payment is a *turn*.
 //!
-//! A script depends on no answer: it takes each payment's outputs for granted, and leaves it to the sender
-//! to hold back a payment whose parent is not acked yet. So a seed always gives the same payments, but for
-//! their expiries. Only a payment that expires changes that: its outputs are skipped and its inputs used again.
+//! The generator never looks at responses. It assumes that each payment's outputs will exist, and leaves it to the
+//! sender to hold back a payment whose parent is not acked yet. So a seed always gives the same payments, apart from
+//! their expiries. The exception is a payment that expires: its outputs are skipped, and its inputs are used again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +21,8 @@ use super::tally::SentMix;
 use crate::stock::{Owner, StockCoin};
 use crate::{Stock, Workload};
 
-/// A fresh spend's parent was planned at least this long before it, so that its ack is normally in.
+/// A *fresh* spend uses an output of the last second. Its parent was planned at least this long before it, so that the
+/// parent's ack has normally arrived.
 const YOUNGEST_FRESH_S: f64 = 0.1;
 const MOST_FRESH_DRAWS: u32 = 64;
 /// A fresh spend that finds no fitting output is made up for by a later payment.
@@ -51,7 +52,7 @@ pub(super) struct PaymentGenerator {
     /// already have left a gap.
     fresh: VecDeque<(u64, Option<StockCoin>)>,
     fresh_owed: u32,
-    /// Of the payments of the present turn.
+    /// The expiry of the current turn's payments.
     expiry: Expiry,
     mix: SentMix,
 }
@@ -84,7 +85,7 @@ impl PaymentGenerator {
         }
     }
 
-    /// It spends no output of a payment in `expired`.
+    /// The next turn. It spends no output of a payment in `expired`.
     pub fn next_turn(
         &mut self,
         expiry: Expiry,
@@ -233,7 +234,8 @@ impl PaymentGenerator {
         submission.into()
     }
 
-    /// Its coins are never used again, so that the signature is all that is ever wrong with it.
+    /// A payment with a wrong signature. Its coins are never used again, so that the signature is all that is ever
+    /// wrong with it.
     fn forge(&mut self, expired: &HashSet<PaymentId>) -> Result<Bytes, OutOfCoins> {
         let inputs = self.draw_inputs(false, expired)?;
         let ((forgery, _), mut signers) = (self.pay(&inputs), owners_of(&inputs));
@@ -252,7 +254,7 @@ impl PaymentGenerator {
     }
 }
 
-/// In the order in which they sign. Each owner's coins lie together.
+/// The owners of the inputs, in the order in which they sign. Each owner's coins are adjacent.
 fn owners_of(inputs: &[StockCoin]) -> SmallVec<[Owner; 2]> {
     inputs.chunk_by(|a, b| a.owner == b.owner).map(|coins| coins[0].owner).collect()
 }
@@ -268,7 +270,7 @@ mod tests {
 
     const TURNS_PER_S: u64 = 1000;
 
-    /// Plays the scripts of two parts against a model ledger, which insists that each input is unspent.
+    /// Runs the generators of two parts against a model ledger, which checks that each input is unspent.
     fn play(workload: Workload, coins: u64, turns: u64) -> Vec<SentMix> {
         let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
         let stock = Arc::new(Stock::new(ledger, &workload, coins, 7).unwrap());

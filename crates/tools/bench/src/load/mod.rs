@@ -1,7 +1,7 @@
 //! The load engine: it sends a workload at a fixed rate, and checks every answer.
 //!
-//! The loop is open. A payment is due at its planned time whatever became of those before it, and its
-//! latency runs from then until its final answer, through every retry and failover.
+//! The load is open-loop. A payment is due at its planned time whatever became of those before it, and its latency runs
+//! from then until its final answer, through every retry and failover.
 //!
 //! Each thread has coins of its own and shares nothing. Its `generator` makes payments from its `owner_coins`, its
 //! `signer` signs them, its `driver` keeps to the `schedule`, and `tracker` checks the answers.
@@ -45,7 +45,7 @@ const MOST_EARNED_COINS: u64 = 20_000_000;
 pub struct Load {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
-    /// For each thread.
+    /// One for each thread.
     owner_coins: Vec<OwnerCoins>,
     runs: u64,
 }
@@ -66,9 +66,9 @@ pub struct Plan {
     pub lifetime: Duration,
     /// If set, it is a violation to answer `expired` [too early](is_premature) by this machine's clock.
     pub trusts_clocks: bool,
-    /// A retry is sent in place of a new payment. A rate beyond capacity then stays as planned, and builds
-    /// no backlog, and nothing new is sent after the window; but the tally counts the turns that were given
-    /// up as unanswered.
+    /// If true, a retry is sent in place of a new payment. The offered rate then stays as planned even beyond capacity,
+    /// no backlog builds up, and nothing new is sent after the window. The tally counts the payments that were skipped
+    /// as unanswered.
     pub retries_take_turns: bool,
     /// Routes as clients of the SDK would. With `None`, each batch goes to the next endpoint that is up, so that a
     /// node gets load again as soon as it is back. Fault tests want that.
@@ -80,7 +80,7 @@ pub struct Plan {
 
 /// A load that is running in the background. Dropping it ends that at once.
 pub struct RunningLoad {
-    /// Without its purses, which the drivers have.
+    /// The load without its coins, which the drivers hold while it runs.
     load: Load,
     window_starts: Instant,
     shared: AbandonOnDrop,
@@ -89,7 +89,7 @@ pub struct RunningLoad {
 
 struct AbandonOnDrop(Arc<SharedProgress>);
 
-/// A look at a run from outside, at most a second old.
+/// The progress of a run, at most a second old.
 pub struct Progress {
     pub accepted: u64,
     pub violations: u64,
@@ -144,7 +144,7 @@ impl Load {
         Ok(())
     }
 
-    /// Makes a load of its own from one thread in every `one_in`, and their coins.
+    /// Moves one thread in every `one_in`, with its coins, into a separate load.
     pub fn split_off(&mut self, one_in: usize) -> Self {
         let owner_coins =
             self.owner_coins.split_off(self.owner_coins.len() - self.owner_coins.len().div_ceil(one_in));
@@ -239,7 +239,7 @@ impl RunningLoad {
         progress
     }
 
-    /// Whether some thread has ended. Before the window has, that means that it ran out of coins.
+    /// Whether some thread has ended. If the window has not ended yet, that thread ran out of coins.
     pub fn has_ended(&self) -> bool {
         self.drivers.iter().any(JoinHandle::is_finished)
     }

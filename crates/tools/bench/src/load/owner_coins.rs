@@ -47,7 +47,8 @@ impl OwnerCoins {
         Self { part, queues, earned: Vec::new(), vacant: Vec::new(), most_earned }
     }
 
-    /// Growing the table in mid-run would copy it, and stop the sending for tens of milliseconds.
+    /// Reserves the table's full size. Growing it in mid-run would copy it, and stop the sending for tens of
+    /// milliseconds.
     pub fn make_room(&mut self) {
         self.earned.reserve_exact(self.most_earned as usize - self.earned.len());
     }
@@ -65,7 +66,7 @@ impl OwnerCoins {
         queue.starting + queue.earned
     }
 
-    /// A random owner of `coins` coins or more, or failing that the richest that the search met.
+    /// A random owner who has at least `coins` coins, or else the richest owner that the search met.
     pub fn find_payer(&self, coins: u32, except: Option<Owner>, random: &mut impl Rng) -> Option<Owner> {
         let own_owners = self.part.among(self.queues.len() as u64);
         let mut richest = (0, None);

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 use super::poisson::Poisson;
 
 pub(super) struct Schedule {
-    /// Of the whole run.
+    /// The rate of the whole run, over all threads.
     pub rate: u64,
     pub thread: u64,
     pub threads: u64,
     pub start: Instant,
     pub warm_up_s: u64,
-    /// If turns come at random: one walk through them for those that are sent, and one for those that are due.
+    /// For random arrivals, two cursors over the same sequence: one for the turns that are sent, and one for those that
+    /// are due.
     pub poisson: Option<[Poisson; 2]>,
 }
 

@@ -1,4 +1,4 @@
-//! Signing ten times faster than is safe, for keys that guard nothing.
+//! A signer that is ten times faster than a secure one. It is only for keys that protect nothing.
 //!
 //! Nearly all the cost of an Ed25519 signature is the point `R = r·B` for its secret nonce `r`. Here each
 //! nonce is the last one plus a fixed step, so each `R` costs one addition, and many share the inversion that

@@ -23,11 +23,11 @@ pub struct Tally {
     /// Payments that expired, with those that were never sent because a parent had.
     #[serde(default)]
     pub expired: u64,
-    /// Questions of any kind that were still without a final answer at the end.
+    /// Requests of any kind that still had no final answer at the end.
     pub left_open: u64,
     pub mix: SentMix,
     pub retries: BTreeMap<RetryReason, u64>,
-    /// How often an endpoint broke or hung with questions open, which then went to another.
+    /// How often an endpoint broke or hung with requests open, which then went to another endpoint.
     pub failovers: u64,
     /// Wrong answers.
     pub violations: u64,
@@ -58,7 +58,7 @@ pub struct Second {
     pub send_lag_ms: f64,
 }
 
-/// What was really sent, to hold against the workload's description.
+/// What was really sent, to compare with the workload's description.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, derive_more::AddAssign)]
 pub struct SentMix {
     pub payments: u64,

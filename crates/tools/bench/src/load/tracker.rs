@@ -1,4 +1,4 @@
-//! Sending a script's turns with the workload's extras, and checking every answer.
+//! Sends the generator's payments and the workload's extra requests, and checks every response.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,7 +56,7 @@ struct Undecided {
     rival: Option<Bytes>,
     /// The answer to whichever of two rivals was answered first.
     first_answer: Option<(ClientResponse, Instant)>,
-    /// Whether it was accepted, if a resubmission or a status query has already told.
+    /// Whether the payment was accepted, if a resubmission or a status query has already said.
     told_accepted: Option<bool>,
     /// A payer spends only coins that were acked, so the payment waits for this many parents. The wait counts as
     /// latency.
@@ -109,7 +109,7 @@ impl LoadTracker {
         &self.expired
     }
 
-    /// Those that have joined [`LoadTracker::expired`] since the last call.
+    /// The payments that have been added to [`LoadTracker::expired`] since the last call.
     pub fn take_newly_expired(&mut self) -> Vec<Payment> {
         std::mem::take(&mut self.newly_expired)
     }
@@ -118,7 +118,7 @@ impl LoadTracker {
         self.undecided.len()
     }
 
-    /// Questions of any kind that are waiting for a final answer.
+    /// Requests of any kind that are waiting for a final answer.
     pub fn open(&self) -> usize {
         self.bulk_client.open()
     }
@@ -175,7 +175,7 @@ impl LoadTracker {
         self.bulk_client.collect().into_iter().filter_map(|reply| self.check(reply)).collect()
     }
 
-    /// Everything but the seconds, and what the script knows of the mix.
+    /// Returns the tally. The caller adds the figures for each second, and the generator's part of the mix.
     pub fn finish(mut self) -> Tally {
         self.bulk_client.give_up();
         if self.bulk_client.strays > 0 {
@@ -219,7 +219,8 @@ impl LoadTracker {
         mean as u64 + u64::from(self.random.random_bool(mean.fract()))
     }
 
-    /// An invented ID gets the `expiry` of present payments. With a random one it would be looked for in the archive.
+    /// An invented ID gets the `expiry` of present payments. With a random expiry it would be looked for in the
+    /// archive.
     fn draw_status_query(&mut self, expiry: Expiry) -> (RequestRole, PaymentId) {
         let (draw, extra) = (self.random.random::<f64>(), &self.workload.extra);
         if draw < extra.status_of_unknown {

@@ -50,7 +50,7 @@ pub(super) fn save(path: &Path, value: &impl Serialize) -> Result<(), WalletErro
     at(path, || write(path, &serde_json::to_vec_pretty(value)?, |draft| Ok(draft.persist(path)?)))
 }
 
-/// Syncs a private draft, has `rename` put it in place, and syncs the folder.
+/// Writes and syncs a private temporary file, has `rename` put it in place, and syncs the folder.
 fn write(
     path: &Path,
     bytes: &[u8],

@@ -186,7 +186,7 @@ impl Wallet {
             CoinState::SpentOrMissing => return Err(WalletError::SpentOrMissing),
             CoinState::NotFound => return Err(WalletError::NoSuchCoin),
         }
-        // The wallet holds every unspent coin that it has known, but for the change of a payment in doubt.
+        // The wallet's list has every unspent coin that it has ever known, except the change of a payment in doubt.
         if self.coins.contains(&coin) || self.in_doubt().is_some_and(|own| own.id() == coin.coin.payment) {
             return Err(WalletError::NotNew);
         }
@@ -227,8 +227,8 @@ impl Wallet {
         self.send(Draft::mint(rand::random(), vec![output]), Some(issuer)).await
     }
 
-    /// Call it once the outcome of an accepted payment has been passed on. Until then, or until the wallet's
-    /// next change, the payment is in doubt on disk. So after a crash it is resumed, and not made again.
+    /// Call this once the outcome of an accepted payment has been shown to the user. Until then, or until the wallet is
+    /// next saved, the payment is recorded on disk as in doubt. So after a crash it is resumed, and not made again.
     pub fn acknowledge(&self) -> Result<(), WalletError> {
         self.save()
     }
@@ -261,8 +261,8 @@ impl Wallet {
         }
     }
 
-    /// A new payment that expires was probably timed by a slow clock. The client has learnt from that, so it gets a
-    /// second try.
+    /// A new payment that expires at once probably got its expiry from a slow clock. The client has corrected for that,
+    /// so the payment is signed once more.
     async fn send(&mut self, draft: Draft, issuer: Option<&SecretKey>) -> Result<Payment, WalletError> {
         match self.sign_and_send(draft.clone(), issuer).await {
             Err(WalletError::Expired(_)) => self.sign_and_send(draft, issuer).await,

@@ -107,7 +107,7 @@ impl StubLedger {
     }
 }
 
-/// What a node does with one question.
+/// What a node does with one request.
 enum StubAction {
     Answer,
     Defer(RetryReason, u32),
@@ -116,7 +116,7 @@ enum StubAction {
     ActSilently,
 }
 
-/// Told how many questions the node was asked before.
+/// A script is given the number of requests that the node has had before.
 type StubScript = Box<dyn Fn(usize) -> StubAction + Send + Sync>;
 
 struct StubNode {

@@ -1,4 +1,5 @@
-//! A small cluster to plan for. The directory and the agents are real; Raft and the shards are a sketch.
+//! A model cluster for the planner. The directory and the agents are the real code, while Raft and the shards are
+//! simplified stand-ins.
 
 mod shard;
 
@@ -25,12 +26,13 @@ pub struct SimulatedCluster {
     pub groups: BTreeMap<GroupId, SimulatedShard>,
     /// The agents of the nodes that are up.
     pub agents: BTreeMap<NodeId, Vec<Agent>>,
-    /// Requests a second, spread over all IDs; how far each report strays from that; and the hot slots' own.
+    /// Requests a second, spread over all IDs. The next two fields are the noise in each report of that load, and the
+    /// extra load of the hot slots.
     pub load: f64,
     pub noise: f64,
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
-    /// Nodes whose syncs take this long, and not a millisecond.
+    /// Nodes whose syncs take this many milliseconds, instead of the usual one.
     pub sync_ms: BTreeMap<NodeId, u64>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
     pub rejoining: BTreeMap<NodeId, NodeId>,
@@ -43,7 +45,7 @@ pub struct SimulatedCluster {
     /// Every message sent, if it is not `None`.
     pub recording: Option<Vec<(NodeId, AddressedMessage)>>,
     pub in_flight: Vec<(NodeId, AddressedMessage)>,
-    /// By the real clock: the directory's longest tick, and all its work.
+    /// Real time spent in the directory: its longest tick, and the total.
     pub longest_tick: Duration,
     pub directory_time: Duration,
     directory: Directory,

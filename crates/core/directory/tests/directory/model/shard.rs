@@ -21,7 +21,7 @@ pub struct WorkDone {
     pub copies: u32,
     pub drops: u32,
     pub handovers: u32,
-    /// Those of the handovers that were ordered while the group had fewer than three voters.
+    /// The leadership transfers that were ordered while the group had fewer than three voters.
     pub short_handovers: u32,
     pub splits: u32,
 }

@@ -23,7 +23,7 @@ const NEIGHBOURS: u32 = 200;
 /// A p99 is as good as quiet if it is within this, or within twice the quiet one.
 const ALWAYS_FINE_MS: f64 = 100.0;
 
-/// The names of two figures for a kind of trouble: the p99 of the workload, and of the neighbours.
+/// The names of two figures for one attack: the p99 of the workload, and that of the neighbours.
 pub type FigureNames = [Option<&'static str>; 2];
 
 pub const USUAL: FigureNames = [Some("bystanders_p99_ms"), Some("hot_shard_bystanders_p99_ms")];
@@ -63,7 +63,7 @@ impl BackgroundClients {
         Ok(background)
     }
 
-    /// Begins the trouble with the next whole second, and counts every second that it reaches into.
+    /// Starts the attack at the next whole second, and attributes to it every second that it overlaps.
     pub async fn during<T>(&mut self, figures: FigureNames, attack: impl Future<Output = T>) -> T {
         let first = self.second_of(Instant::now()) + 1;
         sleep_until((self.began + Duration::from_secs(first as u64)).into()).await;
@@ -77,7 +77,7 @@ impl BackgroundClients {
         (time - self.began).as_secs() as usize
     }
 
-    /// Ends the load, and reports on every kind of trouble. Returns the tally, and the highest normal p99.
+    /// Ends the load, and reports on every attack. Returns the tally, and the highest p99 that counts as normal.
     pub async fn report(mut self, harness: &mut Harness) -> Result<(Tally, f64)> {
         let tally = harness.stop_load().await?;
         self.is_over.store(true, Relaxed);

@@ -1,7 +1,7 @@
 //! A sweep chain, made by the client's own call: once undisturbed, and once with its leader killed midway.
 //!
 //! The client treats the ack of one link as an ack of all earlier links, and records it so. If the accepted links were
-//! ever not a prefix of the chain, the probes or the closing questions would find an acked link missing.
+//! ever not a prefix of the chain, the probes or the closing checks would find an acked link missing.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

@@ -35,7 +35,7 @@ pub struct HotClients {
     read_gate: Arc<RwLock<()>>,
 }
 
-/// What became of one question.
+/// What became of one request.
 #[derive(Clone, Copy)]
 pub struct TimedResponse {
     pub response: Option<ClientResponse>,
@@ -100,7 +100,7 @@ impl HotClients {
         self.streams.len()
     }
 
-    /// Each endpoint in turn. Any number names an endpoint, and the next number another.
+    /// A number that picks each endpoint in turn. Endpoint numbers wrap around, so any number is valid.
     pub fn next_endpoint(&self) -> usize {
         self.turn.fetch_add(1, Relaxed)
     }
@@ -192,8 +192,8 @@ impl HotClients {
         try_join_all(tasks).await.expect("asking does not panic").concat()
     }
 
-    /// The same, with every hand packed before the first leaves. Also returns how long it was from then until
-    /// the connections had taken up the last.
+    /// Like [`Self::submit_in_parallel`], but every batch is packed before the first is sent. Also returns the time
+    /// from then until the connections had taken the last batch.
     pub async fn burst(&self, payments: &[SignedPayment], batches: usize) -> (Vec<TimedResponse>, Duration) {
         let prepare = |(batch, first): (&[SignedPayment], usize)| {
             let (packed, expected) = self.stream(first).prepare(batch.iter().map(submit).collect());

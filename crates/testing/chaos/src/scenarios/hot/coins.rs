@@ -13,7 +13,7 @@ const MINTS_AT_ONCE: usize = 64;
 /// The coins are spread over up to this many mints, so that they lie on all shards.
 const FEWEST_MINTS: usize = 256;
 
-/// A slot of the IDs, and so a place on one shard whatever splits there are.
+/// One slot of the IDs. Coins in it stay on one shard, unless a split divides the slot itself.
 pub struct HotSlot {
     /// More coins are split off this one.
     pub source_coin: Input,

@@ -1,7 +1,7 @@
 //! Children that come before their parents, first alone and then amid a flood of orphans.
 //!
-//! A family is a chain of payments, and an orphan is a payment whose parent is never sent. Every family starts on the
-//! hot shard, and the orphans all wait there. No client in this scenario retries.
+//! A *family* is a chain of payments, and an *orphan* is a payment whose parent is never sent. Every family starts on
+//! the hot shard, and the orphans all wait there. No client in this scenario retries.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! Hot coins, chains, early children and overload: what clients can do to a cluster in which nothing is broken.
 //!
-//! In each scenario the hot clients (`clients`) attack, while the workload goes on at half of capacity. The background
+//! In each scenario the [hot clients](clients) attack, while the workload goes on at half of capacity. The background
 //! clients should hardly notice. A wrong outcome is a violation, and a slow one is a missed aim.
 
 mod background;
@@ -28,12 +28,12 @@ use super::{Play, Scenario};
 use crate::harness::Harness;
 use crate::operator::numbers;
 
-/// A steady stream of questions goes out in this many batches a second.
+/// A steady stream of requests goes out in this many batches a second.
 const BATCHES_PER_S: u64 = 500;
-/// A rate counts as held if this share of it is.
+/// A rate counts as held if this share of it is achieved.
 const HELD: f64 = 0.98;
-/// The planner splits a hot shard and hands it over, and the status names no leader until the new one has
-/// reported. A whole election takes longer.
+/// How long the status may name no leader for the hot shard. The planner may split that shard and transfer its
+/// leadership, and the new leader must then report. A whole election would take longer.
 const HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, clap::Args)]
@@ -63,7 +63,7 @@ impl HotPace {
         Self { per_s: harness.hot_rate, seconds: harness.seconds.max(1) }
     }
 
-    /// For a lesser part of a scenario.
+    /// The same rate for a third of the time, for a minor part of a scenario.
     fn briefly(self) -> Self {
         Self { seconds: self.seconds.div_ceil(3), ..self }
     }
@@ -80,7 +80,7 @@ impl HotPace {
         0..self.total() / self.batch_size()
     }
 
-    /// Starts a task for each item, evenly over the time and whatever became of those before it.
+    /// Starts a task for each item, evenly spaced over the duration, without waiting for earlier tasks.
     async fn spread<I, F>(
         self,
         items: impl ExactSizeIterator<Item = I>,

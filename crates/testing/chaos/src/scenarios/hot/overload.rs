@@ -1,4 +1,5 @@
-//! More work than the cluster can do: three times its capacity, and then each way of taking more than a share.
+//! More work than the cluster can do: first three times its capacity, and then each way in which one client can take
+//! more than its share.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use crate::check::Promise;
 use crate::harness::Harness;
 use crate::recording_client::submit;
 
-/// The nodes are small, so that the rest of one machine can ask three times as much as they can do.
+/// The nodes are small, so that the rest of one machine can offer three times their capacity.
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     adjust: |spec| spec.cores_per_node = Some(2),
@@ -41,9 +42,9 @@ const FORGERIES: FigureNames = [Some("forgery_flood_bystanders_p99_ms"), None];
 const SLOW_SHARD: FigureNames = [None, Some("slow_shard_bystanders_p99_ms")];
 
 const NORMAL_WITHIN_S: usize = 2;
-/// A flood repeats this many questions.
+/// A flood repeats this many requests.
 const FLOOD_REQUESTS: usize = 4096;
-/// A client that keeps its window full has this many batches open at each endpoint, of so many questions each.
+/// A client that keeps its window full has this many batches open at each endpoint, of so many requests each.
 const WINDOW: (usize, usize) = (32, 256);
 /// A slow node is stopped for this long at a time, which is too short for an election.
 const STOPPED: Duration = Duration::from_millis(350);
@@ -122,7 +123,7 @@ struct OverloadResult {
     refusals: Second,
 }
 
-/// More of the workload, at the first few `endpoints`. The rate counts retries, so it does not snowball.
+/// Sends more of the workload to the first few `endpoints`. Retries count towards the rate, so they do not raise it.
 async fn push(
     harness: &Harness,
     load: Load,

@@ -1,7 +1,7 @@
 //! Payments in a ring, each of which wants a coin that the next wants too.
 //!
-//! If all waited for each other it would be a deadlock, and if all gave way a livelock. Every one must be
-//! decided; and since the checker wants a cause for each rejection, as many win as can.
+//! If all waited for each other it would be a deadlock, and if all gave way a livelock. Every one must be decided; and
+//! since the checker demands a cause for each rejection, a payment may lose only to a neighbour that was accepted.
 
 use anyhow::Result;
 use tollgate_payment::Input;

@@ -1,4 +1,4 @@
-//! Whether the nodes keep their leaderships, and their memory within bounds.
+//! Samples the nodes' statistics, to check that they keep their leaderships and that their memory stays within bounds.
 
 use std::sync::Arc;
 use std::time::Duration;

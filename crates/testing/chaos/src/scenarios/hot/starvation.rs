@@ -168,7 +168,7 @@ impl ContestedSpend {
             }
         };
         let (owner, valid) = (owner.clone(), self.valid.clone());
-        // A task of its own, so that it is seen through and recorded even if it takes too long.
+        // The spend runs as its own task, so that it is completed and recorded even if it takes too long.
         let mut spend = tokio::spawn(async move {
             sleep(head_start.mul_f64(rand::random_range(0.3..1.0))).await;
             let began = Instant::now();

@@ -23,7 +23,7 @@ const WITH_CLAIMS: FigureNames =
     [Some("claims_bystanders_p99_ms"), Some("claims_hot_shard_bystanders_p99_ms")];
 const OWN_INPUTS: usize = 2;
 const BATCHES_PER_ENDPOINT: usize = 4;
-/// Of the losers, this many try their own coins again. More would be a storm of another kind.
+/// This many of the losers then spend their own coins. More would be an overload in itself.
 const LOSERS_WHO_RETURN: usize = 2000;
 
 struct Storm {
@@ -129,7 +129,7 @@ fn rival(recording_client: &RecordingClient, contested_coin: Input, own: &[Input
     recording_client.take(inputs)
 }
 
-/// All that has gone into the logs of this range's shards, once stragglers have arrived.
+/// The number of writes that have gone into the logs of this range's shards, after a pause for late ones.
 async fn log_requests(harness: &Harness, range: IdRange) -> Result<u64> {
     tokio::time::sleep(Duration::from_millis(500)).await;
     let (status, stats) = (harness.operator.status().await?, harness.operator.all_stats().await);

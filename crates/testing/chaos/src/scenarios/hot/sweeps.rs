@@ -1,4 +1,4 @@
-//! Three ways in which one merchant can be paid or spend very often. The scenario `chain` covers a fourth.
+//! Three ways in which one merchant can be paid or spend very often. The scenario `sweep-chain` covers a fourth.
 
 use std::time::Instant;
 
@@ -124,7 +124,7 @@ fn report(harness: &mut Harness, [rate, p99]: [&'static str; 2], results: &[Time
     harness.report.figure(p99, quantile_ms(results.iter().map(TimedResponse::latency), 0.99));
 }
 
-/// From the first question to the last answer.
+/// From the first request to the last answer.
 fn seconds_for(results: &[TimedResponse]) -> f64 {
     let first = results.iter().map(|it| it.asked).min().unwrap_or_else(Instant::now);
     results.iter().map(|it| (it.ended - first).as_secs_f64()).fold(0.0, f64::max)

@@ -37,7 +37,7 @@ const END_HEADERS: u8 = 4;
 
 #[derive(Clone)]
 pub enum PortAttack {
-    /// Sends the request in volleys, and reads the responses. With a message, it is a gRPC call.
+    /// Sends the request in bursts, and reads the responses. With a message, it is a gRPC call.
     Requests {
         method: &'static str,
         path: &'static str,
@@ -57,8 +57,8 @@ pub enum PortAttack {
 }
 
 impl PortAttack {
-    /// As many requests as HTTP/2 allows, with and without a token, and few enough for an anonymous connection to be
-    /// kept open.
+    /// Three attacks that read no responses: as many requests as HTTP/2 allows, with and without a token, and so few
+    /// that an anonymous connection stays open.
     pub fn unread(pay_token: &str) -> [Self; 3] {
         [(REQUESTS_PER_BURST, ""), (REQUESTS_PER_BURST, pay_token), (30, "")]
             .map(|(requests, token)| Self::Unread { requests, token: token.into() })
@@ -84,7 +84,8 @@ impl PortAttack {
             Self::Pings,
             Self::Handshakes,
         ];
-        // The most work for the node for each byte that the attacker sends and receives.
+        // This request causes the most work at the node for each byte that the attacker sends and receives, so it is
+        // used most.
         floods.extend(vec![ask("HEAD", OPENAPI, "", None); 5]);
         floods
     }
@@ -110,7 +111,7 @@ impl AnonymousAttackers {
         Ok(Self { tls: Arc::new(tls).into(), nodes, handshakes: Arc::default() })
     }
 
-    /// Keeps so many connections to each of the nodes, with the attacks dealt out among them.
+    /// Keeps `per_node` connections open to each of the nodes, and divides the attacks among them.
     pub async fn attack(
         &self,
         nodes: &[usize],

@@ -74,7 +74,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     payer::overfill_a_node(harness, &clients).await
 }
 
-/// As an operator would, so that the token gets the defaults.
+/// Issues a token through the command line, as an operator would, so that it gets the defaults.
 fn issue(harness: &Harness, name: &str, flags: &[&str]) -> Result<String> {
     let output = harness.cluster.command().args(["credential", "issue", name]).args(flags).output()?;
     ensure!(output.status.success(), "no token for {name}: {}", String::from_utf8_lossy(&output.stderr));

@@ -16,7 +16,7 @@ use crate::operator::ranges_on;
 use crate::record::RecordedReply;
 use crate::recording_client::{RecordingClient, outputs};
 
-/// Each payment of dust spends one coin and makes this many more.
+/// *Dust* is coins of one unit. Each payment of dust spends one coin and makes this many more.
 const DUST_PER_PAYMENT: usize = WIDE - 1;
 /// The default rate limit allows one such payment at once, and about one a second.
 const MOST_LIMITED_DUST_PER_NODE_PER_S: f64 = 2_300.0;
@@ -51,7 +51,8 @@ impl ChainWithChildren {
         Ok(Self { children: (0..harness.hot_rate.div_ceil(500)).map(child).collect(), chain })
     }
 
-    /// The first link goes last. Then each link in turn ends one more of every child's waits.
+    /// Sends everything, with the first link last. Each link that is then accepted supplies one more parent that every
+    /// child waits for.
     pub async fn send(&self, attacker: &HotClients) -> Result<()> {
         let children = self.children.chunks(5).zip(0..).map(|(some, node)| attacker.submit(node, some));
         let first_link = async {
@@ -67,7 +68,8 @@ impl ChainWithChildren {
     }
 }
 
-/// It follows the purse, so all its coins stay in one slot. The first output is the new purse.
+/// A payment that makes dust. It follows its input, so all its coins stay in one slot. Its first output is the change,
+/// which the next one spends.
 fn dust(recording_client: &RecordingClient, source_coin: Input) -> SignedPayment {
     let change = source_coin.amount.get() - DUST_PER_PAYMENT as u64;
     pay(
@@ -210,7 +212,7 @@ async fn restart(harness: &mut Harness, node: usize) -> Result<()> {
     harness.recover().await.map(drop)
 }
 
-/// Splits one coin after another off the purse, until that is refused. Returns the purse.
+/// Splits one coin after another off `source_coin`, until that is refused. Returns the last change.
 async fn grow_until_full(attacker: &HotClients, mut source_coin: Input) -> Result<Input> {
     for _ in 0..MOST_TRIES {
         let split = pay(
