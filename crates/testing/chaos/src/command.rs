@@ -137,7 +137,7 @@ async fn watch_outside_cluster(args: &Args) -> Result<ScenarioReport> {
     let LoadArgs { rate, coins, .. } = args.load;
     let mut report = ScenarioReport { scenario: "outside", seed, rate, coins, ..ScenarioReport::default() };
     report.load(&traffic.stop().await?);
-    eprintln!("asking the closing questions");
+    eprintln!("running the closing checks");
     traffic.recording_client.close(rate).await;
     traffic.recording_client.record.finish()?;
     drop(traffic);

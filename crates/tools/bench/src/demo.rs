@@ -137,7 +137,7 @@ impl Demo {
 
         let (_, tally) = run.finish().await?;
         ensure!(tally.violations == 0, "there were wrong answers: {:#?}", tally.examples);
-        ensure!(tally.left_open == 0, "{} questions got no answer", tally.left_open);
+        ensure!(tally.left_open == 0, "{} requests got no answer", tally.left_open);
         let (window, mix) = (tally.window(), tally.mix);
         let (accepted, [median, slowest]) =
             (whole(tally.accepted as f64), [0.5, 1.0].map(|q| millis(window.quantile_ms(q))));

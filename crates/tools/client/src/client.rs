@@ -241,7 +241,7 @@ impl Client {
         match response.retry() {
             Some(retry) => Err(TryError::Retry(retry)),
             None => read(response)
-                .ok_or_else(|| ConnectionError::Broken("an answer fits no question".into()).into()),
+                .ok_or_else(|| ConnectionError::Broken("a response matches no request".into()).into()),
         }
     }
 

@@ -1,7 +1,7 @@
 """The time from which a client counts a payment's lifetime.
 
 An expiry that is too early costs one `expired`, which is final. One that is a year ahead leaves the payment in
-doubt for a year. So the client takes the earlier of its own clock and a node's, and passes over a clock only
+doubt for a year. So the client takes the earlier of its own clock and a node's, and ignores a clock only
 when the ledger has shown it to be slow.
 
 The ledger's time can itself be ahead, and then stands still until true time has caught up. A client follows it

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 _REFRESH_EVERY_S = 1.0
-# An endpoint that has failed gets no requests for its shards for this long. By then they have other leaders.
+# An endpoint that has failed gets no requests for its shards for this long. By then those have new leaders.
 _AVOID_FOR_S = 5.0
 
 
@@ -37,7 +37,7 @@ class Router:
         return self._endpoints[self._place]
 
     def blame(self, endpoint: str) -> None:
-        """Of all the threads that fail at an endpoint together, only the first moves on."""
+        """Notes a failure. If several threads fail at one endpoint together, the client moves on only once."""
         self._avoided_until[endpoint] = time.monotonic() + _AVOID_FOR_S
         place = self._place
         if self._endpoints[place] == endpoint:

@@ -46,7 +46,7 @@ def unexpected(reply: object) -> TryError:
 
 
 def failure(error: Any) -> Rejected | TryError:
-    """Reads an error that is the answer to a question."""
+    """Reads an error that is a node's answer, such as a rejection."""
     match error:
         case {"retry": True, "code": str(code), "message": str(message), "retry_after_ms": int(after_ms)}:
             return TryError(

@@ -127,7 +127,7 @@ class Client:
         return self._clock.now() + lifetime_s
 
     def submit(self, payment: SignedPayment) -> None:
-        """Returns once the payment is accepted, for good. Of the errors, only `Rejected` says that it was not."""
+        """Returns once the payment is accepted, for good. Only `Rejected` means that it was not accepted."""
 
         def attempt(send: Send) -> None:
             reply = send("/v1/payments", _submission(payment))
@@ -219,7 +219,7 @@ class Client:
                     raise BadHead(f"{window[0].payment.inputs[0].id}: {rejected}") from rejected
                 case Exception() as failed if None not in failures:
                     raise failed
-            # A link is accepted only after its parent, so the last ack speaks for all before it.
+            # A link is accepted only after its parent, so the last ack covers all earlier links.
             return len(failures) - failures[::-1].index(None)
 
         while True:

@@ -46,14 +46,14 @@ class Accepted:
 
 
 class _Interrupted(Exception):
-    """The call is of no more use, and another endpoint should be tried."""
+    """The call has failed, and another endpoint should be tried."""
 
 
 class FeedReader:
     """Gives each wanted payment once, in its shard's order, and reconnects for as long as it takes.
 
     Iterating gives lists of payments, for ever. A list comes every second or so even if it is empty. Store
-    `cursor` together with whatever you make of them: a reader that starts from it has no gap and no copy.
+    `cursor` together with whatever you make of them: a reader that starts from it has no gap and no duplicate.
 
     `since` (a timestamp) and `id_range` (the first and last four-byte prefix) are kept in the cursor, and are
     ignored if one is given. `owners` are keys in hex, and must be the same for the life of a cursor.
@@ -87,7 +87,7 @@ class FeedReader:
 
     @property
     def cursor(self) -> bytes:
-        """It has passed exactly the payments that have been given. The Rust SDK reads the same bytes."""
+        """The cursor, just past the payments returned so far. The Rust SDK reads the same bytes."""
         return self._cursor().SerializeToString()
 
     @property

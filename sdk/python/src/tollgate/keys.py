@@ -54,7 +54,7 @@ class SecretKey:
         return format_address(self.public)
 
     def for_invoice(self, invoice: str) -> Self:
-        """The key that is paid for one invoice and for nothing else, so that its coins prove what they paid for."""
+        """Derives the key for one invoice. A coin that this key owns was paid for that invoice."""
         return type(self)(
             hmac.digest(self._key.private_bytes_raw(), _INVOICE_DOMAIN + invoice.encode(), "sha256")
         )

@@ -263,7 +263,7 @@ impl LogWriter {
         let (_, active_file) = log.engine.file_span(LogQueue::Append);
         if mem::replace(&mut self.active_file, active_file) != active_file {
             self.purge_due = true;
-            // Record a new log file durably. Otherwise it could go missing after a power cut, and leave no trace.
+            // Sync the write number now, or the new file could go missing after a power cut and leave no trace.
             log.synced.sync()?;
         }
         Ok(bytes as u64)

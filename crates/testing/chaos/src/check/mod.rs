@@ -109,7 +109,7 @@ impl fmt::Display for Judgement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { exchanges, accepted, in_doubt, acks_probed, longest_claim_s, violations, .. } = self;
         writeln!(f, "{exchanges} exchanges, {accepted} payments accepted, {in_doubt} left in doubt")?;
-        writeln!(f, "{acks_probed} questions about acked payments; longest claim {longest_claim_s:.1} s")?;
+        writeln!(f, "{acks_probed} requests about acked payments; longest claim {longest_claim_s:.1} s")?;
         writeln!(f, "{violations} violations")?;
         self.broken.iter().try_for_each(|(promise, count)| writeln!(f, "  {count} of {promise:?}"))?;
         self.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))

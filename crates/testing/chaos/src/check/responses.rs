@@ -166,7 +166,7 @@ impl ExchangeCheck<'_> {
     }
 }
 
-const WRONG_KIND: (Promise, &str) = (Promise::NeverGuesses, "the answer belongs to another kind of question");
+const WRONG_KIND: (Promise, &str) = (Promise::NeverGuesses, "the answer belongs to another kind of request");
 
 fn forbid(broken: bool, promise: Promise, why: &'static str) -> CheckResult {
     if broken { Err((promise, why)) } else { Ok(()) }

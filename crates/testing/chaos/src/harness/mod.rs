@@ -222,7 +222,7 @@ impl Harness {
         if self.traffic.run().is_some() {
             self.stop_load().await?;
         }
-        self.note("the closing questions");
+        self.note("the closing checks");
         self.recording_client.close(self.report.rate).await;
         self.audit().await;
         if let Err(error) = self.read_archive().await {

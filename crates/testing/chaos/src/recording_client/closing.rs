@@ -85,7 +85,7 @@ impl Closing {
 
     fn fail_if_stuck(&self, reply: RecordedReply, is_stuck: bool) {
         if is_stuck && !self.stuck.swap(true, Relaxed) {
-            let description = format!("a closing question was still answered {reply:?} after a minute");
+            let description = format!("a closing check was still answered {reply:?} after a minute");
             self.recording_client.fail(Promise::Recovers, description);
         }
     }

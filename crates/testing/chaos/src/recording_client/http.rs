@@ -94,7 +94,7 @@ fn success(request: &ClientRequest<Bytes>, body: &Value) -> Result<ClientRespons
                 (from_value(body["owner"].clone())?, from_value::<Amount>(body["amount"].clone())?);
             ClientResponse::Coin(CoinStatus::Unspent(Output { owner, amount }))
         }
-        _ => bail!("it does not answer the question"),
+        _ => bail!("it does not answer the request"),
     })
 }
 

@@ -151,7 +151,7 @@ impl RecordingClient {
     pub fn record_violations(&self, tally: &Tally) {
         if tally.left_open > 0 {
             let description =
-                format!("{} questions had no final answer a minute after the load", tally.left_open);
+                format!("{} requests had no final answer a minute after the load", tally.left_open);
             self.fail(Promise::Recovers, description);
         }
         for example in &tally.examples {

@@ -179,7 +179,7 @@ impl LoadTracker {
     pub fn finish(mut self) -> Tally {
         self.bulk_client.give_up();
         if self.bulk_client.strays > 0 {
-            self.tally.violation(format!("{} answers belonged to no open question", self.bulk_client.strays));
+            self.tally.violation(format!("{} answers belonged to no open request", self.bulk_client.strays));
         }
         let left_open = self.bulk_client.open() as u64;
         Tally {
