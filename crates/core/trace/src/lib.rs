@@ -3,7 +3,7 @@
 //! Whether a payment is traced follows from its ID, and the ID of a call's [`Span`] follows from the write that it
 //! carries. So every node reaches the same choices alone, and nothing is added to any message or log entry.
 //!
-//! A span begins and ends on one node, by that node's monotonic clock. [`explain`] never compares the clocks of two
+//! A span begins and ends on one node, by that node's monotonic clock. [`explain()`] never compares the clocks of two
 //! nodes: it takes a hop to be what the caller waited, less what the callee spent.
 
 mod explain;
