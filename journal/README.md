@@ -14,11 +14,19 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 | --- | --- |
 | `retail` | The benchmark's default [workload](../workloads/retail.toml). |
 | seed, attack | One random run of the simulator, and one scripted run. |
+| storm | In the simulator, the part of a run in which faults are injected. In the scenarios, thousands of rivals for one coin. |
+| mix | The sizes, timings and kinds of fault that one seed of the simulator draws. |
 | scenario | A fault test on real processes, run by `tollgate-chaos`. |
 | planted bug | A deliberate bug that a test build can switch on, to show that the tests catch it. |
 | background clients | Well-behaved clients whose latency a scenario measures while others attack. |
+| rival | A payment that wants a coin which another payment wants too. |
+| early child | A payment that arrives before its parent. |
 | orphan | A payment whose parent never arrives. |
 | resolver | The part of a validator that asks a payment's home about an old claim. |
+| tail | The uncommitted end of a replica's log. |
+| tombstone | The record that a removed replica leaves on its node. |
+| turn | One pass of a lane's loop, in which it handles its input and produces its output. |
+| grid | The routing in which a request between two nodes may pass through one other node, so that each node needs few links. |
 | view | A node's own copy of the directory's state. |
 | IFMA | An AVX-512 extension that makes signatures several times faster to verify. |
 | reference check | The CPU time of one unbatched signature verification, used to compare machines. |
@@ -28,7 +36,8 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
-- [ledger-time.md](ledger-time.md): a time that wrong clocks cannot hurry, who may say `expired`, and timestamps without a global order.
+- [ledger-time.md](ledger-time.md): a time that wrong clocks cannot push ahead, who may say `expired`, and timestamps without a
+  global order.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.
 - [twins.md](twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
@@ -62,13 +71,13 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](public-api.md): what a batch and a payment cost in the API server.
-- [hostile-clients.md](hostile-clients.md): what a stranger or a token could take through the public port, and the limits now.
+- [hostile-clients.md](hostile-clients.md): what a client, with or without a token, could take through the public port, and the limits now.
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.
 - [flow.md](flow.md): everything that limits flow, and a simpler policy on overload that lost.
 - [backpressure.md](backpressure.md): keeping the floods of quick nodes from using up a slow one.
-- [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client means harm.
+- [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client is hostile.
 
 ## Memory, disk and network
 

@@ -15,15 +15,15 @@ are from a crowded machine (load average 140 to 270 on 32 cores), so only large 
 ## What paces a node
 
 We thought first of a fixed window of requests in flight, and dropped it on paper. Work that is stuck, behind
-a shard with no majority or a parent that never comes, fills such a window without using any CPU, and shuts out
-work that could be done. Counting only recent work fixes that, but then nothing limits the backlog of a slow machine.
+a shard with no majority or a parent that never comes, fills such a window without using any CPU, and shuts out work that could be
+done. Counting only recent work fixes that, but then nothing limits the backlog of a slow machine.
 
 So there are two separate limits.
 
 - **Pace** comes from the lanes. Signature threads wait while a lane has not taken its last requests, and a
   lane that is busy finishing payments checks its inbox less often. Stuck work does not slow this pace.
-- **A memory limit** is separate. A stream may hold as much as is still free, and a client four times that, so a
-  flood of orphans always leaves some.
+- **A memory limit** is separate. A stream may hold as much memory as is still free, and a client four times that, so a flood of
+  orphans always leaves some for others.
 
 What waits in front of the signature threads is served by deficit round robin, among clients and then among a
 client's streams. Cost is counted in bytes, because those are known before anything is decoded.
@@ -39,13 +39,13 @@ refusal sent again. One run each, on the code of b359741:
 | 128 | 29,868 / 28,324 / 29,760 | 114 ms |
 
 Either way throughput stayed level at four times the load and more, under millions of refusals. We had chosen
-512 for fear of starving the lanes. It only made their rounds longer, and a payment waits out about ten. We took
+512 for fear of starving the lanes. It only made their rounds longer, and a payment waits for about ten rounds. We took
 128 (eaa48f0).
 
 ## Where to refuse
 
 The first queue (ca6ab0a to eaa48f0) dropped from its head: a request was refused once it had waited 250 ms, or
-20 ms if its stream had not caught up in that long. We expected overload to mean the second case. But a stream
+20 ms if its stream had not caught up in that long. We expected that the shorter limit would always apply in an overload. But a stream
 that is only somewhat over its share does catch up now and then, and each time its next refusals came a quarter
 of a second late.
 
@@ -69,11 +69,12 @@ rest, for up to the allowed wait multiplied by the factor of overload. After 500
 On 8 cores `overload` twice left background clients with a p99 of 8 s "afterwards". In our repeat the cluster held no backlog: about 6,000 requests
 were in flight throughout, for 30 ms each. The backlog was in the load process, and had two causes.
 
-- **The surge was still going on.** Its one thread could not keep up, and went on sending its missed turns for 7 to 18 s after the
-  end. Now it stops on time, and offering less than three times capacity is a missed aim of its own (62e15d8).
-- **Equal shares were too small.** Background clients need half of capacity and had as many streams as the surge, so they got half of
-  a little less. They fell behind for good, and their retries made a second surge. Now a stream's refused requests count against its share, raising the cost of those that
-  are served up to fourfold (192230c). With both changes, on 8 cores: 127 ms in the surge, and 43 ms afterwards.
+- **The surge was still going on.** Its one thread could not keep up, and went on sending the payments that it had missed for 7 to
+  18 s after the end. Now it stops on time, and offering less than three times capacity is a missed aim of its own (62e15d8).
+- **Equal shares were too small.** Background clients need half of capacity and had as many streams as the surge, so they got half
+  of what the cluster accepted, which was a little less than its capacity. They fell behind for good, and their retries made a
+  second surge. Now a stream's refused requests count against its share, raising the cost of those that are served up to fourfold
+  (192230c). With both changes, on 8 cores: 127 ms in the surge, and 43 ms afterwards.
 
 What remained was the length of a saturated lane's rounds. A surge of 20 s on an idle EPYC without IFMA, one run each:
 
@@ -98,15 +99,17 @@ At full length on that machine (59af31c, no violation; misses in bold):
 | 8 | 1.14 | 14 ms | **132 ms** | 38 ms | 56 | 39 | 59 | 70 | 59 |
 
 **On a shared machine the same code collapsed once more.** It seems to have lost a third of its speed after the search, so it
-accepted 0.69 of "capacity", and the background clients' backlog never drained: their thread spent its time on refusals. A delay that
-grows with a stream's excess (0d70978) is meant for that. But a surge's stream is served last, so its own excess is
-twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and 0.85 was accepted. Now the lesser of the two excesses counts.
+accepted 0.69 of "capacity", and the background clients' backlog never drained: their thread spent its time on refusals. A retry
+delay that grows with how much more a stream offers than it is served, its *excess* (0d70978), is meant for that. But a surge's
+stream is served last, so its own excess is twice the node's. It was told 400 ms and more, its backlog outlasted it by 20 s, and
+0.85 was accepted. Now the lesser of the two excesses counts.
 
 That was measured only on the shared Xeon, without the closing checks. On 32 cores the surge met every aim: 1.09 accepted, 90 ms,
-and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more through
-the door in 20 ms than it was served in 500, and that was shed. So a refused stream could then queue only about 100 ms of what it was served ([since replaced](backpressure.md#what-else-it-took)).
-In two more runs on 8 cores that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were
-as busy as before, so we blame the machine, but we did not show it.
+and 38 ms afterwards. On 8 it accepted 0.89, with 114 and 41 ms, but the p99 of a `retry` was 516 ms: a flood got more requests
+into the queue in 20 ms than it was served in 500, so those were refused only after waiting 500 ms. So a refused stream could then
+queue only about 100 ms of what it was served ([since replaced](backpressure.md#what-else-it-took)). In two more runs on 8 cores
+that p99 was 28 and 55 ms. They accepted only 0.79 and 0.72, with 41 and 136 ms afterwards. Their lanes were as busy as before, so
+we blame the machine, but we did not show it.
 
 On 8 cores with IFMA the load process took over two of them, offered 2.7 to 2.9 times capacity, and less than 0.9 was accepted.
 And the surge's p99 was mostly over 100 ms. Our guess was that a node paces itself only by its own lanes, so quick nodes let in more than

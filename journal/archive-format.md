@@ -1,7 +1,8 @@
 # The archive's format
 
 - **Decision:** Segments are named by their start alone, so they never overlap. Each Parquet file begins with a checksummed index of our own. A payment is stored once, as it was sent.
-- **Status:** The library is built, and tested against a directory, s3s-fs and DuckDB. No node uses it yet.
+- **Status:** In use. Nodes upload to it from their [spools](spool.md), and [the feed](feed.md) and [the horizon](horizon.md) read
+  it. It is tested against a directory, s3s-fs and DuckDB.
 - **Key figure:** 0.67 µs of CPU to hash and encode a payment of 308 bytes, which then takes 360 bytes.
 - **What lost:** Decoded columns, names with both ends, watermarks as records, and Parquet's own checksums. Each lost on paper: only the chosen design was built.
 
@@ -33,7 +34,8 @@ With both ends in a name, two uploads from one start would both succeed. Every r
 With only the start in the name, the store picks a winner, and the loser reads it whole and compares. This needs one rule: a spool is trimmed only to the end of a stored segment.
 The hash is chained record by record, so it is the same wherever the ends fall.
 
-A new stream's first hash does not include its parent's. If it did, every replica would have to hash every payment in order to apply a split. The parent's split record fixes the child's range and serial, and so its origin.
+A new stream's first hash does not include its source shard's. If it did, every replica would have to hash every payment in order
+to apply a split. The source shard's split record fixes the new shard's range and serial, and so its origin.
 
 ## Watermarks
 

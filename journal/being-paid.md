@@ -2,13 +2,14 @@
 
 - **Decision:** A payee gives each invoice a key of its own, derived from the wallet's. Addresses are bech32m. The ledger itself refuses
   an output that anybody could spend. A client says "accepted" only for a node's answer that names the payment.
-- **Status:** Stands.
+- **Status:** Stands. The API can now [read a payment back](horizon.md#reading-a-payment-back), with its reference, which it could
+  not when we chose.
 - **Key figure:** Comparing an owner with the seven weak encodings takes 12 ns. Doing the curve arithmetic takes 4,900 ns.
 - **What lost:** Remembering which coin IDs were credited; proof by the payment's reference; a check on the curve; leaving weak keys to the clients.
 
 ## The problem
 
-The ledger gave no wrong answer, and its users could still lose money. A review that used it as a shop would found these, and we
+The ledger gave no wrong answer, and its users could still lose money. A reviewer who used it as a shop would do found these faults, and we
 reproduced each on e2d949f.
 
 - A shop refunded a customer 1 out of 1,000. The customer then named the shop's own change as his payment, and `wallet receive`
@@ -29,7 +30,7 @@ reproduced each on e2d949f.
 | The payer puts the order in the reference, and hands over the payment's bytes | safe | safe | safe |
 | A key for each invoice | safe | safe | safe |
 
-The last two are both sound. The reference needs every payer to send whole payments to the shop, since the API does not give
+The last two are both sound. The reference needs every payer to send whole payments to the shop, since the API did not then give
 references back. A key for each invoice asks nothing of the payer, and can be checked with one look-up. Its cost is a signature
 for each receipt when they are gathered.
 
@@ -65,8 +66,8 @@ The wallet now saves an accepted payment as finished only after its coins have b
 The history is in the one file that each payment rewrites, which suits a wallet and would not suit a bank.
 
 Python's `submit_all` takes all its payments before it sends any, and returns an outcome for each, `Denied` included. `sweep`
-finishes the links before one that cannot be built, and raises `BadHead`, which is no `Rejected`, for its head. A doubt keeps the
-last reason that a node gave, since the deadline usually cuts the last try short.
+finishes the links before one that cannot be built, and raises `BadHead`, which is no `Rejected`, for its head. `InDoubt` keeps
+the last reason that a node gave, since the deadline usually cuts the last try short.
 
 The Rust client did not share the first three faults: gRPC answers are typed and tagged, and its sweep already drained its window
 and named the input at fault. It did forget a node's reason once a later try had met silence, and now keeps it.
@@ -77,4 +78,4 @@ and named the input at fault. It did forget a node's reason once a later try had
   a store of coins. Nobody had read its exit status as a shop would, as "deliver the goods".
 - The guide's examples ran, but only with an honest customer.
 - We knew of weak keys. A test proved that their forgeries verify, and the protocol warned of them. We took a warning for a remedy.
-- Every Python test talked straight to a real node, whose replies are always well formed, and the test of a doubt checked only its type.
+- Every Python test talked straight to a real node, whose replies are always well formed, and the test of `InDoubt` checked only its type.

@@ -2,7 +2,8 @@
 
 - **Decision:** A leader screens about 8,000 inputs for a shard in one turn, and an early child resumes where it waited. A slot is
   divided into parts of at most 32,768 coins. A full shard has a ceiling on its coins. Only the range map says which shards a payment needs.
-- **Status:** In use. A redesign of the coin table may remove the parts, but must still pass `crates/core/ledger/tests/crowded_slot.rs`.
+- **Status:** In use, except for the parts of a slot. [The new coin table](coin-tags.md#the-table) replaced those with parts of at
+  most 60,000 coins, which ignore slots, and it still passes `crates/core/ledger/tests/crowded_slot.rs`.
 - **Key figure:** 14 MiB of early children froze a node for 15 s. Now the slowest payment of another client takes 67 ms.
 - **What lost:** A deadline for each turn, a cap on the coins of a slot, and refusing every payment that adds a coin to a full shard.
 
@@ -47,9 +48,9 @@ left of it for every piece: 36 s for 9 million coins, against 69 ms when they we
 | growing its index | just over 12 MiB, at the first step that failed | 12 MiB |
 
 Fixing only the second copy would have made the checkpoint linear, and left all four stalls. A cap on the coins of a slot would let one client lock
-others out of theirs. Dividing by a fixed number of further bits fails too, since a client can grind those. So a part that grows too large is halved at
-the median of its whole IDs. While 9 million coins went under one 32-bit prefix, and each node wrote a checkpoint of 375 MB,
-the slowest payment of the other client took 87 ms.
+others out of theirs. Dividing by a fixed number of further bits fails too, since a client can choose those bits by trying nonces.
+So a part that grows too large is halved at the median of its whole IDs. While 9 million coins went under one 32-bit prefix, and
+each node wrote a checkpoint of 375 MB, the slowest payment of the other client took 87 ms.
 
 ## `ledger_full` (5d340f3)
 
@@ -86,7 +87,8 @@ shards end, so the range map now answers.
 
 - The allowance is for each shard, so a turn's bound grows with the shards that a lane leads. Applying is bounded apart from it, at 2 MiB of log for a group at a time.
 - Reads are not counted. At most 32,768 wait at a shard, and they are answered in one step.
-- Parts never merge. An emptied one keeps a few pages until the replica is next loaded from a checkpoint.
-- The ceiling lives with the leader, so a new leader or a new shard allows 4,096 coins more. A client can also use up that room for others,
-  who are then left with payments that make no more coins than they spend at home.
+- Parts never merged, so an emptied one kept a few pages until the replica was next loaded from a checkpoint. Those of the new
+  coin table do merge.
+- The ceiling is not replicated, so a replica that restarts or is added may allow 4,096 coins more. A client can also use up that
+  room, and others are then left with payments that make no more coins than they spend at home.
 - None of this stops a client from filling the ledger with dust. That takes limits on what each client may add.

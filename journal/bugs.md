@@ -1,8 +1,8 @@
 # Bugs that the fault tests found
 
 - **Decision:** We record every bug that a fault test finds, and have every change to a fault test reviewed by somebody who did not make it.
-- **Status:** A running record of the first version. The bugs that its tests missed are listed in [the
-  guarantees](../docs/guarantees.md#what-the-first-version-got-wrong).
+- **Status:** A running record. Some of the fixes below have since been replaced, as their links say. The bugs that the first
+  version's tests missed are listed in [the guarantees](../docs/guarantees.md#what-the-first-version-got-wrong).
 - **Key figure:** 23 of the simulator's first 100 seeds failed. At 4b0d03b, one of 226,000 did.
 - **What lost:** Trusting 20,000 clean seeds, and several changes to tests that the review found too lenient.
 
@@ -10,15 +10,16 @@
 
 - **What.** `raft-engine` panicked when a write replaced entries of a group whose old entries a purge was
   copying. The node stopped; the tests saw no data lost.
-- **How found.** The storage test that kills a writing process, about once in a thousand rounds. At first it
-  only showed in the output, because the test did not mind a child that had died by itself; now it does.
-- **Fix.** Our first guess, that only appends below a log's first entry did it, was wrong: the same test failed
+- **How found.** The storage test that kills a writing process, about once in a thousand rounds. At first it showed only in the
+  output, because the test did not fail when its child process died by itself. Now it does.
+- **Fix.** Our first guess, that only appends below a log's first entry caused it, was wrong: the same test failed
   again. Now any write that replaces entries waits for the purge (b2cd956). 6,000 rounds then passed.
 
 ## Storage: damage reported as a failing disk
 
-- **What.** The flag that marks a write of the log as compressed lies outside its checksums. Flipped, it gave
-  an error that we took for I/O, so no marker was left and the node would have restarted on the same data.
+- **What.** The flag that marks a write of the log as compressed lies outside its checksums. When it was flipped, the engine gave
+  an error that we took for an I/O error. So the directory was not marked as damaged, and the node would have restarted on the
+  same data.
 - **How found.** The test that damages stored files, run for longer.
 - **Fix.** That error counts as damage (b2cd956). The same test showed that fjall could lose all history
   silently: see `history-store.md`.
@@ -32,12 +33,12 @@ Any change to the code changes what a seed does, so a seed shows its bug only on
 The first seeds below are of b9829c1, the simulator's first commit, where 23 of the first 100 failed. None of
 those gave a wrong answer; all were stalls.
 
-- **A rejoining replica waited for ever for a voter that had been removed** (seed 57: never caught up). It asked
-  only those who had not answered, so it never heard that the others had since dropped the silent one. It now
-  asks everyone until it has joined.
-- **A move waited for a dead voter, and the planner would not drop one during a move** (seed 11). Fixed at the
-  same time from the directory's own model, in de8ab98.
-- **A payment with an unseen parent was told `no_majority` for ever** (seed 10, with a quick resolver). Its ticket
+- **A rejoining replica waited for ever for a voter that had been removed** (seed 57: never caught up). It asked only the voters
+  that had not answered, so it never heard that the others had since dropped the silent one. It now asks everyone until it has
+  joined.
+- **A move waited for a dead voter, and the planner would not drop one during a move** (seed 11). The directory's own model tests
+  found this at the same time, and de8ab98 fixed it.
+- **A payment with an unseen parent was told `no_majority` for ever** (seed 10, with a short timeout for the resolver). Its ticket
   was aborted while it was parked, the home reported the dead ticket before the missing parent, and so each
   new ticket began the wait again. The home now reports the missing parent first.
 - **A group with a majority could not elect a leader, because only a removed member knew of its removal** (seed
@@ -46,69 +47,73 @@ those gave a wrong answer; all were stalls.
   it as a voter. With three replicas, one death at the end of a move would have stopped the shard for good.
   Now a membership change syncs the commit index, a tombstone answers any Raft message with what it knew to
   be committed, and a leaderless replica whose log has that entry takes it as committed.
-- **A leader dropped a live voter just after another had died** (seed 294), and left one replica of two. It
-  had counted the dead one as alive for a second after its last word. An order to drop now waits until those
-  that stay have been heard from since the order came.
+- **A leader dropped a live voter just after another had died** (seed 294), which left two voters, one of them dead. It had
+  counted the dead one as alive for a second after its last message. An order to drop a voter now waits until the remaining voters
+  have been heard from since the order came.
 - **Wide payments starved each other on a full shard** (seed 38: 78 clients still waiting 30 s after the faults).
   The shard let in some of a payment's claims and refused the rest, so its log filled with claims that were
   then released. A payment's claims on one shard are now admitted together.
 - **A retried payment queued behind itself** (seeds 1706 and 1763). Its new claims were parked as rivals of its old
-  ones, which overflowed the parking, which caused another retry. Claims for one payment no longer wait for
+  ones, which overflowed the space for parked requests, which caused another retry. Claims for one payment no longer wait for
   each other.
 
-These are of f37237c, where 12 of the first 12,000 seeds failed. Again, all were stalls.
+The next bugs were found at f37237c, where 12 of the first 12,000 seeds failed. Again, all were stalls.
 
-- **A validator stopped talking to a healthy shard for good** (seed 1126). Maps keep the highest term that they
-  hear of. A candidate told of its new term, crashed before syncing it, and the old leader carried on in the
-  term below, so all news of that leader looked stale. Maps now ignore a term that has no leader.
+- **A validator stopped talking to a healthy shard for good** (seed 1126). A range map keeps the highest term that it hears of. A
+  candidate announced its new term, and crashed before syncing it. The old leader carried on in the term below, so all news of
+  that leader looked stale. Range maps now ignore a term that has no leader.
 - **Two dead nodes kept each other from being removed** (seeds 1295, 8227, 9372; five replicas). The directory
   took them for an outage and repaired nothing, and refused to remove either while its partner was down. A dead node
   can now be removed whenever its groups have a majority without it.
-- **A move started a claim's clock again** (seed 1868: still there 10 s after the last fault). The new replica got
+- **A move reset a claim's age** (seed 1868: still there 10 s after the last fault). The new replica got
   the claim in a snapshot and was made leader at once. Claims from a snapshot now count as old.
-- **A slow shard never worked off its queue** (seeds 1763, 5272, 7383, 7717). With small entries, the bound in
-  bytes let in more than the log could take before validators gave up and asked again. The default sizes cannot
-  do this, but a tuned one could. The queue is now also bounded by a number of entries.
+- **A slow shard never worked off its queue** (seeds 1763, 5272, 7383, 7717). The queue was bounded only in bytes. With small log
+  entries, it held more than the log could take before validators gave up and asked again. That cannot happen with the default
+  sizes, but could with other settings. The queue is now also bounded by a number of entries.
 
-These are of 4b7aa6a, which added aimed rollback faults and runs without a directory.
+The next bugs were found at 4b7aa6a, which added targeted rollback faults and runs without a directory.
 
 - **A learner's log kept three healthy voters from electing anyone** (seeds 7418, 11672). The leader had sent its
   learner a promotion and some more entries, and lost them itself. The voters rejoined, took the learner's tail as
-  their fence, and waited for a candidate that had it; but a learner cannot stand. A first fix left the
+  their fence, and waited for a candidate that had it; but a learner cannot stand for election. A first fix left the
   case of two voters, which seed 12749 of ab3f19c then hit. Now a leader proposes nothing while a change of members
   is uncommitted, and a learner's tail never counts. See [rejoining.md](rejoining.md).
 - **A shard could not be found while the directory was down** (seed 9359: claims still there after 10 s). It had
   split and moved off every node that the validator knew it on. A validator now also asks all other nodes in turn
   for a shard that stays silent.
 - **A live voter helped to commit its own removal, and the group was lost** (seed 17373 of ed249cf, the only failure
-  in 20,000). The order to drop it was a false alarm, and another voter died while the entry was pending. A leader now
-  refuses to drop a voter that it still hears. One that is silent and then returns can still do this.
-- **Repairs queued behind leisurely checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
+  in 20,000). It had wrongly been taken for dead, and another voter died while the entry was pending. A leader now
+  refuses to drop a voter that it still hears. A voter that is silent and then returns could still do this, until the fix for seed
+  39177 below.
+- **Repairs queued behind slowly written checkpoints** (seed 8455 of 15cdc1c: not done after 120 s). Since b5574d2 a checkpoint
   that nobody waits for is written slowly, but a lane writes one at a time, so a learner of another shard did wait
   for it. It now goes at full speed whenever any checkpoint on the lane is awaited.
 
 ### In 100,000 seeds
 
 20,000 clean seeds had made us think that we were done. Seeds 0 to 99,999 failed four times at 6e27d18, and twice more after those fixes,
-since any change reshuffles every run. For the same reason a seed that passes after a fix proves little. So for the first three we replayed
-the failed run unchanged, and switched the fix on by itself: each was then cured.
+since any change gives every seed a different run. For the same reason a seed that passes after a fix proves little. So for the
+first three we replayed the failed run unchanged, with only the fix switched on, and each run then passed.
 
 - **Two of three healthy voters could not elect anyone** (50953, 74300). The leader committed a removal and died. Only the directory
   told the removed member, so its tombstone knew the new members but not that the entry was committed, and the survivors still needed three
   votes of four. A membership now carries the term and index of its entry (d3a5c3b). Letting tombstones vote was the other idea, and is
   unsafe: enough of them could elect a stale member.
-- **One group's lost hello messages crowded out another's** (52581). Hellos were paced for each node, and the cut-off directory always took the turn.
-  They are now paced for each group.
-- **Repairs still queued behind a leisurely checkpoint** (62028). The earlier fix left the pause after a piece at its old length, up to
-  10 s for each shard. It is now cut short.
+- **One group's lost hello messages crowded out another's** (52581). Hellos had one rate limit for each destination node, and the
+  directory's group, which was cut off, always used it up. Each group now has its own limit.
+- **Repairs still queued behind a slowly written checkpoint** (62028). A slow checkpoint pauses after each piece, for up to 10 s
+  for each shard, and the earlier fix let the current pause run to its end. It is now cut short.
 - **A shard forked** (39177 of d3a5c3b), the only wrong state in these runs. While a voter that was to stay was cut off, a new leader that had
-  not yet heard from the leaving voter took it for dead. That lowered the bar for removing it, and its own vote then committed the removal.
-  The cut-off voter never learned of the move. The other two old members later came back on old disks, and all three agreed on the past. Now the voters
+  not yet heard from the leaving voter took it for dead. A dead voter could be removed under weaker conditions, so the leader
+  proposed the removal, and the leaving voter's own vote then committed it. The cut-off voter never learned of the move. The other
+  two old members later came back on old disks, and all three then agreed on the membership from before the move. Now the voters
   that stay must be able to commit a removal alone (4da1f6a), which a truly dead voter made necessary anyway.
-- **Late messages made a follower keep supporting a leader that had stepped down** (60287 of d3a5c3b). Each renewed its refusal to vote, for 10 s. A request
-  for votes from that very leader now ends that refusal (dc37fb0). We did not replay this one with the fix alone.
+- **Late messages made a follower keep supporting a leader that had stepped down** (60287 of d3a5c3b). A follower that has just
+  heard from its leader refuses to vote for others, and each late message renewed that refusal, for 10 s in all. A request for
+  votes from that very leader now ends that refusal (dc37fb0). We did not replay this one with the fix alone.
 - **That fix was too narrow** (158734 of dc37fb0, the one failure when we went on to 200,000). A leader that has died asks for no votes, and its late messages
-  held off the election for 8 s. Messages now carry their sender's clock, and one that a newer one overtook by 200 ms is dropped (2200640).
+  held off the election for 8 s. Messages now carry their sender's clock, and a message is dropped if one that was sent 200 ms
+  later has already arrived (2200640).
 
 The first fix changed what is stored and sent, and we forgot to raise the formats' versions: an older directory was set aside as damaged.
 Review caught it. No test would have.
@@ -118,64 +123,73 @@ Review caught it. No test would have.
 At 2200640, seeds 0 to 199,999 gave no wrong answer ([the runs](../results/simulator.jsonl)), but in two a claim lasted too long. They looked
 alike, with a voter dead and the others vouched for again and again, and had different causes.
 
-- **Voters that were vouched for waited for a tail that nobody could bring** (131886). Of five, one was dead and the one with the longest log
-  was on an old disk, so it could not rejoin. The other three took its tail as their fence. It cost a failed election and a second round of recovery,
-  2.4 s, to lower that, and then as much again for a shard that had been split off it. A disk that is vouched for has forgotten nothing, so it is now fenced
-  only by what is committed (c18e90f). With that switched on at the end of the storm, the same run ended its claims in 8.0 s. The attack
-  `stranded-tail` fails in 100 seeds of 100 without it.
+- **Voters that were vouched for waited for a tail that no leader could give them** (131886). Of five voters, one was dead and the
+  one with the longest log was on an old disk, so it could not rejoin. The other three took its tail as their fence. It cost a
+  failed election and a second round of recovery, 2.4 s, to lower the fence, and then as much again for a shard that had been split off
+  it. A disk that is vouched for has forgotten nothing, so it is now fenced only by what is committed (c18e90f). With that
+  switched on at the end of the storm, the same run ended its claims in 8.0 s. The attack `stranded-tail` fails in 100 seeds of
+  100 without it.
 - **The shard had no majority, and the simulator did not see it** (185017). A move had left it six voters. One was dead, and two waited for it
   on disks that could not be vouched for. One of those two was rolled back to before the shard was split off, so it had no replica of it, and
   the check looked only at replicas of the shard. The majority came back 8.1 s after the storm. The check now looks at the source shard there
   (5c6b498), and the old code then passes that seed, and still fails 131886.
 
-8.0 s is close. Failures of one in 100,000 are too rare to steer by, so for a while we printed how long every run took to end its claims, and
-read the traces of the slowest. We also drew harsher faults: more deaths, rollbacks and blackouts, and five replicas more often. That found five more delays,
-none of which had failed a seed yet:
+8.0 s is close to the limit of 10 s. Failures of one in 100,000 are too rare to learn from, so for a while we
+printed how long every run took to end its claims, and read the traces of the slowest. We also drew harsher faults: more deaths,
+rollbacks and blackouts, and five replicas more often. That found five more delays, none of which had failed a seed yet:
 
 - **Each generation of new shards waited its own second for a dead voter.** A new shard can start only after its source shard. A lane now waits for a
   silent node once (266ffbc).
-- **A claim that only an election committed got 3 s from then.** It now gets one (d5e897d), as later did any that a new leader inherits. With these two, of 6,000 harsh seeds those that took
-  6 s or more fell from 94 to 25, and those that took 7 s or more from 27 to 1.
-- **A replica asked a dead leader for its snapshot for 5 s,** while the new leader could commit nothing without it (142 of 56d3ff5). It now
-  turns to another that offers after one (fa1c3f1).
-- **An uninitialized new shard cost two election timeouts,** one round of pre-votes to create it and the next to count it, for each generation (4076 of
-  56d3ff5). A candidate now asks again every 200 ms (9a0914f). We replayed neither of these two with the fix alone.
-- **Resolving claims created more work for the resolver** (10136, just before c977f77). Every look at the claims resolved again those whose Release was still queued, and queued
-  another, and nothing bounds those. A slow log took seconds to work them off. They are now left out (c977f77): replayed so, 7.2 s became 5.0.
+- **A claim that was committed only after an election waited a full 3 s more for the resolver.** It now waits one second
+  (d5e897d), and later the same was done for any claim that a new leader inherits. With these two fixes, among 6,000 seeds with
+  harsh faults, those that took 6 s or more fell from 94 to 25, and those that took 7 s or more from 27 to 1.
+- **A replica asked a dead leader for its snapshot for 5 s,** while the new leader could commit nothing without it (142 of
+  56d3ff5). It now accepts another replica's offer after one second (fa1c3f1).
+- **An uninitialized new shard cost two election timeouts,** for each generation of splits. One round of pre-votes created the
+  replica, and only the next got its vote (4076 of 56d3ff5). A candidate now asks again every 200 ms (9a0914f). We replayed
+  neither of these two with the fix alone.
+- **Resolving claims created more work for the resolver** (10136, just before c977f77). Every scan of the claims resolved again
+  those whose Release was still queued, and so queued another Release. Releases are never refused, so a slow log took seconds to
+  work them off. Such claims are now skipped (c977f77). When we replayed the run with that fix, 7.2 s became 5.0.
 
-The slowest runs now take 7 to 8 s. In those that we read, either snapshots were slow, or a claim was parked for up to 2 s, granted after its validator's
-3 s were over, and so left to the resolver's 3 s.
+The slowest runs now take 7 to 8 s. In those that we read, either snapshots were slow, or a claim was parked for up to 2 s and
+granted only after its validator's deadline of 3 s, so that it then had to wait 3 s for the resolver.
 
 Seeds 0 to 89,999 of bc99231 then failed twice, both for one reason: a node restarted with a view from before most of the cluster had joined, and asked
-only the nodes in that view. Each run was cured by switching the fix on at the end of its storm.
+only the nodes in that view. Each run passed when we switched the fix on at the end of its storm.
 
-- **A node never found the directory again** (38095), since all the others that it knew of were dead. It was given up, though it still served its shards,
-  and a move waited for ever. It now also asks the nodes that share its shards, as does the search for a silent shard.
+- **A node never found the directory again** (38095), since all the others that it knew of were dead. The directory gave it up,
+  though it still served its shards, and a move waited for ever. It now also asks the nodes that share its shards, as does the
+  search for a silent shard.
 - **A validator could not find a shard that had left its own node** (61926: a claim outlived its 10 s, with the directory down). The tombstone there
-  named the new members, but probes were answered from the map alone. Now from both.
+  named the new members, but probes were answered from the range map alone. Now they are answered from both.
 - **A wrong guess at a new shard's members was never corrected** (10825 of 9880d4f, with that fix in). A map guesses that a new shard has its source shard's members,
-  at version zero. If the source shard had moved since and the new shard never had, the truth was at version zero too, and the validator sent the new shard nothing.
-  Members that include the leader now replace a guess that does not, which cured that run when switched on late.
+  and marks the guess with membership version zero. If the source shard had moved since and the new shard never had, the true
+  membership had version zero too. So it never replaced the guess, and the validator sent the new shard nothing. Members that
+  include the leader now replace a guess that does not, and that run passed with this rule switched on late in it.
 
 At c16c09a, 73,400 seeds failed twice, each with a claim that outlived its 10 s. Neither has to do with what had changed, which only gave each seed a different run.
 
-- **A leader forgot its own log** (11792). A node may come to greet itself, took the reply for a restart, and forgot what "that node" had acknowledged. The next
-  write usually fixes that. But this leader had yet to commit its first entry, so there was no next write, and it needed itself for a majority. Fixed in 580ad4f.
-  Without that, the attack `self-greeting` fails in 100 seeds of 100.
+- **A leader forgot its own log** (11792). A node can send a hello to itself. This one took the reply for a sign of a restart, and
+  forgot what "that node" had acknowledged. The next write usually fixes that. But this leader had yet to commit its first entry,
+  so there was no next write, and it needed itself for a majority. Fixed in 580ad4f. Without that, the attack `self-greeting`
+  fails in 100 seeds of 100.
 - **A new shard waited for its source shard's majority** (14979). One of its voters had not applied the split, and only a leader of the source shard could bring it that far.
   Such a new shard now [starts uninitialized](overdue-children.md) (f3ecf82).
 
 At c320691, 222,000 seeds failed twice, and a review found a third case.
 
 - **One lost disk could destroy a new shard,** in [two ways](overdue-children.md#one-lost-disk-could-destroy-a-new-shard) (607470, and the review). Fixed in 3af94c1.
-- **Slow, not stuck** (803460). The last step spends every coin, and has 30 s. This mix allows one entry of 300 bytes in flight on a slow disk, and the
-  run had over 500 payments of twelve inputs to make. They were accepted at a steady 15 a second or so, and 67 were left. No promise names that time. We left the limit alone.
-  Later we found that [the resolver was filling the slow log](splits.md#two-seeds-that-we-had-left-failing), and the seed passes.
+- **Slow, not stuck** (803460). The last step of a run spends every coin, and is allowed 30 s. This seed's mix allows one entry of
+  300 bytes in flight on a slow disk, and the run had over 500 payments of twelve inputs to make. They were accepted at a steady
+  15 a second or so, and 67 were left. No promise covers that time. We left the limit alone. Later we found that [the resolver was
+  filling the slow log](splits.md#two-seeds-that-we-had-left-failing), and the seed passes.
 
 At 3af94c1, 206,000 seeds failed once, and a review found that [the last fix could deadlock](overdue-children.md#one-lost-disk-could-destroy-a-new-shard).
 
-- **The directory was never repaired** (1003454). It had two voters, both in one zone. Each in turn led, handed over to the other before repairing anything, and so
-  put a new planner in charge. A group that is short of voters is now repaired first (6e3daf3). That changes the seed's course, so its passing proves little.
+- **The directory was never repaired** (1003454). It had two voters, both in one zone. Each in turn became leader, and its planner
+  transferred the leadership to the other before repairing anything. That put a new planner in charge, which did the same. A group
+  that is short of voters is now repaired first (6e3daf3). That changes the seed's course, so its passing proves little.
 
 At 6e3daf3, 221,000 seeds failed once: **a leader waited for a snapshot that it could not make** ([2078166](overdue-children.md#one-lost-disk-could-destroy-a-new-shard), fixed in 4b0d03b).
 
@@ -198,7 +212,7 @@ given those seeds another course. We deleted it. Each bug now has an attack, and
 | 39177 | A voter committed its own removal, and the shard later forked. | `unheard-voter` | `count-unheard-voter` | 100 |
 | 50953, 74300 | Nobody alive knew that a removal was committed. | `unannounced-removal` | `ignore-made-by` | 100 |
 | 52581 | One group's lost Hellos starved another's. | `lost-hellos` | `pace-hellos-by-node` | 100 |
-| 60287 | A follower stayed loyal to a leader that had stepped down. | `deposed-leader` | `keep-deposed-leader` | 100 |
+| 60287 | A follower kept supporting a leader that had stepped down. | `deposed-leader` | `keep-deposed-leader` | 100 |
 | 61926 | A validator could not find a shard that had left its node. | `departed-shard` | `route-from-map-only` | 100 |
 | 62028 | A move waited for the pause of a slow checkpoint. | `awaited-checkpoint` | `finish-pause` | 93 |
 | 131886 | Vouched voters waited for entries that nobody could bring. | `stranded-tail` | `fence-vouched` | 100 |
@@ -227,7 +241,8 @@ validating payments, but got no newer view. A lane now starts from the tombstone
 
 After the horizon was added, one seed in 4,000 had a replica refuse a payment that its leader had accepted, though that run's horizon never moved. The replica's snapshot lacked coins.
 A fetch names a checkpoint by its log index. The sender finished a second checkpoint at the same index in mid-fetch, cut into other pieces, and the fetch took some of each.
-We had guarded against that only across a restart of the sender. But a replica that applies nothing can also checkpoint twice, because of the random head start of its log's size.
+We had guarded against that only across a restart of the sender. But a replica that applies nothing can also checkpoint twice,
+because its count of log bytes restarts from a random value, which can make the next checkpoint due at once.
 
 A replica now takes no checkpoint at the position of its last, and the simulated disk asserts it. Before the fix that assertion failed on 64 of 200 seeds, so the cause was common and only the overlap with a fetch was rare.
 
@@ -243,44 +258,45 @@ it lost was committed. The group needs nothing from such a disk, and a vouch tel
   With those two cut from each other and a third zone talking to both, neither stepped down. Now, when a leader has
   been silent for 1.2 s and a follower still names it, requests and replies go by way of that follower.
 - **A starved cluster collapsed and stayed down** (`scale-out`, seed 1, with half a core for each node: 1% of the work
-  was useful, and claims lived 86 s). Nothing limited work in flight by how fast it finished, so every attempt passed its
-  deadline, released its claims and was sent again, and each request was also copied every second. Now a validator lets
-  a shard whose writes are mostly slower than 150 ms owe only as many replies as it gives in 200 ms, and sends it no
-  copies. Settle and Release are never refused.
-- **The detour came too late for a shard that already counted as down** (`partition`, seed 1, unchanged: 17 claims).
-  After 2 s of silence a validator sends a shard no work, so nothing showed that the third detour led there; the first two
-  had been the node itself and a follower on its own side of the cut. Each detour now begins with a read, and members
-  take turns.
+  was useful, and claims lived 86 s). The work in flight was not limited by how fast the cluster could finish it, so every attempt
+  passed its deadline, released its claims and was sent again, and each request was also copied every second. Now, if most of a
+  shard's writes take over 150 ms, a validator keeps only as many requests outstanding there as the shard answers in 200 ms, and
+  resends none. Settle and Release are never refused.
+- **That detour through a follower came too late for a shard that already counted as down** (`partition`, seed 1, unchanged: 17
+  claims). The first two detours had been the node itself and a follower on its own side of the cut. The third would have worked.
+  But after 2 s of silence a validator sends a shard no work, so no request ever tried it. Each detour now begins with a read, and
+  members take turns.
 - **`input_held` with no rival** (`empty-disk`, seed 1). A Commit that waited too long behind its own copy blamed
   another payment. It now says `overloaded`.
-- **A node died without a word when a file could not grow** (`full-disk`, which limits the size of its files). The kernel's
+- **A node died without a message when a file could not grow** (`full-disk`, which limits the size of its files). The kernel's
   SIGXFSZ killed it before any write could fail, so its log gave no reason. No ack was lost. The node now catches the
   signal, and stops with "the disk is full".
 
 ## Found by growing a real cluster under load
 
 - **Two splits at once left a shard without a leader for 3.7 s** (3 to 12 nodes, 8 million coins: 8,501 `no_majority`
-  answers). Messages for a new shard wait until the split is applied. After each split all of them were delivered, so a message
-  for the second new shard found it neither in its source shard nor in the host, and created it uninitialized. Its followers then needed
-  a snapshot of a shard that they already held. No answer was wrong, and the simulator allows such a stall. Messages
-  now wait until all of a poll's new shards are initialized (e83e069). The same run then had no `no_majority`, and fetched
-  exactly as many snapshots as it added learners.
+  answers). Messages for a new shard wait until the split is applied. After each split all of them were delivered, including those
+  for the second new shard, which had left its source shard but was not yet registered with the host. So the host created it
+  uninitialized. Its followers then needed a snapshot of a shard that they already held. No answer was wrong, and the simulator
+  allows such a stall. Messages now wait until all of a poll's new shards are initialized (e83e069). The same run then had no
+  `no_majority`, and fetched exactly as many snapshots as it added learners.
 - **A node stayed full after its shards had left** (same run: 1.2 GiB resident, though three quarters of its coins had
-  moved). Near its limit it would have gone on refusing growth until a restart. What departed coins took now counts as
-  free (a99912d).
+  moved). Near its limit it would have gone on refusing growth until a restart. The memory that departed coins had used now counts
+  as free (a99912d).
 - **A false `no_leader` alarm at handovers and splits** (same run). It now takes 4 s without a leader's report (182081d).
 
 ## Found by failing syncs, and by HTTP under faults
 
 The `failed_sync` tests preload a library into a real node. It fails one sync and drops what that sync covered: of a log file, a purge's
 file, a checkpoint, a run of history, its manifest, each of their folders, and the log's first sync at a start. No ack was lost. With an ack
-before the sync planted, or an error ignored, the tests fail. Their first load only added coins, so that no second checkpoint ever fell due
-and one fault never struck. It now passes coins on.
+before the sync planted, or an error ignored, the tests fail. At first their load only added coins, so no second checkpoint ever
+fell due, and one of the faults was never injected. The load now also spends coins.
 
-- **A failed sync of the log did not say where.** The node's last words were the text of a library's `unwrap`. They now name the folder (5064d69).
+- **A failed sync of the log did not say where.** The last line of the node's log was the text of a library's `unwrap`. They now
+  name the folder (5064d69).
 - **A restart could build on writes that the failed sync had lost** (found by reading). Linux keeps them in its cache, marked as written. A start
   now drops the newest log files from the cache first. No test shows this: it takes a device that really fails.
-- **A stranger's large HTTP/2 body got a reset** in place of its 401. The node now reads and drops the body first (65dd937).
+- **A large HTTP/2 body without a token got a reset** in place of its 401. The node now reads and drops the body first (65dd937).
 
 The `http` scenario found nothing. With `unavailable` planted to read `not_found`, it reports 88 hidden acks.
 
@@ -294,7 +310,7 @@ The `http` scenario found nothing. With `unavailable` planted to read `not_found
 ## Found by hot coins and overload
 
 - **The status named no leader for a second after a split.** A new leader's report could leave just before it began to serve, and
-  nothing hurried the next. Found by `sweep-chain`, fixed in 685946e: see `hot-coins.md`.
+  the next report came only a second later. Found by `sweep-chain`, fixed in 685946e: see `hot-coins.md`.
 - **A surge starved a client that needed half of capacity.** Found by `overload` on 8 cores, fixed in 192230c: see `admission.md`.
 
 ## Found by reading the code
@@ -303,7 +319,7 @@ We read it afresh, looking only for ways to lose a payment, spend a coin twice o
 
 - **A history older than its checkpoint went unnoticed.** A backup of a running node, copied file by file, can hold one.
   It passed every checksum and the rejoin, and the log no longer had the missing rows. As leader, that replica would have
-  denied accepted payments, and taken an old mint again. Each checkpoint now names the edition of the history that it
+  denied accepted payments, and accepted an old mint a second time. Each checkpoint now names the edition of the history that it
   needs, and an older one counts as damage (`history_that_is_older_than_a_checkpoint_is_damage`, which failed before).
 - **A pile of wide payments was lost as one message.** A validator put all that it had for a shard into one message, and
   a link drops any over 8 MiB: about a hundred of the widest mints, with everybody else's requests beside them. They
@@ -313,40 +329,41 @@ We read it afresh, looking only for ways to lose a payment, spend a coin twice o
   back might write another checkpoint at that index with its coins in another order, and only a 5 s timeout stood in
   the way. We did not reproduce it. A fetch now begins anew when the sending replica restarts.
 - **Former members could revive a shard even on a sound network.** We had written that they must be cut off. But if they had held the directory
-  too, they revived that as well, and asked nobody else. And one whose saved view told of the move kept that to itself. Without the fix, a
-  script for each fails in 100 seeds of 100: with "not found" for an acked payment, or two leaders in one term.
-  See [rejoining.md](rejoining.md) for the fix (b1b9c59).
+  too, they revived that as well, and asked nobody else. And a former member whose saved view recorded the move did not tell the
+  others. Without the fix, a script for each fails in 100 seeds of 100: with "not found" for an acked payment, or two leaders in
+  one term. See [rejoining.md](rejoining.md) for the fix (b1b9c59).
 
 ## Tests that were themselves wrong
 
 A fault test that was changed after it failed was checked by somebody who had not made the change. They compared the old
-and the new with the promises, and where the new one asked less than it could, put the demand back and ran it.
+and the new with the promises, and where the new test demanded less than it could, they restored the demand and ran it. In the
+table, the second column says what the old test did wrong, and the third gives the reviewer's verdict on the change.
 
 | test | what was wrong with it | verdict |
 | --- | --- | --- |
-| simulator: repairs | demanded them with no operator, even during what the directory takes for an outage | Eased too far: the operator removed any dead node. A single death must again be repaired unaided. |
-| simulator: late messages | blamed a claim that had only just arrived | Eased too far: no message came after the storm. Now only claims are held to that. |
-| simulator: orphans | demanded `parent_unseen` of those that a full parking had turned away | Eased too far: any `retry` would do, which would have hidden seed 10's bug. Now only those two. |
-| simulator: lost majority | demanded progress without one | Right, by promise 5, and only a run that does stall is excused: 2 of 3,000. Orders to drop a voter had been made rarer too, and are back. |
-| simulator: rollbacks | caused stalls that only vouching for an old disk could end | Eased too far: rollbacks overlapped less often. They are back; see below. |
+| simulator: repairs | demanded repairs with no operator, even during what the directory takes for an outage | Eased too far: the operator removed any dead node. A single death must again be repaired unaided. |
+| simulator: late messages | blamed a claim that had only just arrived | Eased too far: the change let no delayed message arrive after the storm. Now only Claims must arrive before it ends. |
+| simulator: orphans | demanded `parent_unseen` of orphans that had been refused for lack of room to park them | Eased too far: the change accepted any `retry`, which would have hidden seed 10's bug. Now only `parent_unseen` and `overloaded` are accepted. |
+| simulator: lost majority | demanded progress without a majority | Right, by promise 5, and only a run that does stall is excused: 2 of 3,000. Orders to drop a voter had been made rarer too, and are now as frequent as before. |
+| simulator: rollbacks | caused stalls that only vouching for an old disk could end | Eased too far: the change made rollbacks overlap less often. That is undone; see below. |
 | checker: starting mints | took a parent that nobody had sent for a mint | Stricter than before. |
-| checker: closing checks, probes | flooded a starved cluster; left a doubt after the list was drawn up | As strict: the same questions, limits and judging. |
-| `full-disk` | looked for other words than the node's | As strict. |
-| `zone-loss` | failed on throughput when the machine could not carry the load | Throughput is now only reported. Mints alone had replaced it, and they claim nothing, so it now also demands payments between shards. |
+| checker: closing checks, probes | flooded a starved cluster; left a payment in doubt after the closing checks had been chosen | As strict: the same requests, limits and judging. |
+| `full-disk` | expected a different error message from the one that the node gives | As strict. |
+| `zone-loss` | failed on throughput when the machine could not carry the load | Throughput is now only reported. The change had demanded only that mints succeed instead. They make no claims, so the scenario now also demands payments between shards. |
 | all scenarios as tests | ran ten clusters at once on a machine that was already overloaded | The checks are the same, but the conditions are easier. What it showed stands: nodes starved of CPU kept claims beyond 10 s. No answer was wrong. |
-| schemathesis | took 413, for a batch of too many payments, as acceptance | 413 is allowed on that route alone, and a new test holds it to long batches. |
+| schemathesis | took 413, for a batch of too many payments, as acceptance | 413 is allowed on that route alone, and a new test checks that only long batches get it. |
 | storage: kill | panicked on comparing with an older log than the disk's | As strict: it still needs one exact match with a log that has all that was done. |
 | mesh: three tests | see [links.md](links.md) | As strict: only their setting up changed. |
-| ledger: dead tickets in a split | released the coin before asking | It need not have. It now asks both before and after. |
-| simulator: claims (5c6b498) | counted a voter as present though it had yet to split the shard off, and the source shard there waited for the dead | Right, by promises 3 and 6: that node cannot vote for the shard. Otherwise stricter: only the two shards that a claim needs excuse it. |
+| ledger: dead tickets in a split | released the coin before asking | The change was not needed. It now asks both before and after. |
+| simulator: claims (5c6b498) | counted a voter as present though it had yet to split the shard off, and the source shard there waited for a dead voter | Right, by promises 3 and 6: that node cannot vote for the shard. Otherwise stricter: only the two shards that a claim needs excuse it. |
 | checker: claims (9ee23f3) | let any outage excuse every claim | Stricter, but for one slip: `mixed` now records outages that hit no shard, and those excused a claim of unknown shards. They no longer do. |
 | attack: `stranded-tail` | missed its limit of 3.2 s for a leader | Eased too far: it forbade a second round of recovery instead, and allowed 30 s. It now demands both, and seeds 0 to 2,999 pass. |
-| attacks: `pay` | left its retries to any node, also one that the script had stuck | As strict: it only sets the stage, such a node may refuse, and every call must still be answered in the end. |
-| `failed_sync` | only added coins, so that one fault never struck | Stricter: each fault must strike, and inputs must stay spent. It would have passed over a wrong rejection, and now fails on one. |
+| attacks: `pay` | left its retries to any node, also one that the script had stuck | As strict: this step only prepares an attack, such a node may refuse, and every call must still be answered in the end. |
+| `failed_sync` | only added coins, so that one fault never struck | Stricter: each fault must strike, and inputs must stay spent. It would have overlooked a wrong rejection, and now fails on one. |
 | `overload`: the surge (62e15d8) | went on into the seconds that count as afterwards | Right, and offering too little is now a missed aim. The greedy client also stops on time, and has no such aim. |
 | hot scenarios: capacity (2861763) | came from trials too short to hold a checkpoint | Easier by the 0 to 6% measured, and right: the p99 is still held to 100 ms for only 2 s, so the rate errs high. A stall in the long trial would lower every load, so read the rate with the result. |
-| hot scenarios: finding the leader (fe6dffe) | failed if one look at the status fell in a hand-over | Right: nothing promises a leader at every instant, and the stale status itself was fixed. But 500 ms can hide the end of an election, and only `overload` counts lost leaders. |
-| `storm`, and the recording client (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing has left the spread and the 500 ms, and the connections' queues have entered the spread. |
+| hot scenarios: finding the leader (fe6dffe) | failed if it read the status during a transfer of leadership | Right: nothing promises a leader at every instant, and the stale status itself was fixed. But 500 ms can hide the end of an election, and only `overload` counts lost leaders. |
+| `storm`, and the recording client (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing no longer counts in the time to send the rivals, or in the 500 ms to answer them. The connections' queues now count in the time to send. |
 | mesh: the quicker relay (5a4e160) | nothing: the rule that it tests was changed | As strict: it holds the threshold between 23 and 25 ms, where it was between 25 and 60. |
 | simulator: seeds and planted bugs | nothing | They only gained cases. An old seed takes another course on newer code, so it does not replay its bug. |
 
@@ -356,19 +373,19 @@ for 19,000 runs (seeds below 8,000, on four builds). No answer was wrong, and on
 end of the storm.
 
 Now the rollbacks are as they first were, and the 10 s run from the later of those two moments. A shard counts as without
-a majority only while it has no leader and needs a voter that is gone, or one that waits for the dead and cannot be
-vouched for yet. Elections, rejoining and the vouch itself come out of the 10 s, and a majority must be back within 30 s.
-On the build where it had failed, that run passes. Seeds 0 to 1,499 pass too: in nine of them a shard had no majority after
-the storm, and three lost one for good.
+a majority only while it has no leader and needs a voter that is gone, or one that waits for a dead voter and cannot be vouched
+for yet. Elections, rejoining and the vouch itself count towards the 10 s, and a majority must be back within 30 s. On the build
+where it had failed, that run passes. Seeds 0 to 1,499 pass too: in nine of them a shard had no majority after the storm, and
+three lost one for good.
 
 That change was checked in turn, by reading. Its faults are as harsh as the first version's, and no check of an answer
-changed. Its deadline is later than before in those nine runs, as promise 3 allows, but for one thing: a shard without a
-majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs had the same
-slack. The other tests that changed since the review only gained cases.
+changed. Its deadline is later than before in those nine runs, as promise 3 allows, but it was too lenient in one way: a shard without a
+majority restarts the 10 s of every claim, also of those that do not need it. The checker of real runs had the same leniency. The
+other tests that changed since the review only gained cases.
 
 Both now excuse a claim only for the two shards that it needs (5c6b498, 9ee23f3), and in the simulator a shard or a directory that
 is lost for good no longer excuses the claims of the others. One thing was eased, for seed 185017 above: a voter also counts as away
-if it has yet to split the shard off, and the source shard there waits for the dead and cannot be vouched for.
+if it has yet to split the shard off, and the source shard there waits for a dead voter and cannot be vouched for.
 
 In the scenarios of hot coins, a surge ran on after its end (62e15d8), capacity came from trials too short to hold a checkpoint
 (2861763), and the recording client stalled the clients that it timed (fe6dffe). That last change also packs a storm before its release, and

@@ -16,7 +16,7 @@ code under test.
 
 **No search for an order.** A general linearizability checker searches through orders, and does not reach millions
 of operations. We need none, because "accepted" and "spent" only ever become true. An answer is wrong if it denies
-what was known before its question left, or affirms what nobody had yet sent. Each is one look-up. Only those two
+what was known before its request was sent, or affirms what nobody had yet sent. Each is one look-up. Only those two
 rules use time, and only within one machine's record. A double spend, a changed answer or a rejection without a
 cause shows in the merged sets alone. We did not build the searching kind to compare.
 
@@ -43,9 +43,9 @@ outside cluster, which cannot know better, trusts them.
 - **`full-disk` expected the system's words**, "too large", where the node rightly says "the disk is full" (48ececf).
 - **The closing checks were a flood of their own**: 16,384 open at once, whatever the load had been. On a starved
   machine one went unanswered for its minute and the rest were skipped. Payments in doubt then stayed so, and 16 coins
-  looked spent by nobody. We traced six of those, and each led to a deserted payment whose status was never asked.
-  The questions are now paced by the run's rate, and doubts come first (f3d72d6).
-- **`zone-loss` made a violation of being slow.** It waited for the load's backlog to go, which it never does on a machine
+  looked spent by nobody. We traced six of those, and each led to an abandoned payment whose status was never asked. The checks
+  are now paced by the run's rate, and payments in doubt come first (f3d72d6).
+- **`zone-loss` counted slowness as a violation.** It waited for the load's backlog to go, which it never does on a machine
   too busy to carry the rate at all. That is now a figure, and what is demanded is that every shard serves without the zone.
 - **A probe outlived the load.** It was cancelled just after the closing checks had been chosen, so nobody asked what
   became of it, and the checker rightly complained. Probes now end before the closing begins.

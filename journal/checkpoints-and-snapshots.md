@@ -2,7 +2,8 @@
 
 - **Decision:** A checkpoint walks the slots while the shard runs, and undoes concurrent changes in the copy. History rows carry a serial
   number. Followers pull snapshots.
-- **Status:** In use. [splits.md](splits.md) has the present design of splits.
+- **Status:** In use, except that a checkpoint now walks the parts of [a new coin table](coin-tags.md#the-table) and not slots,
+  and 4 million coins now take 96 MB. [splits.md](splits.md) has the present design of splits.
 - **Key figure:** Stopping to copy a shard of 4 million coins (300 MB) would pause it for hundreds of milliseconds, by estimate.
 - **What lost:** Stop and copy, `fork`, copy on write, fuzzy checkpoints, and flushing history only with a checkpoint. None was built.
 

@@ -1,7 +1,7 @@
 # The claim protocol
 
 - **Decision:** Two-phase commit in which the payment's home shard records the decision, and each claim names the attempts that rely on it.
-- **Status:** In use. [starvation.md](starvation.md) changed who gets a contested coin.
+- **Status:** In use. [starvation.md](starvation.md) changed who gets a contested coin, and [ledger-time.md](ledger-time.md) added expiry.
 - **Key figure:** Two rounds of Raft before the answer, or one if every input is at home. OpenCBDC takes seven.
 - **What lost:** A replicated coordinator, marking inputs spent and undoing that, and claims that expire.
 
@@ -39,7 +39,7 @@ is what removes the coordinator. With `follow` placement half of retail payments
 - **A grace before giving way.** By the plan, a payment with the higher ID let go as soon as it found a coin held.
   That too costs an Abort for half of a storm's rivals, although the holder is usually accepted milliseconds later.
   Now it waits 200 ms first. A real ring pays those 200 ms once or twice.
-- **"Wait empty-handed" is just a claim.** The next attempt claims the contested coin first and alone. No message for
+- **Waiting for a coin while holding no others is just a claim.** The next attempt claims the contested coin first and alone. No message for
   watching a coin was needed. This, and priority for the lower ID, let doomed payments starve valid ones: see
   [starvation.md](starvation.md).
 - **One claim for each input.** A claim for several coins would save bytes for payments with two inputs on one remote
@@ -49,6 +49,6 @@ is what removes the coordinator. With `follow` placement half of retail payments
 - **A stale map restarts the attempt.** If a Commit counts on an input that a split has taken away, the validator
   lets go and starts again, and does not add a claim under the old ticket. So a claim is outstanding only while
   Commit has never been sent, and a grant that comes late can always be released.
-- **History keeps the number of outputs**, so that a made-up output index is `no_such_output`, not `input_spent`.
+- **History keeps the number of outputs**, so that a made-up output index is `no_such_output`, not `spent_or_missing`.
 - **Most commits skip the history.** An input that is present and not claimed by this payment proves that the payment
   is not accepted. Only mints, payments with no input at home and refusals look the ID up.

@@ -16,7 +16,7 @@ Each slot had one slab that grew by an eighth at a time. All 65,536 slabs grow i
 allocator's sizes together, are rounded up at each, and leave the last size's blocks behind. Our early test of the
 store alone had shown 90 to 99 bytes, and we had believed it.
 
-Since 63837ce a slot has pages of 17 coins, which all but fill one of the allocator's sizes. Nothing is copied or freed as it grows.
+Since 63837ce a slot has pages of 17 coins, which nearly fill one of the allocator's sizes. Nothing is copied or freed as it grows.
 
 We considered one pool of coins for the whole shard, whose free list would also hand out places that are still in
 the cache. But a split would have to copy half of it. We did not build that.

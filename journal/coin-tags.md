@@ -1,7 +1,7 @@
 # A coin in 24 bytes
 
 - **Decision:** A shard keeps a keyed 16-byte tag and the amount for each coin, in a sorted list of bucketed hash tables.
-- **Status:** In use since 2eac7ab. A look-up by coin ID alone is gone until it can read the parent payment.
+- **Status:** In use since 2eac7ab. A look-up by coin ID alone now has to [read the parent payment](horizon.md#reading-a-payment-back).
 - **Key figure:** A whole node takes 40.5 bytes a coin on 70 million, and by extrapolation 39 on 100 million. It took 95.
 - **What lost:** Whole coins in memory, whole coins on disk, BLAKE3 and HMAC for the tag, and a table for each slot.
 
@@ -16,7 +16,7 @@ Figures in one row ran at the same time or back to back. `crates/core/coins/exam
 
 ## Whole coins on disk
 
-The rival keeps a small index in memory and reads each input from a file. We measured only the read, which is a lower bound: there
+This alternative keeps a small index in memory and reads each input from a file. We measured only the read, which is a lower bound: there
 was no index, no writing and no compaction.
 
 | for one input, of 10 million coins | CPU | waiting included |
@@ -26,7 +26,7 @@ was no index, no writing and no compaction.
 | the table of tags, for spending one coin and creating another | 0.25 µs | |
 
 The first row needs 74 bytes of cache a coin, which defeats the purpose. The second, on three replicas with two inputs, is about twice the
-CPU of a whole payment today, and makes a lane wait for the disk. The rival's one merit is that it can look a coin up by its ID.
+CPU of a whole payment today, and makes a lane wait for the disk. The alternative's one merit is that it can look a coin up by its ID.
 
 ## The tag
 
@@ -37,7 +37,7 @@ CPU of a whole payment today, and makes a lane wait for the disk. The rival's on
 | keyed BLAKE3 | 105 | |
 | HMAC-SHA-256 | 166 | with SHA instructions |
 
-A tag is the ID's 32-bit prefix, which is what shards divide by, and 96 bits of MAC. One of those is bent so that a fingerprint is
+A tag is the ID's 32-bit prefix, which is what shards divide by, and 96 bits of MAC. One of those bits is given up so that a fingerprint is
 never zero. A made-up input matches a given coin with a chance of 2⁻⁹⁵, and each guess takes a request. SipHash promises nothing to
 someone who has the key, so the key is a secret: `tollgate init` draws it, and it reaches nodes in the genesis. We considered a key for each
 shard, set by its first log entry. That needs a new kind of write and a state before the key, and hides nothing more.
@@ -64,7 +64,7 @@ so we did not build that again.
 | the same, 10 million; 100 million (6818486) | 386; 602 | 249; 721 | the binary search for the part now showed |
 | parts found by stride, 40 million (e9ae583) | 444 | **261** | 620 without it, in the same minute |
 
-Dropping the search for a duplicate also gave the better rule. Two coins with one tag are both kept, and every question names the tag and
+Dropping the search for a duplicate also gave the better rule. Two coins with one tag are both kept, and every look-up names the tag and
 the amount, so no answer depends on which a replica meets first.
 
 We first meant to capture by sharing parts and copying them on write. Payments are spread evenly, so every part would be copied in the

@@ -1,6 +1,8 @@
 # Expiry in the clients
 
-- **Decision:** A client signs a payment again only after `expired`. An import takes its expiries from a fixed ladder and uses the ledger as its only record. A sweep has one expiry, which its caller saves. A client counts from the earlier of its own clock and a node's.
+- **Decision:** A client signs a payment again only after `expired`. An import takes its expiries from a fixed series (a *ladder*
+  of *rungs*) and uses the ledger as its only record. A sweep has one expiry, which its caller saves. A client counts from the
+  earlier of its own clock and a node's.
 - **Status:** In force, since 9394258.
 - **Key figure:** 2,000 random histories of seven imports that overlap, are killed and come late mint every row once. The price is one status query for each five minutes of the ledger's age, which is 105,120 a year.
 - **What lost:** A file of what the import has signed, one expiry for a whole import, a ladder for each mint, one mint followed by transfers, and a sweep that finds its expiry by searching. We chose by reasoning, and built none of them.
@@ -35,14 +37,17 @@ Two mints that differ only in expiry are both accepted, and the ledger cannot be
 | One mint of the total, then transfers | The transfers cannot double, but the one mint still needs the ladder, and the IDs of accepted transfers must still be searched for. The supply is wrong meanwhile. |
 | **One ladder, with a pilot** | Chosen. |
 
-The rules are at the top of [once.rs](../crates/tools/bulk/src/once.rs). The first mint that is left must be accepted at a rung before any other is signed for it, so one
-`expired` clears the rung for all. The ladder needs a lower end that every run agrees on and that can never change, so the ledger's ID now begins
-with the time of its founding. Mints go in groups of 65,536, because the mints of a group that a rung cuts off must each be told `expired`.
+The rules are at the top of [once.rs](../crates/tools/bulk/src/once.rs). The first mint that is left, the *pilot*, must be
+accepted at a rung before any other is signed for it, so one `expired` clears the rung for all. The ladder needs a lower end that
+every run agrees on and that can never change, so the ledger's ID now begins with the time of its founding. Mints go in groups of
+65,536, because if a rung expires in the middle of a group, each remaining mint of that group must be answered `expired` before it
+is signed again.
 
 We tried three shortcuts in the model, and it caught each with its first history: signing the others together with the pilot, passing over a rung without asking,
 and taking as the next pilot whichever mint was first called expired.
 
-What it costs: the climb from the founding needs the archive, and grows with the ledger's age. Each group also waits for its pilot and for its last answer.
+What it costs: checking every rung since the founding needs the archive, and grows with the ledger's age. Each group also waits
+for its pilot and for its last answer.
 
 ## Sweeps
 
@@ -65,9 +70,10 @@ every ten seconds while it is followed, and if both clocks are behind the ledger
 
 ## The load
 
-An expired payment's outputs were already in the generator's purses, and each payment that took one would have expired in turn. So the generator skips them,
-gives up the descendants that were waiting, and spends the inputs again, which also checks that they were released. An expired payment counts as infinitely slow.
-Since a cluster that answered `expired` to everything would break no other rule, both checkers also refuse an `expired` that comes more than two seconds early.
+An expired payment's outputs were already among the generator's spendable coins, and each payment that took one would have expired
+in turn. So the generator skips them, gives up the descendants that were waiting, and spends the inputs again, which also checks
+that they were released. An expired payment counts as infinitely slow. Since a cluster that answered `expired` to everything would
+break no other rule, both checkers also refuse an `expired` that comes more than two seconds early.
 
 `no-majority` with `--expire-after 2` first failed its own demand that the other shards keep serving. It signed its probes five seconds before sending them, so they
 had rightly expired. It now signs them just before.

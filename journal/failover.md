@@ -25,7 +25,7 @@ decides, but it costs a holder that was only slow a new attempt.
 | resolve an awaited claim | `leader-kill`, seed 1 | |
 | --- | --- | --- |
 | at 3 s, like any other | 3.38 s | |
-| at the age of 300 ms (7726983) | 1.38 s | A ring takes 250 ms and three round trips to undo. On separate machines that is over 300 ms, so the loser would abort the winner, again and again. We saw this on paper only. |
+| at the age of 300 ms (7726983) | 1.38 s | A cycle of waiting payments (a ring) takes 250 ms and three round trips to undo. On separate machines that is over 300 ms, so the loser would abort the winner, again and again. We saw this on paper only. |
 | when the rival has waited 300 ms (696e239) | 1.95 s | The slowest had five inputs. A rival meets stale claims one after another, and each gets its own wait. |
 | **at the age of 700 ms** (74d7beb) | 1.39 s | An election takes that long anyway. Rings are safe up to round trips of about 150 ms. |
 
@@ -45,8 +45,8 @@ kind it is (5e6bbf5).
 - **A returned node did not know how far behind it was.** A follower counted only the entries that it held, so it could be "ready" on hearing its
   leader. It now counts up to the leader's commit index. While it has a backlog its node sends clients elsewhere, and the directory
   gives it no leaderships (3c497f8). A node that only waits for other nodes takes clients after a second.
-- **The SDK tolerated 4 s of silence,** where `bench` tolerates one. It must outlast a parked child, so instead it asks a quiet endpoint for a sign of
-  life, and leaves it after about a second (b5ef0d6).
+- **The SDK tolerated 4 s of silence,** where `bench` tolerates one. It must outlast a parked child, so instead it sends a quiet
+  endpoint a request that it can answer at once, and leaves it after about a second (b5ef0d6).
 
 ## Where that leaves us (74d7beb)
 

@@ -34,8 +34,9 @@ the last few records. It reads row groups instead, under their checksums, and le
 
 ## Measurements
 
-These are of da294ee, with six nodes and TLS on one machine that was busy with other work, so they are rough. `tollgate bench --rate 20000` made the load, and
-`tollgate feed --since now --count` read it. A payment's timestamp comes before its ack, so its age overstates the delay.
+These were taken at da294ee, with six nodes and TLS on one machine that was busy with other work, so they are rough.
+`tollgate bench --rate 20000` made the load, and `tollgate feed --since now --count` read it. A payment's timestamp comes before
+its ack, so its age overstates the delay.
 
 | reader | result |
 | --- | --- |

@@ -8,7 +8,7 @@
 ## Background
 
 A payment that follows lives in the slot of its first input, which saves that input's claim. The fear was that
-coins would then drift together: nothing ever pushes a family of coins apart. So wallets follow, but scatter a
+coins would then drift together: nothing ever moves the descendants of a coin out of its slot. So wallets follow, but scatter a
 payout of more than eight outputs. We compared that rule with the two pure ones, by setting `placement` in a copy
 of `workloads/retail.toml`.
 
@@ -45,9 +45,10 @@ Drift depends on how often each coin has been passed on, not on time. So we took
 | 5.9 million | 1.04, 0.95 | 1.02, 0.98 | 1.39, 0.59 |
 | fullest at any time | 1.10 | 1.05 | 1.39 |
 
-The fear was right, and so was the cure. Always following drifts, and had not come back. Scattering only the wide
-payouts is enough to stop it: they are under 2% of retail's payments, but make about one new coin in seven.
+The fear was justified, and the rule deals with it. With payments that always follow, the shards drifted apart and showed no sign
+of evening out. Scattering only the wide payouts is enough to stop it: they are under 2% of retail's payments, but make about one
+new coin in seven.
 
-We keep the wallets' rule. What it rests on is the clients' manners: traffic with no wide payouts at all would
+We keep the wallets' rule. It depends on how clients behave: traffic with no wide payouts at all would
 drift as in the last column, and the directory would have to split and move to keep up. We have not run that for
 long with balancing on.

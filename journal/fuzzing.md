@@ -48,8 +48,8 @@ The first three ran on the code just before storage format 4 landed, with inputs
 Both bugs were in our new defence against [damaged logs](damaged-logs.md). Both need damage to two files at once, and our tests
 damaged one at a time. Each now has a test in `crates/server/storage/tests/log_end.rs`.
 
-1. The record of syncs has two slots. If the newer was damaged we believed the older, so the loss of the last write was not known for
-   damage. An unreadable slot now counts as the next number (3852de7).
+1. The record of syncs has two slots. If the newer was damaged we believed the older, so the loss of the last write was not
+   recognised as damage. An unreadable slot now counts as the next number (3852de7).
 2. A directory without its format file passed for new, and got a fresh record of syncs. A directory is now new only if it has no log, or
    bears the mark of an unfinished first start.
 

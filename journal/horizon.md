@@ -3,7 +3,8 @@
 - **Decision:** History is kept in runs grouped by expiry, and a checkpoint's horizon frees them. The directory relays the lowest expiry with which every shard has finished. Below the horizon, only sealed files answer.
 - **Status:** In use. [docs/horizon.md](../docs/horizon.md) describes it.
 - **Key figure:** With one-minute expiries at 2,000 payments a second, a node's history stayed at 20 MB from the fifth minute to the sixteenth.
-- **What lost:** The merge thread with its tiers and pacing; freeing history when the horizon is applied; a logged target. The rivals were rejected by argument, and not built.
+- **What lost:** The merge thread with its tiers and pacing; freeing history when the horizon is applied; a logged target. The
+  alternatives were rejected by argument, and not built.
 
 ## The problem
 
@@ -43,7 +44,8 @@ Sealing and raising could have been two logged values. One is enough, since seal
 ## The step
 
 An archive's period is fixed for its life, but tests need steps of seconds and a real cluster wants few files. The period is therefore 4 s, and the usual step is the next span, 64 s, which is
-one file. The one setting, the grace, chooses between them. A step of 256 s would make a quarter of the files, but with its grace the history would take nearly ten minutes to level off.
+one file. The one setting, `horizon_grace_s`, chooses between them. A step of 256 s would make a quarter of the files, but with
+its grace the history would take nearly ten minutes to level off.
 
 ## What it holds
 
@@ -74,6 +76,7 @@ Each of these has a test that failed first.
   The record belongs in the history's manifest, since that is written together with the freeing. The log's saved state was the other candidate, but it is synced on another queue.
 - **Overload stopped the archive's answers altogether.** One timeout covered both the wait for a turn and the read, so in a long queue each read began just before it was cancelled.
   With reads of 100 ms and five times the capacity, 200 began and 24 finished, about those of the first 2.5 s. A directory answers too fast to show this. The wait now has a limit of its own.
-- **A payment accepted before a split could not be read back** until the source's spool was uploaded, so for a whole outage of the archive. The home's node now looks in the spools of the home's ancestors.
+- **A payment accepted before a split could not be read back** until the source's spool was uploaded, so for a whole outage of the
+  archive. The home's node now looks in the spools of the shards that the home was split from.
 - **A node kept the rows of ranges that had left for longer than before.** The test that forgets 7/8 of its rows had been changed to 15/16, to fit a threshold of one eighth. The test is back as it was, and the threshold is a quarter.
 - **The fault checker excused a false `spent_or_missing`** if the coin's parent expired at any later time. It now requires that the parent had expired when the answer came.

@@ -31,8 +31,8 @@ bytes and separate threads achieve alone, since a payer's connections are not ra
 
 So there are three layers, none of which knows a route.
 
-1. The API has its own tokio runtime, at a lower priority. `/metrics`, `/v1/node` and `/readyz` reach into the lanes, so concurrent requests
-   share one gathering, and there are at most 50 of those a second.
+1. The API has its own tokio runtime, at a lower priority. `/metrics`, `/v1/node` and `/readyz` reach into the lanes, so
+   concurrent requests share one collection of the figures, and there are at most 50 collections a second.
 2. A connection is anonymous until it shows a token with the `pay` scope. Anonymous connections are polled one at a time, in turns by address,
    and rest three times as long as they worked. We ration CPU time and not requests, because a handshake or a ping is no request.
    Under the floods of `hostile-client`, which reconnect at once, a node's API threads used 0.31 of a core. Without a flood they used 0.13.
@@ -50,8 +50,8 @@ Four things were wrong in our first version.
   response say `Connection: close`, so a client could send its next request into the closing connection. Now it says so, and the rest
   of the body, up to 64 MiB, is discarded in the connection's turns without being decrypted.
 - **The newest connection always displaced the oldest.** We noticed that 1,000 attackers held only 6 MiB, and reasoned that they were
-  dropping each other in mid-handshake. Honest clients behind one address would do the same after a restart. A connection now has three
-  seconds, unless the newcomer's address is less crowded.
+  dropping each other in mid-handshake. Honest clients behind one address would do the same after a restart. A connection now
+  cannot be displaced for three seconds, except by one from an address that has fewer connections.
 
 We did not ration a payer's CPU time. The turns are taken one at a time, which would hold an honest busy client to one thread, and a token
 can be revoked. [The guarantees](../docs/guarantees.md#known-limits) list this, and floods from hundreds of addresses. A token can also hold
@@ -69,7 +69,7 @@ be agreed across shards. So the limit only buys time to revoke the token. Dust t
 
 ## Why our tests missed this
 
-- Every scenario ran without TLS or tokens, so nobody in them was a stranger, and no rate limit applied.
+- Every scenario ran without TLS or tokens, so no client in them was anonymous, and no rate limit applied.
 - Their clients were our own libraries, which read what they ask for. `overload` sent too many payments, and so tested the one path that we had
   thought of as load. We had bounded what a client may *send* to that path, and never what a node *returns* or holds for it.
 - The API's tests put the server in front of a scripted service. It had no replicas to starve, and the simulator has no API.

@@ -15,13 +15,14 @@ otherwise idle 32-core virtual machine. `results/chaos/hot.jsonl` has every run'
 
 ## The first runs (d87b477, 6 s each)
 
-The search found a capacity of 197,000 a second, with the clients' record being kept on the same machine. So
-`retail` ran beside each scenario at 98,000, with a quiet p99 of 27 to 29 ms. No run had a violation.
+The search found a capacity of 197,000 a second, while the same machine also recorded every request and response. So the
+background clients ran `retail` at half of that, 98,000, during each scenario. Before any attack they had a *quiet* p99 of 27 to
+29 ms. No run had a violation.
 
 | scenario | what it measured | background clients' p99, all / on the hot shard |
 | --- | --- | --- |
 | `storm` | 20,000 rivals sent in 2.2 ms, all answered in 52 ms; 1 request in the log | 38 / 37 ms |
-| the same with coins of their own | all answered in 76 ms, their coins spent again by 123 ms; 2 requests | 40 / 25 ms |
+| the same, but each rival also has coins of its own to claim | all answered in 76 ms, their coins spent again by 123 ms; 2 requests | 40 / 25 ms |
 | `sweep-rivals` | 50,004 a second, p99 10 ms | 31 / 19 ms |
 | `sweep-chain` | 49,718 links a second, p99 83 ms; a pause of 1.0 s when the leader was killed | 51 / 38 ms |
 | `sweep-fan-in` | 49,644 a second paid and gathered | 42 / 31 ms |
@@ -33,21 +34,21 @@ The search found a capacity of 197,000 a second, with the clients' record being 
 
 We had expected the storm with claims to fill the hot shard's log with Aborts. It does not: "spent" is final, so a
 loser just releases. That holds only while the winner is decided within the 200 ms that a rival may wait with claims
-in hand. The same 200 ms is the tail of the rings: a true ring stands until one member gives way.
+in hand. The same 200 ms explain the slowest payments in `conflict-rings`: a real cycle of waits lasts until one member gives way.
 
 ## What we changed
 
-**A late `retry`.** Admission refused from the head of its queues. Refusing on arrival (21c2239, see
+**A `retry` came too late.** Admission refused requests only when they reached the head of its queues. Refusing on arrival (21c2239, see
 [admission](admission.md)) took that p99 from 266 ms to 5 ms.
 
-**Parked requests looked like congestion.** A validator holds back from a shard whose writes are mostly slow, and
-counted a child that waited for its parent as a slow write and as a reply owed. So early children could get a healthy
-shard's honest payments refused. It also sent each parked request again after a second, which doubled the orphans.
-Now the leader says `Parked`, and the validator leaves that request out of both (fdc637d).
+**Parked requests looked like congestion.** A validator limits its requests to a shard whose writes are mostly slow. It counted a
+child that waited for its parent both as a slow write and as an outstanding request. So early children could get a healthy shard's
+honest payments refused. It also sent each parked request again after a second, which doubled the orphans. Now the leader says
+`Parked`, and the validator leaves that request out of both counts (fdc637d).
 
-We saw this by reading, and a unit test shows it. We guessed that it would be large, since a crowded machine had
-told 23,121 of 79,717 early payments to retry. It was not: on the idle one the old code told none, because a family's
-other writes are quick enough to hide the slow ones. The gain we could measure is small, from one run each:
+We found this by reading the code, and a unit test shows it. We guessed that the effect would be large, since on a busy machine
+23,121 of 79,717 early payments had been told to retry. It was not: on the idle machine the old code told none to retry, because a
+chain's other writes are quick enough to hide the slow ones. The gain we could measure is small, from one run each:
 
 | p99 amid orphans | before | after |
 | --- | --- | --- |
@@ -76,7 +77,7 @@ or twice the quiet p99 if that is more. Misses are in bold.
 `conflict-rings` was not run, for lack of time.
 
 These are much worse than the short runs, and we cannot say how much of that is due to length. The load was a quarter higher,
-the code was newer, and the machine's host kept it waiting for about a core's worth of time. The quiet p99 was already 51 to 156 ms,
+the code was newer, and the virtual machine's host withheld about one core's worth of CPU time. The quiet p99 was already 51 to 156 ms,
 against 27, so the capacity that we gave was probably too high for that machine on that day. In `overload` the search erred
 the other way, so the surge was about twice what the cluster took, not three times.
 
@@ -86,44 +87,46 @@ We watched each thread's CPU time and its wait for a processor, second by second
 *shared* were on a Xeon that also ran builds and simulations, and stopped before the closing checks
 (`results/chaos/hot-shared.jsonl`). There the same setting could vary by a third, so only large differences count.
 
-**Background clients had probably waited for the machine.** We could get the misses above only on a crowded one. With other work at equal priority, threads waited for a processor about half
-of the time, and `sweep-fan-in` on 8 cores had a p99 of 1,180 ms. With the cluster given priority on 32 cores, the *unchanged* code
-had 72 ms beside 176,000 payments a second. We had suspected checkpoints, splits and long rounds, and none stood out.
+**Background clients had probably waited for CPU time.** We could reproduce the misses above only on a busy machine. With other
+work at equal priority, threads waited for a processor about half of the time, and `sweep-fan-in` on 8 cores had a p99 of 1,180
+ms. With the cluster given priority on 32 cores, the *unchanged* code had 72 ms beside 176,000 payments a second. We had suspected
+checkpoints, splits and long rounds, and none stood out.
 
-**Some had waited for our recording client.** Its list of acks doubled under a lock that all clients need: 17 to 36 ms each time. And when
-the slow reader read again, 32 threads fought for the record's lock, once for each of a million answers. The load fell 2.2 s
-behind, and that counted as a p99 of 3,195 ms. With pages, and one lock for a batch, it is 59 to 95 ms (fe6dffe).
+**Some had waited for our recording client.** Its list of acks was reallocated whenever it doubled, under a lock that all clients
+need, which took 17 to 36 ms each time. And when the scenario's slow reader began to read again, 32 threads fought for the
+record's lock, once for each of a million answers. The load fell 2.2 s behind, and that counted as a p99 of 3,195 ms. With the
+list kept in pages, and the lock taken once for each batch, it is 59 to 95 ms (fe6dffe).
 
 **"The hot shard has no leader" was a stale status.** After about 50 s of high load the planner splits the hot shard, and the slow
 chain had lasted that long. Asking for the status every 15 ms, we saw a new shard shown without a leader for 1.0 s while its
 log said that it led. A lane reported at once when a route changed, but a route names the leader at its election, a moment
 before it serves. A report in between said "following", and the next came a second later. Now serving counts as a change
-(685946e), and the gaps that we saw were at most 35 ms. We have no logs of the failed run, so this fits it but is not proven of it.
+(685946e), and the gaps that we saw were at most 35 ms. We have no logs of the failed run, so this explanation fits it but is not proven.
 
-**The chain was slow for three reasons.** A lane rested 2 ms between rounds even with requests waiting outside, which capped it
+**The chain was slow for three reasons.** A lane rested 2 ms between rounds even when requests were waiting for admission, which capped it
 near 64,000 a second (7fb9410). A hot shard's replica and the validator of its payments shared one thread (03afe6a). And once
-behind, the client kept 8,192 links out, which is more than admission lets wait, and each refusal held up all later links for
-100 ms (57e56b2). Links a second when 100,000 are offered for 5 s at the leader's own node, beside 175,000 payments (shared, one
-run each, all without the rest):
+behind, the client kept 8,192 links in flight, which is more than admission lets wait, and each refusal held up all later links for
+100 ms (57e56b2). The table gives the links accepted in a second when 100,000 are offered for 5 s at the leader's own node, beside
+175,000 other payments (shared, one run each, all without the lane's rest of 2 ms):
 
 | | fixed window | window halved at a refusal |
 | --- | --- | --- |
 | one thread | 51,800 | 70,450 |
 | two threads | 87,860 | 71,680 |
 
-A fixed window is best while it is never refused, and worst once it is. Our first window shrank to 256 and grew by a sixteenth,
-which was too timid: stalls kept it at 45,000 links a second (shared), and at 19,000 on 8 saturated cores. Now it stops at 2,048 and
-is soon back at 4,096. We did not repeat the table with that.
+A fixed window is best while it is never refused, and worst once it is. Our first adaptive window shrank to 256 and grew by a sixteenth,
+which was too timid: stalls kept it at 45,000 links a second (shared), and at 19,000 on 8 saturated cores. Now it shrinks no
+further than 2,048, and is soon back at 4,096. We did not repeat the table with that.
 
-**The storm's spread** of 9 to 20 ms included packing the rivals. That is now done before the release, and the clock runs
-on until the connections have taken up the last batch.
+**The time to send a storm's rivals** (its *spread*), 9 to 20 ms, included packing them into batches. That is now done beforehand,
+and the time runs until the connections have taken up the last batch.
 
 ## At full length again
 
 One run each, checked to the end, on an AMD EPYC without IFMA that ran nothing else (`results/chaos/hot-epyc.jsonl`). No violation.
 The code is 59af31c, and the flags are the defaults unless given.
 
-| scenario, cores | beside | what it measured | p99 in ms, all / on the hot shard |
+| scenario, cores | background load | what it measured | p99 in ms, all / on the hot shard |
 | --- | --- | --- | --- |
 | `storm`, 32 | 116,768/s | sent in 2.0 ms, answered in 129 ms | 63 / 56 |
 | the same with coins of their own | | sent in **7.6 ms**, answered in 92 ms | 61 / 41 |
@@ -139,9 +142,10 @@ The code is 59af31c, and the flags are the defaults unless given.
 
 ## On a Xeon with IFMA (d7bae7c)
 
-One run each with seed 1 and the defaults, alone on 32 cores. No violation. A quicker cluster gets a heavier background, and misses more.
+One run each with seed 1 and the defaults, alone on 32 cores. No violation. The background load is half of capacity, so a quicker
+cluster gets a heavier one, and misses more aims.
 
-| scenario | beside | what it measured | p99 in ms, all / on the hot shard |
+| scenario | background load | what it measured | p99 in ms, all / on the hot shard |
 | --- | --- | --- | --- |
 | `storm` | 148,806/s | sent in 1.2 ms, answered in 53 ms; 1 request in the log | **137** / 43 |
 | the same with coins of their own | | sent in **7.1 ms**, answered in 135 ms, coins spent again by 291 ms | **157** / 54 |
@@ -152,16 +156,18 @@ One run each with seed 1 and the defaults, alone on 32 cores. No violation. A qu
 | `overload` | 60,412/s | **2.54** times offered, **0.82** accepted; p99 of a `retry` **506 ms**; **258 ms** afterwards; no leader lost | **946** |
 | beside a greedy client, status flood, slow reader, forgeries, slow shard | | | 39, 73, 53, 34, 94 |
 
-The bad seconds had a p99 of about one `retry` of 200 ms, which is what a validator says when it takes a shard for congested. So we blamed that, wrongly.
-There were four causes. The surge's has [a page of its own](backpressure.md).
+The worst seconds had a p99 of about 200 ms, which is the retry delay that a validator gives when it takes a shard for congested.
+So we blamed that mechanism, wrongly. There were four causes. Three follow, and the one behind the surge has [a page of its
+own](backpressure.md).
 
 **The storm's background clients had waited for our recording client again.** No node kept a request for over 45 ms, but in each storm the load's threads stood still
 for 82 to 95 ms. Thirty threads took one lock for each of 20,000 answers. With one lock for a batch (77c606d), and the same nodes, p99 was 45 and 84 ms, not 124 and 132.
 
-**A chain filled its leader's lane.** That was 79% busy, against 37% without the chain, and saturated whenever the machine slowed. Then the client's
-8,192 links stood in a queue in front of everybody. Two fifths of the chain's cost was parking: claims are granted in any order, so most Commits came
-before their parents', and were judged twice with three looks into the history. Now the validator sends them in order (e41d0fe), and that lane is 55 to 63% busy.
-Runs of 15 s beside 130,000 payments a second, alternated within each group:
+**A chain filled its leader's lane.** The lane was 79% busy, against 37% without the chain, and saturated whenever the machine
+slowed. Then the client's 8,192 links stood in a queue in front of everybody. Two fifths of the chain's cost was parking: claims
+are granted in any order, so most Commits came before their parents', and were judged twice with three look-ups in the history. Now
+the validator sends them in order (e41d0fe), and that lane is 55 to 63% busy. Runs of 15 s beside 130,000 payments a second,
+alternated within each group:
 
 | Commits | the client's window | links a second | background clients' p99, ms |
 | --- | --- | --- | --- |
@@ -172,16 +178,19 @@ Runs of 15 s beside 130,000 payments a second, alternated within each group:
 | in order | 8,192 | 49,849, 49,876 | 78, 236 |
 | **in order** | **halved in that way** (8eb4e36) | 49,884, 49,885 | 60, 86 |
 
-Neither was enough alone. We thought of a budget for each client in each round at the shard, which would also hold against a client that is not polite. It is not built.
+Neither was enough alone. We thought of a budget for each client in each round at the shard, which would also work against a
+client that does not limit itself. We did not build it then. [bounded-turns.md](bounded-turns.md) later added a backlog that is
+fair between clients.
 
 **Purging the log stalled the disk,** about 12 s into every run: see [disk-io](disk-io.md#purged-log-files). Without that, three runs of 20 s had 48 to 51 ms.
 
 ## Across leader changes and splits
 
 The simulator's random runs have rivals, children and chains, but nothing showed that one was waiting when its leader went. Now `crowded-crash`,
-`crowded-step-down` and `crowded-split` hold up a shard's log until 7 rivals wait behind a screened one, 4 children are parked and 6 links are
-unacked, and then strike. They read that from the wire: a new `reached` mark would have changed the run of every random seed.
-Each passed seeds 0 to 19,999, so they found no bug. To see that they can fail, we broke the system:
+`crowded-step-down` and `crowded-split` hold up a shard's log until 7 rivals wait behind one that has been screened, 4 children
+are parked and 6 links are unacked. Only then do they inject the fault. They detect that state by watching the messages, since a
+new `reached` mark would have changed the run of every random seed. Each passed seeds 0 to 19,999, so they found no bug. To see
+that they can fail, we broke the system:
 
 | what we broke | caught by, in 100 seeds | by 300 random seeds |
 | --- | --- | --- |
@@ -196,13 +205,15 @@ Each passed seeds 0 to 19,999, so they found no bug. To see that they can fail, 
 | a validator never sends a parked request again | split: 58, crash: 100 | no |
 | it never learns of the next leader | crash, step-down: 100 | yes |
 
-The random runs miss seven because some retry hides them, and they cost only time. So the scripts also demand that a living leader answers all that it
-parked, and that those who waited through a crash or a split need not ask again. At first we asked that only of a split, and the crash missed the ninth.
+The random runs miss seven of these bugs, because they cost only time and some retry hides them. So the scripts also demand that a
+living leader answers all that it parked, and that those who waited through a crash or a split need not ask again. At first we
+demanded that only after a split, and `crowded-crash` missed the bug in the ninth row.
 
 ## What is still open
 
-- **The storm's spread is the worst of 13 releases,** so one that is preempted makes it a miss.
-- **A chain is kept from queueing only by its client.** One that keeps far more links out can still delay its shard's other users, until validators find the shard congested.
+- **The storm's spread is the worst of 13 storms,** so the aim is missed if the sender is preempted in just one of them.
+- **A chain is kept from queueing only by its client.** A client that keeps far more links in flight can still delay its shard's
+  other users, until validators find the shard congested.
 - **A chain needs CPU to spare.** Eight cores that carry half of their capacity have too little left for 50,000 links a second.
   Beside 40,000 payments they made 44,230 (shared).
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran
@@ -214,7 +225,7 @@ parked, and that those who waited through a crash or a split need not ask again.
 
 ## How the scenarios measure
 
-- The release of a storm is timed until the connections have taken up the last rival, not until it reaches a node.
+- The sending of a storm is timed until the connections have taken up the last rival, not until it reaches a node.
 - A shard's log cannot tell rivals from the workload, so their requests are counted in a last storm with the load stopped.
 - In a surge every retry takes the place of a new payment. Otherwise three times capacity would snowball into thirty,
   and the clients' backlog, not the cluster, would decide when p99 is normal again.

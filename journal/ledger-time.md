@@ -17,8 +17,8 @@ that contain every parent of every payment in them. [The architecture](../docs/a
 
 An input's shard refuses a Claim past the expiry, so that no new claim can appear for an old payment. It is tempting to pass that refusal on
 as `expired`. But that shard may be ahead of the home, and another validator may hold claims that were granted earlier. The payment may even
-have been accepted long ago. So the validator asks the home, as it does for a spent input. If the home has not got there yet, nothing is final, and the
-client gets the retry `expiring`.
+have been accepted long ago. So the validator asks the home, as it does for a spent input. If the home's time has not passed the
+expiry yet, nothing is final, and the client gets the retry `expiring`.
 
 The exhaustive model lets each shard pass the expiry at any step, in any order. It runs the real ledger and the real validator.
 

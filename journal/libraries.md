@@ -1,7 +1,8 @@
 # Libraries
 
 - **Decision:** We use `raft`, `raft-engine` and existing Ed25519 libraries, and keep coins in a table of our own.
-- **Status:** Stands, except that we later replaced [`fjall`](history-store.md) and [`ed25519-consensus`](fallback-verifier.md).
+- **Status:** Stands, except that we later replaced [`fjall`](history-store.md), [`ed25519-consensus`](fallback-verifier.md) and
+  [our first table of coins](coin-tags.md).
 - **Key figure:** Spending and creating a coin takes 0.95 µs in memory, and 9.6 to 37 µs in the stores on disk.
 - **What lost:** `openraft`, `ed25519-dalek` for verifying, and LMDB, RocksDB and `fjall` for coins.
 
@@ -54,7 +55,7 @@ compares the two on odd cases.
 | fjall | 37 | 31 B | |
 
 Any store on disk would cost more than the signatures, three times over, since every replica pays it. The slabs later
-became [pages, with an index of our own](coin-memory.md) in place of `hashbrown`'s.
+became [pages, with an index of our own](coin-memory.md) in place of `hashbrown`'s, and then [a table of tags](coin-tags.md).
 
 ## History: `fjall`, at first
 

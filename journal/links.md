@@ -45,7 +45,7 @@ Since 5fa48fe the wait before a direct link also follows how long echoes have la
   an echo. Reports from the relay would be fewer frames, but a paused relay makes none. With the first or
   the second hop silenced by a proxy, messages arrived again after 247 to 318 ms (six trials).
 - **A link** is closed when a write is followed by silence: after 1.53 to 1.74 s in six trials. We chose
-  against pings, which queue behind a long message or a full inbox and so would condemn a slow link. The
+  against pings, which queue behind a long message or a full inbox and so would close a link that is only slow. The
   receiver says "heard" instead, and only when it has had nothing else to say for a while. On the grid, where
   echoes are slow, it now waits longer (6f7d476).
 

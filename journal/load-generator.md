@@ -21,7 +21,7 @@ rivals, forgeries or unknown IDs.
 An ordinary signature took 9 to 11 µs, so 500,000 payments a second would need about six cores.
 
 1. **Whole payments, signed ahead.** Not built: a retail payment averages 335 bytes, which is 10 GB a minute.
-2. **Only the signatures, ahead** (85be130; measured at 43669d7). A copy of the deterministic script runs first
+2. **Only the signatures, ahead** (85be130; measured at 43669d7). A copy of the deterministic generator runs first
    and keeps 70 bytes a payment. The sender makes the same payments again and attaches them.
 3. **Nonces in steps** (0bcd02d). The owners' keys guard nothing, so their nonces need not be secret. If each is
    the last plus a constant, the point `R` costs one addition, and 128 of them share one inversion.
@@ -42,7 +42,7 @@ The verifier does the same work on both, as it must: every `R` and every `s` dif
 | furthest behind its plan, with four threads | 85, 49, 307 ms | 802, 1,027, 590 ms |
 
 **We chose nonces in steps.** They cost 0.7 of a core more in the window, which is 2% of this machine. In return
-a run of any length starts at once, a load machine does a third of the work in all, and the second script, its
+a run of any length starts at once, a load machine does a third of the work in all, and the second generator, its
 thread pool and its memory budget are gone. The last row is the price: four threads were each 80 to 90% busy and
 could not catch up after being descheduled. `bench` then took a thread for every 80,000 payments a second. One such thread, over TLS on a
 busy Xeon, fell behind for good, so it is now one for every 40,000.

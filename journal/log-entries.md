@@ -1,7 +1,8 @@
 # Bytes in the log
 
 - **Decision:** Log entries use a packed encoding of our own.
-- **Status:** In use, though its lead over LZ4 is only 8%.
+- **Status:** In use, though its lead over LZ4 is only 8%. The figures are from before a Commit [carried its
+  signatures](spool.md#signatures).
 - **Key figure:** 995 bytes a payment over three logs, against 1,497 with `borsh`.
 - **What lost:** Plain `borsh`, LZ4 and zstd.
 

@@ -1,7 +1,9 @@
 # Many small machines: packets, hops and the slowest percent
 
 - **Decision:** A node sends at most 3,000 packets a second, and uses the grid of relays as soon as direct links would need more.
-- **Status:** In use. The aim of a p99 within 100 ms at 500,000 a second is still missed.
+- **Status:** The budget and the grid are in use. [Rounds](rounds.md) have replaced the timers of lanes and syncs, and `bench` [no
+  longer chooses endpoints by their load](validation-at-the-home.md). The aim of a p99 within 100 ms at 500,000 a second is still
+  missed.
 - **Key figure:** On 64 machines at 500,000 a second, p99 was 132 ms with the grid and 213 ms with direct links.
 - **What lost:** Shorter waits, longer batching in lanes, thread priorities, and five designs that we judged on paper.
 
@@ -64,8 +66,8 @@ Between 2,600 and 3,600 packets the curve is flat, so there was little more to g
 - Syncs further apart where they are slow: three times the last one's duration, from 2 to 5 ms.
 - A node with one lane gathers for 1 ms, not 2.
 - Both possible relays to a node are timed, and the second is taken when it is clearly quicker (dd17304). Not measured alone.
-- `bench` sends each batch to the endpoint that owes the least, as a load balancer would (4e2651c). Not measured alone. It
-  backfired once: a node that was still starting refused everything at once, owed nothing, and so was sent everything.
+- `bench` sends each batch to the endpoint with the fewest open requests, as a load balancer would (4e2651c). Not measured alone. It
+  backfired once: a node that was still starting refused everything at once, had no open requests, and so was sent everything.
 - Checkpoints are spread out. The first run in which they fell due had a p99 of 132 ms, after 88 ms at a lower rate without
   them. We changed the ledger's size at the same time, so we cannot say what this gained.
 

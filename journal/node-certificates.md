@@ -9,7 +9,7 @@
 ## The problem
 
 A hostile reading of the code found that a peer proved *a* certificate of the cluster's, and then simply said which node it was. The same
-key also served the public API, where strangers can reach it. While fixing that we found two more ways to use another's identity, which a
+key also served the public API, where anybody can reach it. While fixing that we found two more ways to use another's identity, which a
 check of the hello alone would have left open:
 
 - A request to join carried a name that nobody compared with the certificate's. Its holder could take further IDs under other names.
@@ -40,8 +40,8 @@ use a new ID towards a node whose view lacks it. Clients do not learn of a revok
 
 ## Why our own tests missed it
 
-We tested who gets *in*: no certificate, a foreign, an expired and a revoked one. We never asked what one who is in may claim. Our tests even
-relied on the hole: one gave a running node a certificate with another name and expected its links to work, and the API's test asserted that
-clients are shown the name of the peer certificate, without asking whether the key should differ. The simulator has no TLS and hands each
-message over with its true sender, so it cannot see any of this. And [links.md](links.md) had argued that the authority's signature was
-enough, which is true only while no key is ever misplaced.
+We tested who gets *in*: no certificate, a foreign, an expired and a revoked one. We never asked what a peer that has been
+admitted may claim to be. Our tests even relied on the hole: one gave a running node a certificate with another name and expected
+its links to work, and the API's test asserted that clients are shown the name of the peer certificate, without asking whether the
+key should differ. The simulator has no TLS and hands each message over with its true sender, so it cannot see any of this. And
+[links.md](links.md) had argued that the authority's signature was enough, which is true only while no key is ever misplaced.

@@ -1,7 +1,8 @@
 # Six nodes on one machine
 
 - **Decision:** We use few lanes with large batches, and no special compiler or allocator settings.
-- **Status:** Stands. The aim of 500,000 a second on one machine is missed.
+- **Status:** Stands, except that releases are now [built with whole-program optimisation](costs.md#cpu). The figures are from
+  before every payment was archived. The aim of 500,000 a second on one machine is missed.
 - **Key figure:** At 200,000 a second a payment costs 78 µs of CPU with a p99 of 61 ms. The baseline had 114 µs and 198 ms.
 - **What lost:** Four lanes a node, link-time optimisation, a single network thread, and compiling for newer processors.
 
@@ -86,7 +87,7 @@ Three nodes and the load on four 8-core machines with IFMA, at 100,000 a second.
 | | CPU a payment | |
 | --- | --- | --- |
 | before | 46.7 µs | |
-| warming coins without a list, smaller buffers (524c8b7) | 46.6 µs | No gain that we can show. We kept the buffers, and went back to the list, which is plainer. |
+| prefetching coins without a list, smaller buffers (524c8b7) | 46.6 µs | No gain that we can show. We kept the buffers, and went back to the list, which is plainer. |
 | and one network thread, not two | 44.9 µs | Not kept: we did not try it under a flood, which would share that thread with Raft. |
 | the last again, in a later series | 44.2 µs | |
 | and whole-program optimisation | 43.1 µs | Not kept: a clean build took over nine minutes on a busy machine. |

@@ -19,9 +19,9 @@ Nodes send a histogram and not their own p99, because quantiles cannot be averag
 look as bad as a busy one. The old histograms were of single stages, which cannot be added either, so there is a
 new one from arrival to acceptance. Its quantiles are estimates between bounds about 1.5 times apart.
 
-The price is that the console is blind while the directory is down, which is when it is most wanted. So a node whose
-question goes unanswered now says which nodes hold the directory and whom its own replicas wait for, and the alert
-rules use only each node's own metrics.
+The price is that the console is blind while the directory is down, which is when it is most wanted. So a node that gets no answer
+from the directory now says which nodes hold the directory and whom its own replicas wait for, and the alert rules use only each
+node's own metrics.
 
 A status of 1,000 nodes and 4,096 shards is 1.0 MB of JSON, so the console asks less often as the cluster grows: every
 3 s at that size. That status was a real one multiplied, as in the browser test, and not one of 1,000 processes.

@@ -12,9 +12,10 @@
 **Superseded by [splits.md](splits.md).** The timer, the wait for the new shard's majority, the exemption for fetches and the rule about heartbeats that
 this entry describes are all gone. Its attacks remain.
 
-Seed 14979 kept a claim for over 10 s although both of its shards had a majority. One was a new shard with three of five voters there. But one of the three had
-not applied the split, so it had no replica of the new shard, and messages for it waited for the split. Only a leader of the source shard could bring that about, and the
-source shard was midway through a move and had three voters of six. Promise 3 excuses no such wait.
+Seed 14979 kept a claim for over 10 s although both of its shards had a majority. One was a new shard with three of its five
+voters running. But one of the three had not applied the split, so it had no replica of the new shard, and messages for it waited
+for the split. Only a leader of the source shard could bring that about, and the source shard was midway through a move and had
+three voters of six. Promise 3 excuses no such wait.
 
 ## Options
 

@@ -13,7 +13,7 @@ replication partners, because packets are what a small machine runs out of. And 
 every move copies a shard, and every handover stalls one for a moment.
 
 Unless it says otherwise, a figure here comes from the model in `crates/core/directory/tests`: the real directory and
-agents, with sketched shards that copy at 50 MB/s, two lanes a node, and load reports that stray by up to 10%.
+agents, with simplified shards that copy at 50 MB/s, two lanes a node, and load reports that stray by up to 10%.
 `cargo run --release -p tollgate-directory --example planning` prints the table. Its seconds are simulated.
 
 ## Teams, or each replica by itself?
@@ -31,10 +31,10 @@ mean, then the most partners of any node, then the handovers that it took.
 | 900 to 1,000 | 1.13, 10, 927 | 1.13, 10, 386 | 1.11, 2, 348 |
 
 We expected teams to win everywhere, and at 256 nodes they lost. 64, 256 and 1,000 each leave one node over. We gave
-that node a full share as a short team, whose other replicas lay on nodes of other teams. Those nodes became the busiest nodes, the
-planner split shards to relieve them, and each new shard borrowed two more partners: 156 s and 358 shards. Left empty,
-that node costs 0.4% of the capacity, and the same growth takes 47 s and 252 shards. So left-over nodes stay spare
-while they are at most one in sixteen. Below that a short team is worth its cost: 4 nodes reach 1.00, and 13 reach 1.08.
+that node a full share as a *short* team, one with too few nodes, whose other replicas lay on nodes of other teams. Those nodes
+became the busiest nodes, the planner split shards to relieve them, and each new shard borrowed two more partners: 156 s and 358
+shards. Left empty, that node costs 0.4% of the capacity, and the same growth takes 47 s and 252 shards. So left-over nodes stay
+spare while they are at most one in sixteen. Below that a short team is worth its cost: 4 nodes reach 1.00, and 13 reach 1.08.
 
 One case cannot be even. Five nodes in three zones leave one node alone in its zone, following every shard: 1.25.
 

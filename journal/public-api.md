@@ -2,7 +2,8 @@
 
 - **Decision:** Requests travel in batches of parallel arrays, and a busy stream pauses for 1 ms between writes so that its responses form
   batches too.
-- **Status:** In use. [hostile-clients.md](hostile-clients.md) adds limits that this entry missed.
+- **Status:** The batches are in use. [Rounds](rounds.md) have replaced the pause, and [hostile-clients.md](hostile-clients.md)
+  adds limits that this entry missed.
 - **Key figure:** A round trip costs a node about 45 µs, and each payment in it only 0.12 µs more.
 - **What lost:** One message for each request (not built), and writing each response at once.
 
@@ -66,8 +67,8 @@ to 64 MiB.
 
 ## Sweep chains
 
-Links are built in order and signed on up to four threads, with 8,192 in flight on one stream. An ack of one link speaks
-for all before it, so lost acks cost nothing.
+Links are built in order and signed on up to four threads, with 8,192 in flight on one stream. The ack of one link implies that
+all earlier links were accepted, so lost acks cost nothing.
 
 Against the service that accepts everything, the client makes 272,000 to 304,000 links a second (`api_cost`). Against
 three real nodes (a7a916e), a throwaway program swept 400,000 receipts of one owner at 73,000, 75,000, 81,000 and

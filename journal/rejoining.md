@@ -26,7 +26,7 @@ seen. Seeds are in [bugs.md](bugs.md).
    asking those who have answered (9557209). A later answer is as good as an earlier one, since any answer given
    after this start covers all that earlier starts promised.
 2. **Only the removed may know of a removal.** `raft` changes members when it learns of the commit, and a crash can
-   lose that knowledge. So questions and answers now carry the committed position, tombstones answer votes with it,
+   lose that knowledge. So recovery requests and responses now carry the committed position, tombstones answer votes with it,
    and a change of members syncs it (9557209, cbad5bb).
 3. **A fence can be lifted only by a replica that is able to lead.** It takes a leader that has the log's uncommitted end, or *tail*. So the tail of a replica that
    cannot stand blocks the group for good. That can be a learner with a pending promotion.

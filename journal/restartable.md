@@ -1,6 +1,6 @@
 # Saying when a restart is safe
 
-- **Decision:** One question, `tollgate status --restartable` or `GET /v1/restartable`, which is answered by asking every node afresh.
+- **Decision:** One check, `tollgate status --restartable` or `GET /v1/restartable`, which is answered by asking every node afresh.
 - **Status:** In use.
 - **Key figure:** Going by the lack of an alarm once stalled the directory and 12 shards for 85 s, with every node running.
 - **What lost:** Raising alarms sooner, and making `/readyz` speak for the cluster. These were argued, not built.

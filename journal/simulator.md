@@ -99,7 +99,7 @@ of a coin. We found that only because we planted the bug.
 ## Wrong guesses
 
 - We expected the first run to be full of wrong answers. It gave none, and when we wrote this none had come without a planted
-  bug. Every find has been a stall ([bugs.md](bugs.md)), so the checks on progress earned more than those on safety.
+  bug. Every find has been a stall ([bugs.md](bugs.md)), so the checks on progress found more than those on safety.
 - Our first checks on progress demanded more than is promised, in five ways: full repair with no operator after a
   third of the nodes died; an end to claims that a late message had only just made; one particular reason for an
   orphan's `retry`; progress after a majority was lost for good; and progress that needed vouching for an old disk.

@@ -50,7 +50,8 @@ The choice of relay showed no gain of its own; we kept it because both relays us
 would be in a load balancer. The Rust and Python clients do not do it. Without it, and with answers 1 ms apart, the later 80 ms were 93.
 
 **We were part of the tail ourselves.** The same seconds were bad in every run: those in which our probes started on the servers. Without them p99 was
-80 to 86 ms, and 102 to 109 at 700,000 a second, whatever else we set. That is not all the changes' gain, since the old code was not run so.
+80 to 86 ms, and 102 to 109 at 700,000 a second, whatever else we set. We cannot credit all of that to the changes, since we did
+not run the old code without the probes.
 
 ## Five minutes, on other machines
 
@@ -69,8 +70,9 @@ node takes only a third of it. The rest is the tunnel, the disk's driver and the
 
 ## A zone that comes back
 
-After 22 s without power, a zone's return gave the slowest payment of its run: 6.4 s. We guessed that leaders were spending themselves on their
-followers' backlog, at 64 messages of 256 KiB a round trip. With a zone killed for 25 s, on 20 million coins, one run each:
+After 22 s without power, a zone's return gave the slowest payment of its run: 6.4 s. We guessed that leaders were using up their
+CPU time on their followers' backlog, at 64 messages of 256 KiB a round trip. With a zone killed for 25 s, on 20 million coins,
+one run each:
 
 | a message from the leader's disk | worst second's p99 while it catches up | all is quick again after |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 - **Decision:** A new shard's replica always starts uninitialized, and the split fills it. The split stays open in the source shard's log until the new shard has committed an
   entry, and a checkpoint names it, so that a follower applies it before it installs a snapshot.
-- **Status:** In use. It supersedes [overdue-new shards.md](overdue-children.md).
+- **Status:** In use. It supersedes [overdue-children.md](overdue-children.md).
 - **Key figure:** The attack `leapt-child` failed in 100 seeds of 100, and now in none.
 - **What lost:** Four rules, each of which had been added to fix the one before.
 

@@ -1,7 +1,7 @@
 # Holding payments until they are archived
 
 - **Decision:** Each replica appends accepted payments to a spool of pages whose ends the log decides. A page is written at most once, and checkpoints only name it. The leader uploads, and a log entry trims.
-- **Status:** In force. The CPU cost against the first version has yet to be measured on a quiet machine.
+- **Status:** In use. [costs.md](costs.md) has the CPU cost against the first version.
 - **Key figure:** In a 50 s outage a node's spools grew to 195 MB, of which 17 MB were in memory, and it wrote 178 MB for them. With the archive up it wrote 23 MB.
 - **What lost:** Reading the Raft log instead, copying the spool into each checkpoint, and letting nodes create the archive. All lost on argument, and none was built.
 
@@ -52,7 +52,8 @@ since a claim would only have to be released again.
 ## Who creates the archive
 
 If founders created it at their first start, each node with an unmounted directory would found an archive of its own, and report success. So only `init` does, and a node that finds none has a fault. That leaves
-copies of the directory, which open correctly. A node's probe must be seen by most of one fixed panel. Any one peer would not do: two zones with a file server each would both pass.
+copies of the directory, which open correctly. So each node writes a random probe, which most of one fixed set of nodes must be
+able to read. Any one peer would not do: two zones with a file server each would both pass.
 
 A node refuses to start over a wrong archive only if it has never used that location. Otherwise a restart during an outage would turn the archive's fault into the ledger's.
 

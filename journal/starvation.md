@@ -1,9 +1,10 @@
 # Keeping doomed payments from starving a valid one
 
-- **Decision:** a coin that two payments want goes only to one that has just passed a dry run of all its writes, oldest first.
-- **Status:** in use since 2ed1549.
-- **Key figure:** behind 300 rivals that could never win, a valid spend was still undecided after 37 s. It now takes under a second.
-- **What lost:** priority for the lower payment ID, and a dry run before every second attempt (c3d9e3c), which slowed a chain fivefold after a failover.
+- **Decision:** A coin that two payments want goes only to one that has just passed a dry run of all its writes, oldest first.
+- **Status:** In use since 2ed1549.
+- **Key figure:** Behind 300 rivals that could never win, a valid spend was still undecided after 37 s. It now takes under a second.
+- **What lost:** Priority for the lower payment ID, and a dry run before every second attempt (c3d9e3c), which slowed a chain
+  fivefold after a failover.
 
 ## The problem
 
@@ -13,7 +14,8 @@ on a healthy cluster.
 1. **Resending.** A payment spends a coin and the output of a parent that never comes. Each copy adds a ticket to the claim, and the resolver
    removes tickets one by one as they age, so the claim never ends. The owner cannot cancel, although the protocol says how to.
 2. **Doomed rivals.** Each spends the coin and another that is already spent. A payment that had met a holder claimed that coin first and alone,
-   so it learnt of its other input only once it held the coin. The rivals left at 1.4 a second, which is one for each 700 ms wait of the resolver.
+   so it learnt of its other input only once it held the coin. The rivals were disposed of at only 1.4 a second, which is one for
+   each 700 ms wait of the resolver.
 
 Both have one cause: a payment could take a wanted coin before anybody had looked at its other inputs.
 

@@ -64,9 +64,9 @@ disk were both saturated, with about 900 threads waiting on the disk, and the sc
 the directory's leader did not give its figures within a second. Then it drifted to 178,000 sockets and 114 GB, and we
 stopped it at 160 s. The logs showed 60,000 links closed as silent. And by reading the code: a validator here sends
 about 7 requests a second, but sent 60 probes a second for each shard that was 200 ms late, and 20 more for each that
-was down. Since 6f7d476 probes wait a further millisecond for each shard beyond 128, and links on the grid bear as much
-silence as echoes suggest. The price is that a validator in a cluster of 1,000 finds a new leader up to 0.9 s later.
-We changed several things at a time, so we cannot say what each was worth.
+was down. Since 6f7d476 probes wait a further millisecond for each shard beyond 128, and the timeout of a link on the grid grows
+with the time that the relays' echoes take. The price is that a validator in a cluster of 1,000 finds a new leader up to 0.9 s
+later. We changed several things at a time, so we cannot say what each was worth.
 
 ## Where it stands (6f7d476)
 

@@ -36,7 +36,7 @@ it only *after* its time was up. For the third fault we had a test, but it asked
 
 A start already has to hear from every other voter, so we let it register a generation with them in the same round. That is the crash vector of
 Michael et al. (2017); `crates/core/multiraft/src/starts.rs` has the rules. It costs 24 bytes a member in each message between replicas, which is 76
-bytes with three, and a sync before each question and answer of a rejoin. It adds no sync or round trip to a payment.
+bytes with three, and a sync before each request and response of a rejoin. It adds no sync or round trip to a payment.
 
 A replica that hears, while it rejoins, of a start that its disk does not know also drops any vouch. The operator cannot have known what that
 start promised (`vouched-twin`).
@@ -47,8 +47,8 @@ start promised (`vouched-twin`).
   added after the split, and the new shard later gave the same replica ID to a new replica on the same node. It now inherits only its own members. The
   simulator found this because it fails any run in which a node whose disk was never copied is superseded.
 - **A stand-in was never answered,** in the test with real processes. A partner that had only just dialled the hung process preferred that link to the
-  stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's questions on the other link. A node
-  that has no link to write to now takes one on which it hears messages (f1dd1ad).
+  stand-in's. When it fell silent, the partner dialled the old address for ever, while reading the stand-in's requests on the
+  other link. A node that has no link to write to now takes one on which it hears messages (f1dd1ad).
 
 ## Three more double spends, found by a second reading
 

@@ -56,7 +56,8 @@ The [traces](traces.md) of the median `retail` payment show where the saved time
   never, and a client that is told so asks the same leader again.
 - **On one machine, where a packet is cheap, the median fell by a seventh** with both workloads. One run each cannot tell that from noise.
 - **`gateways` is much harder than `retail` with either routing.** With one endpoint each, the slowest payments on 63 machines spent 95% of their time outside the submission that was accepted, being
-  refused and retried. We had hoped that routing to homes would even that out. It makes 31,500 connections of 500, and nearly every request a batch of its own.
+  refused and retried. We had hoped that routing to homes would even that out. It turns 500 connections into 31,500, and nearly
+  every request a batch of its own.
 
 ## Why the option stays
 
