@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tollgate_coins::{CoinTable, Tag, TagKey};
+use tollgate_coins::{CoinTable, CoinTag, TagKey};
 use tollgate_payment::{Amount, PaymentId, PublicKey};
 
 #[global_allocator]
@@ -25,7 +25,7 @@ struct Bench {
 }
 
 impl Bench {
-    fn tag(&self, number: u64) -> Tag {
+    fn tag(&self, number: u64) -> CoinTag {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&(number / 2).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes());
         id[16..24].copy_from_slice(&(number / 2).to_le_bytes());
@@ -40,7 +40,7 @@ impl Bench {
     fn step(&mut self, spent: u64, created: u64) {
         let numbers =
             (self.unspent.start..).take(spent as usize).chain((self.unspent.end..).take(created as usize));
-        let tags: Vec<Tag> = numbers.map(|number| self.tag(number)).collect();
+        let tags: Vec<CoinTag> = numbers.map(|number| self.tag(number)).collect();
         self.unspent = self.unspent.start + spent..self.unspent.end + created;
         self.table.warm(tags.iter().copied());
         let (inputs, outputs) = tags.split_at(spent as usize);

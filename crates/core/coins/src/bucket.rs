@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 use tollgate_payment::Amount;
 use wide::i16x32;
 
-use crate::Tag;
+use crate::CoinTag;
 
 pub(crate) const CELLS: usize = 31;
 const TAG_REST_BYTES: usize = 14;
@@ -36,7 +36,7 @@ impl Bucket {
         &mut self.header[CELLS]
     }
 
-    pub fn find(&self, tag: Tag, fits: impl Fn(Amount) -> bool) -> Option<usize> {
+    pub fn find(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> Option<usize> {
         set_bits(self.matching(tag.fingerprint()))
             .find(|&cell| self.tag(cell) == tag && fits(self.amount(cell)))
     }
@@ -49,9 +49,9 @@ impl Bucket {
         set_bits(self.matching(0) ^ ((1 << CELLS) - 1))
     }
 
-    pub fn tag(&self, cell: usize) -> Tag {
+    pub fn tag(&self, cell: usize) -> CoinTag {
         let rest = u128::from_le_bytes(*self.cells[cell].first_chunk().expect("a cell is longer"));
-        Tag(rest << u16::BITS | u128::from(self.header[cell]))
+        CoinTag(rest << u16::BITS | u128::from(self.header[cell]))
     }
 
     pub fn amount(&self, cell: usize) -> Amount {
@@ -59,7 +59,7 @@ impl Bucket {
         Amount::new(amount).expect("the cell holds a coin")
     }
 
-    pub fn fill(&mut self, cell: usize, tag: Tag, amount: Amount) {
+    pub fn fill(&mut self, cell: usize, tag: CoinTag, amount: Amount) {
         self.header[cell] = tag.fingerprint();
         self.cells[cell][..TAG_REST_BYTES].copy_from_slice(&tag.0.to_le_bytes()[2..]);
         self.cells[cell][TAG_REST_BYTES..].copy_from_slice(&amount.get().to_le_bytes());
@@ -72,7 +72,7 @@ impl Bucket {
     /// The cell, in this bucket or the next, that probably holds the coin or would receive it. The code has no
     /// branches, so it suits prefetching.
     #[inline]
-    pub fn likely_cell<'a>(&'a self, next: &'a Self, tag: Tag) -> &'a Cell {
+    pub fn likely_cell<'a>(&'a self, next: &'a Self, tag: CoinTag) -> &'a Cell {
         let in_both =
             |fingerprint| u64::from(self.matching(fingerprint)) | u64::from(next.matching(fingerprint)) << 32;
         let found = in_both(tag.fingerprint());

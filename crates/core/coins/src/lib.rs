@@ -1,7 +1,7 @@
 //! A shard's unspent coins, at 24 bytes each.
 //!
 //! An input states its coin's ID, owner and amount, so a shard keeps only enough to check the statement: a
-//! [`Tag`], which is a MAC of the ID and the owner, and the amount. The [`CoinTable`] holds those in memory. It grows,
+//! [`CoinTag`], which is a MAC of the ID and the owner, and the amount. The [`CoinTable`] holds those in memory. It grows,
 //! shrinks, splits and is checkpointed in steps of bounded size, wherever clients put their coins.
 //!
 //! It cannot say who owns a coin, or list coins by ID. The payment that created a coin says that.
@@ -14,4 +14,4 @@ mod tag;
 
 pub use part::CoinTotals;
 pub use table::{CoinChunk, CoinTable, STORED_COIN_BYTES};
-pub use tag::{Tag, TagKey};
+pub use tag::{CoinTag, TagKey};

@@ -7,7 +7,7 @@ use std::iter::Sum;
 
 use tollgate_payment::Amount;
 
-use crate::Tag;
+use crate::CoinTag;
 use crate::bucket::{Bucket, CELLS};
 
 /// Load factors, as percentages of cells in use. A new part starts at or a little below the target, and is replaced
@@ -28,13 +28,13 @@ pub struct CoinTotals {
 }
 
 impl CoinTotals {
-    fn add(&mut self, tag: Tag, amount: Amount) {
+    fn add(&mut self, tag: CoinTag, amount: Amount) {
         self.coins += 1;
         self.amount += u128::from(amount.get());
         self.digest = self.digest.wrapping_add(digest(tag, amount));
     }
 
-    fn subtract(&mut self, tag: Tag, amount: Amount) {
+    fn subtract(&mut self, tag: CoinTag, amount: Amount) {
         self.coins -= 1;
         self.amount -= u128::from(amount.get());
         self.digest = self.digest.wrapping_sub(digest(tag, amount));
@@ -52,7 +52,7 @@ impl Sum for CoinTotals {
 }
 
 /// One multiplication that mixes the amount with the tag. Its halves are folded, so that a sum of digests does not reveal tags.
-fn digest(tag: Tag, amount: Amount) -> u64 {
+fn digest(tag: CoinTag, amount: Amount) -> u64 {
     let product = u128::from(tag.0 as u64) * u128::from((tag.0 >> 64) as u64 ^ amount.get());
     product as u64 ^ (product >> 64) as u64
 }
@@ -72,7 +72,7 @@ pub(crate) struct Part {
 struct Undo {
     /// For each bucket, a bit for each cell whose coin is newer than the capture.
     created: Box<[u32]>,
-    spent: Vec<(Tag, Amount)>,
+    spent: Vec<(CoinTag, Amount)>,
 }
 
 impl Part {
@@ -89,7 +89,7 @@ impl Part {
 
     /// A part of the right size for the coins of `sources` that are `wanted`. Either all the sources await a capture
     /// or none does, and the new part does likewise.
-    pub fn gather(sources: &[Self], coins: usize, wanted: impl Fn(Tag) -> bool) -> Self {
+    pub fn gather(sources: &[Self], coins: usize, wanted: impl Fn(CoinTag) -> bool) -> Self {
         let mut part = Self::with_room_for(coins);
         if sources[0].awaits_capture() {
             part.begin_capture();
@@ -135,16 +135,16 @@ impl Part {
         self.len() * 100 < (self.buckets.len() - 1) * CELLS * MIN_LOAD
     }
 
-    pub fn contains(&self, tag: Tag, fits: impl Fn(Amount) -> bool) -> bool {
+    pub fn contains(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> bool {
         self.find(tag, fits).is_some()
     }
 
     /// Adds a coin. The caller must have checked that the part is not [too full](Self::is_crowded).
-    pub fn insert(&mut self, tag: Tag, amount: Amount) {
+    pub fn insert(&mut self, tag: CoinTag, amount: Amount) {
         self.place(tag, amount, true);
     }
 
-    pub fn remove(&mut self, tag: Tag, amount: Amount) -> bool {
+    pub fn remove(&mut self, tag: CoinTag, amount: Amount) -> bool {
         let Some((bucket, cell)) = self.find(tag, |found| found == amount) else { return false };
         let mut passed = self.home(tag);
         while passed != bucket {
@@ -164,13 +164,13 @@ impl Part {
 
     /// The bucket in which a search for the tag begins, and the next. Few searches go further.
     #[inline]
-    pub fn first_buckets(&self, tag: Tag) -> [&Bucket; 2] {
+    pub fn first_buckets(&self, tag: CoinTag) -> [&Bucket; 2] {
         let home = self.home(tag);
         [&self.buckets[home], &self.buckets[self.after(home)]]
     }
 
     /// The tags, in an order that depends only on their keyed bits. So the first few are a random sample.
-    pub fn tags(&self) -> impl Iterator<Item = Tag> {
+    pub fn tags(&self) -> impl Iterator<Item = CoinTag> {
         self.buckets.iter().flat_map(|bucket| bucket.occupied().map(|cell| bucket.tag(cell)))
     }
 
@@ -183,7 +183,7 @@ impl Part {
     }
 
     /// Visits the coins that were here when the capture began, and ends it for this part.
-    pub fn capture(&mut self, mut visit: impl FnMut(Tag, Amount)) {
+    pub fn capture(&mut self, mut visit: impl FnMut(CoinTag, Amount)) {
         let mut counted = CoinTotals::default();
         self.for_each(|tag, amount, is_new| {
             counted.add(tag, amount);
@@ -201,7 +201,7 @@ impl Part {
     }
 
     /// Visits each coin, with whether it is newer than the capture that this part awaits.
-    fn for_each(&self, mut visit: impl FnMut(Tag, Amount, bool)) {
+    fn for_each(&self, mut visit: impl FnMut(CoinTag, Amount, bool)) {
         for (number, bucket) in self.buckets.iter().enumerate() {
             let created = self.undo.as_ref().map_or(0, |undo| undo.created[number]);
             for cell in bucket.occupied() {
@@ -210,7 +210,7 @@ impl Part {
         }
     }
 
-    fn find(&self, tag: Tag, fits: impl Fn(Amount) -> bool) -> Option<(usize, usize)> {
+    fn find(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> Option<(usize, usize)> {
         let mut bucket = self.home(tag);
         for _ in 0..self.buckets.len() {
             if let Some(cell) = self.buckets[bucket].find(tag, &fits) {
@@ -224,7 +224,7 @@ impl Part {
         None
     }
 
-    fn place(&mut self, tag: Tag, amount: Amount, is_new: bool) {
+    fn place(&mut self, tag: CoinTag, amount: Amount, is_new: bool) {
         assert!(self.len() < self.buckets.len() * CELLS, "a part is replaced before it is full");
         let mut bucket = self.home(tag);
         let cell = loop {
@@ -241,7 +241,7 @@ impl Part {
         }
     }
 
-    fn home(&self, tag: Tag) -> usize {
+    fn home(&self, tag: CoinTag) -> usize {
         ((u64::from(tag.position()) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 

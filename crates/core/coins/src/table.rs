@@ -18,7 +18,7 @@ use tollgate_payment::Amount;
 use crate::bucket::{Bucket, Cell};
 use crate::part::Part;
 use crate::starts::Starts;
-use crate::{CoinTotals, Tag};
+use crate::{CoinTag, CoinTotals};
 
 /// A coin's size in a checkpoint: its tag, and then its amount.
 pub const STORED_COIN_BYTES: usize = 24;
@@ -43,7 +43,7 @@ pub struct CoinTable {
 /// Some coins of one part, as they are kept in a checkpoint.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct CoinChunk {
-    part_start: Tag,
+    part_start: CoinTag,
     /// The number of coins in all of the part's chunks, so that a restore can allocate each part once, at the right
     /// size.
     part_coins: u32,
@@ -53,7 +53,7 @@ pub struct CoinChunk {
 impl Default for CoinTable {
     fn default() -> Self {
         Self {
-            starts: Starts::new(vec![Tag::floor(0)]),
+            starts: Starts::new(vec![CoinTag::floor(0)]),
             parts: vec![Part::with_room_for(0)],
             count: 0,
             copied: None,
@@ -75,17 +75,17 @@ impl CoinTable {
         self.parts.iter().map(Part::memory_bytes).sum()
     }
 
-    pub fn contains(&self, tag: Tag, amount: Amount) -> bool {
+    pub fn contains(&self, tag: CoinTag, amount: Amount) -> bool {
         self.parts[self.starts.part_of(tag)].contains(tag, |found| found == amount)
     }
 
     /// Whether a coin of any amount has this tag.
-    pub fn contains_tag(&self, tag: Tag) -> bool {
+    pub fn contains_tag(&self, tag: CoinTag) -> bool {
         self.parts[self.starts.part_of(tag)].contains(tag, |_| true)
     }
 
     /// Should two coins ever have one tag, both are kept. No answer depends on which of them a search meets first.
-    pub fn insert(&mut self, tag: Tag, amount: Amount) {
+    pub fn insert(&mut self, tag: CoinTag, amount: Amount) {
         let number = self.starts.part_of(tag);
         let part = &mut self.parts[number];
         part.insert(tag, amount);
@@ -98,7 +98,7 @@ impl CoinTable {
     }
 
     /// Returns whether the coin was here.
-    pub fn remove(&mut self, tag: Tag, amount: Amount) -> bool {
+    pub fn remove(&mut self, tag: CoinTag, amount: Amount) -> bool {
         let number = self.starts.part_of(tag);
         if !self.parts[number].remove(tag, amount) {
             return false;
@@ -112,8 +112,8 @@ impl CoinTable {
 
     /// Prefetches the memory that finding or creating these coins will touch. Each coin costs two dependent cache
     /// misses. The loops are short and have no branches, so the processor overlaps the misses of many coins.
-    pub fn warm(&self, tags: impl IntoIterator<Item = Tag>) {
-        let (mut batch, mut count) = ([Tag(0); WARM_AT_ONCE], 0);
+    pub fn warm(&self, tags: impl IntoIterator<Item = CoinTag>) {
+        let (mut batch, mut count) = ([CoinTag(0); WARM_AT_ONCE], 0);
         tags.into_iter().for_each(|tag| {
             batch[count] = tag;
             count = (count + 1) % WARM_AT_ONCE;
@@ -125,7 +125,7 @@ impl CoinTable {
     }
 
     /// Not generic, so that it is compiled in this crate, where the buckets' methods are inlined.
-    fn warm_batch(&self, tags: &[Tag]) {
+    fn warm_batch(&self, tags: &[CoinTag]) {
         let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
         let buckets = &mut buckets[..tags.len()];
         for (pair, &tag) in buckets.iter_mut().zip(tags) {
@@ -142,14 +142,14 @@ impl CoinTable {
     /// Moves the coins whose prefix is `at` or more into a new table.
     pub fn split(&mut self, at: u32) -> Self {
         assert!(at > 0 && !self.is_capturing(), "a split leaves two sides, and no capture is under way");
-        let start = Tag::floor(at);
+        let start = CoinTag::floor(at);
         if self.starts.tags().binary_search(&start).is_err() {
             self.divide(self.starts.part_of(start), start);
         }
         let first = self.starts.part_of(start);
         let (mut starts, parts) =
             (self.starts.change(|tags| tags.split_off(first)), self.parts.split_off(first));
-        starts[0] = Tag::floor(0);
+        starts[0] = CoinTag::floor(0);
         let count = parts.iter().map(|part| part.len() as u64).sum();
         self.count -= count;
         Self { starts: Starts::new(starts), parts, count, copied: None }
@@ -160,7 +160,7 @@ impl CoinTable {
         let mut below = self.count as usize / 2;
         for part in &self.parts {
             if below < part.len() {
-                let mut sample: Vec<Tag> = part.tags().take(1024).collect();
+                let mut sample: Vec<CoinTag> = part.tags().take(1024).collect();
                 let rank = below * sample.len() / part.len();
                 return Some(sample.select_nth_unstable(rank).1.prefix());
             }
@@ -203,7 +203,10 @@ impl CoinTable {
         for coin in chunk.coins.as_chunks::<STORED_COIN_BYTES>().0 {
             let tag = u128::from_le_bytes(*coin.first_chunk().expect("a coin is longer"));
             let amount = u64::from_le_bytes(*coin.last_chunk().expect("a coin is longer"));
-            part.insert(Tag(tag), Amount::new(amount).expect("a chunk that passed its checksum is whole"));
+            part.insert(
+                CoinTag(tag),
+                Amount::new(amount).expect("a chunk that passed its checksum is whole"),
+            );
             self.count += 1;
         }
     }
@@ -226,7 +229,7 @@ impl CoinTable {
 
     /// Starts a new part at `at`, which lies inside part `number`.
     #[cold]
-    fn divide(&mut self, number: usize, at: Tag) {
+    fn divide(&mut self, number: usize, at: CoinTag) {
         let source = &self.parts[number..=number];
         let lower_coins = source[0].tags().filter(|&tag| tag < at).count();
         let lower = Part::gather(source, lower_coins, |tag| tag < at);
@@ -263,8 +266,8 @@ impl CoinTable {
     }
 }
 
-fn median(tags: impl Iterator<Item = Tag>) -> Tag {
-    let mut tags: Vec<Tag> = tags.collect();
+fn median(tags: impl Iterator<Item = CoinTag>) -> CoinTag {
+    let mut tags: Vec<CoinTag> = tags.collect();
     let middle = tags.len() / 2;
     *tags.select_nth_unstable(middle).1
 }

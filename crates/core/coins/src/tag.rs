@@ -13,9 +13,9 @@ const MAC_BITS: u32 = 96;
 /// Tags sort by prefix, as shards divide IDs, so a table can be split anywhere. A made-up input matches a given coin
 /// with a chance of 2⁻⁹⁵, and without the key each guess takes a request to the cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Tag(pub(crate) u128);
+pub struct CoinTag(pub(crate) u128);
 
-impl Tag {
+impl CoinTag {
     /// A lower bound on the tags of all coins with this prefix.
     pub(crate) fn floor(prefix: u32) -> Self {
         Self(u128::from(prefix) << MAC_BITS)
@@ -43,7 +43,7 @@ pub struct TagKey(pub [u8; 16]);
 impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
     #[inline]
-    pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> Tag {
+    pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> CoinTag {
         // The tag holds the prefix in the clear, so the MAC need not cover it. Leaving it out saves two rounds of
         // SipHash.
         let mut message = [0; 62];
@@ -51,7 +51,7 @@ impl TagKey {
         message[32..60].copy_from_slice(&coin.payment.0[4..]);
         message[60..].copy_from_slice(&coin.index.to_le_bytes());
         let mac = SipHasher24::new_with_key(&self.0).hash(&message).as_u128() >> (u128::BITS - MAC_BITS);
-        Tag(Tag::floor(coin.payment.prefix()).0 | mac | u128::from(mac as u16 == 0))
+        CoinTag(CoinTag::floor(coin.payment.prefix()).0 | mac | u128::from(mac as u16 == 0))
     }
 }
 
@@ -67,7 +67,7 @@ mod tests {
 
     use super::*;
 
-    fn tag_of(bytes: [u8; 82]) -> Tag {
+    fn tag_of(bytes: [u8; 82]) -> CoinTag {
         let (key, rest) = bytes.split_first_chunk().unwrap();
         let (id, rest) = rest.split_first_chunk().unwrap();
         let (owner, index) = rest.split_first_chunk().unwrap();

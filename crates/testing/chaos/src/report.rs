@@ -21,7 +21,7 @@ pub struct ScenarioReport {
     #[serde(flatten)]
     pub figures: BTreeMap<&'static str, f64>,
     /// Aims for speed. They depend on the machine, so missing one fails nothing.
-    pub bars: Vec<Bar>,
+    pub bars: Vec<SpeedAim>,
     pub accepted_each_second: Vec<u64>,
     pub p99_ms_each_second: Vec<u64>,
     /// What was done, and when by the record's clock.
@@ -32,7 +32,7 @@ pub struct ScenarioReport {
 }
 
 #[derive(Debug, Serialize)]
-pub struct Bar {
+pub struct SpeedAim {
     pub figure: &'static str,
     pub aim: String,
     pub met: bool,
@@ -61,7 +61,7 @@ impl ScenarioReport {
 
     fn bar(&mut self, figure: &'static str, aim: String, met: bool) {
         self.bars.retain(|bar| bar.figure != figure);
-        self.bars.push(Bar { figure, aim, met });
+        self.bars.push(SpeedAim { figure, aim, met });
     }
 
     /// The figures of the load as a whole.
@@ -83,7 +83,7 @@ impl fmt::Display for ScenarioReport {
         writeln!(f, "{scenario}, seed {seed}: {faults} faults at {rate} payments a second")?;
         for (name, value) in &self.figures {
             write!(f, "  {name:36} {value}")?;
-            if let Some(Bar { aim, met, .. }) = self.bars.iter().find(|bar| bar.figure == *name) {
+            if let Some(SpeedAim { aim, met, .. }) = self.bars.iter().find(|bar| bar.figure == *name) {
                 write!(f, "  ({aim}: {})", if *met { "met" } else { "missed" })?;
             }
             writeln!(f)?;

@@ -29,9 +29,9 @@ pub struct RaftChecker {
 
 struct Start {
     incarnation: Incarnation,
-    /// The groups in which it has said that it is current.
+    /// The groups in which this start has logged `this replica is current`.
     announced: BTreeSet<GroupId>,
-    /// The entries, by group, index and term, that the operator has told it to do without.
+    /// The entries, by group, index and term, that this start may lack because the operator vouched for its disk.
     waived: BTreeSet<(GroupId, u64, u64)>,
 }
 

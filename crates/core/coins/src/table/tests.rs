@@ -20,7 +20,7 @@ enum Spread {
 }
 
 impl Spread {
-    fn tag(self, n: u16) -> Tag {
+    fn tag(self, n: u16) -> CoinTag {
         let scattered = u32::from(n).wrapping_mul(0x9e37_79b9);
         let prefix = match self {
             Self::Even | Self::OneBucket => scattered,
@@ -30,7 +30,7 @@ impl Spread {
         let mut id = [0; 32];
         id[..4].copy_from_slice(&prefix.to_be_bytes());
         let tag = TagKey([7; 16]).tag(&PaymentId(id).coin(n), &PublicKey([1; 32]));
-        if matches!(self, Self::OneBucket) { Tag(tag.0 | u128::from(u64::MAX)) } else { tag }
+        if matches!(self, Self::OneBucket) { CoinTag(tag.0 | u128::from(u64::MAX)) } else { tag }
     }
 }
 
@@ -59,7 +59,7 @@ fn spread() -> impl Strategy<Value = Spread> {
 #[derive(Clone, Default)]
 struct TableAndMap {
     table: CoinTable,
-    model: BTreeMap<Tag, Amount>,
+    model: BTreeMap<CoinTag, Amount>,
     /// Each coin has a new amount, so one that was spent and made again is told from the first.
     created: u64,
 }
@@ -72,7 +72,7 @@ impl TableAndMap {
     }
 
     fn apply(&mut self, spread: Spread, change: Change) {
-        let tags: Vec<Tag> = change.coins.map(|n| spread.tag(n)).collect();
+        let tags: Vec<CoinTag> = change.coins.map(|n| spread.tag(n)).collect();
         self.table.warm(tags.iter().copied());
         for tag in tags {
             if change.creates {
@@ -158,7 +158,7 @@ proptest! {
         at in prop_oneof![1..=u32::MAX, 0x8000_0000..=0x8001_0000u32, 0x8000_8000..=0x8000_8001u32],
     ) {
         let mut lower = TableAndMap::after(spread, before);
-        let upper = TableAndMap { table: lower.table.split(at), model: lower.model.split_off(&Tag::floor(at)), created: 0 };
+        let upper = TableAndMap { table: lower.table.split(at), model: lower.model.split_off(&CoinTag::floor(at)), created: 0 };
         for mut side in [lower, upper] {
             side.check(spread);
             side.capture(spread, Vec::new()).check(spread);

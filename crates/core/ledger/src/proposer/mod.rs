@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use tollgate_coins::Tag;
+use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::reached;
@@ -339,7 +339,7 @@ impl Proposer {
         &self,
         state: &ShardState<H>,
         write: &Write,
-        tags: &[Tag],
+        tags: &[CoinTag],
     ) -> Result<(), ShardReply> {
         // The coins are in the CPU's cache by now, while the table of spenders is not, so the coins are checked first.
         let mut gone = coins_taken(state.range(), write)

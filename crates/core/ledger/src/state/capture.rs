@@ -1,7 +1,7 @@
 //! Writing a shard's state as the pieces of a checkpoint, and loading it again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_coins::{CoinChunk, STORED_COIN_BYTES, Tag};
+use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 
@@ -14,7 +14,7 @@ const ROWS_PER_PIECE: usize = 4096;
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StateChunk {
     Totals(Totals),
-    Claims(Vec<(CoinId, Tag, Amount, PaymentId, Ticket)>),
+    Claims(Vec<(CoinId, CoinTag, Amount, PaymentId, Ticket)>),
     Aborts(Vec<(PaymentId, Ticket)>),
     Coins(CoinChunk),
     Spool(SpoolPiece),

@@ -23,7 +23,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tollgate_archive_rules::Split;
-use tollgate_coins::{CoinTable, Tag, TagKey};
+use tollgate_coins::{CoinTable, CoinTag, TagKey};
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{
     Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PaymentKind, RejectReason,
@@ -45,7 +45,7 @@ pub struct ShardState<H> {
     /// The claims, keyed by coin ID, because Settle and Release name a coin by its ID alone.
     claims: HashMap<CoinId, Claim>,
     /// The tag of each claim, with its holder. This is what keeps a rival out.
-    claimed_tags: HashMap<Tag, PaymentId>,
+    claimed_tags: HashMap<CoinTag, PaymentId>,
     /// Dead tickets above the floor. Every Commit searches them, and tickets compare faster than IDs.
     aborts: BTreeSet<(Ticket, PaymentId)>,
     totals: Totals,
@@ -57,7 +57,7 @@ pub struct ShardState<H> {
 
 #[derive(Clone)]
 struct Claim {
-    tag: Tag,
+    tag: CoinTag,
     amount: Amount,
     holder: PaymentId,
     tickets: SmallVec<[Ticket; 1]>,
@@ -176,7 +176,7 @@ impl<H: History> ShardState<H> {
     pub(crate) fn judge_tagged(
         &self,
         write: &Write,
-        tags: &[Tag],
+        tags: &[CoinTag],
         expected: impl Fn(&PaymentId) -> bool,
     ) -> Result<(), ShardReply> {
         if write.address().is_some_and(|id| !self.range.contains(&id)) {
@@ -246,7 +246,7 @@ impl<H: History> ShardState<H> {
         self.has_tagged(self.tag(input), input.amount)
     }
 
-    pub(crate) fn has_tagged(&self, tag: Tag, amount: Amount) -> bool {
+    pub(crate) fn has_tagged(&self, tag: CoinTag, amount: Amount) -> bool {
         self.coins.contains(tag, amount)
     }
 
@@ -271,7 +271,7 @@ impl<H: History> ShardState<H> {
     fn judge_commit(
         &self,
         payment: &Payment,
-        tags: &[Tag],
+        tags: &[CoinTag],
         ticket: Ticket,
         claimed: &[u16],
         expected: &impl Fn(&PaymentId) -> bool,
@@ -315,7 +315,7 @@ impl<H: History> ShardState<H> {
     fn examine(
         &self,
         input: &Input,
-        tag: Tag,
+        tag: CoinTag,
         payment: &PaymentId,
         expected: &impl Fn(&PaymentId) -> bool,
     ) -> Result<bool, Obstacle> {
@@ -365,7 +365,7 @@ impl<H: History> ShardState<H> {
         Some(record)
     }
 
-    fn claim(&mut self, coin: CoinId, tag: Tag, amount: Amount, holder: PaymentId, ticket: Ticket) {
+    fn claim(&mut self, coin: CoinId, tag: CoinTag, amount: Amount, holder: PaymentId, ticket: Ticket) {
         assert!(self.range.contains(&coin.payment), "claimed coin {coin} is outside the range");
         let claim = self.claims.entry(coin).or_insert_with(|| {
             assert!(self.claimed_tags.insert(tag, holder).is_none(), "the tag of {coin} is claimed already");

@@ -1,7 +1,7 @@
 //! The tags that a write needs, made once, and ahead of time so that many coins can be fetched into the cache together.
 
 use smallvec::SmallVec;
-use tollgate_coins::Tag;
+use tollgate_coins::CoinTag;
 use tollgate_payment::{Input, Payment};
 
 use super::ShardState;
@@ -11,8 +11,8 @@ use crate::Write;
 /// They hold until the range changes.
 #[derive(Clone, Default)]
 pub(crate) struct WriteTags {
-    pub(super) inputs: SmallVec<[Tag; 2]>,
-    pub(super) outputs: SmallVec<[Tag; 2]>,
+    pub(super) inputs: SmallVec<[CoinTag; 2]>,
+    pub(super) outputs: SmallVec<[CoinTag; 2]>,
 }
 
 impl<H> ShardState<H> {
@@ -36,7 +36,7 @@ impl<H> ShardState<H> {
         WriteTags { inputs: self.input_tags(write), outputs }
     }
 
-    pub(crate) fn input_tags(&self, write: &Write) -> SmallVec<[Tag; 2]> {
+    pub(crate) fn input_tags(&self, write: &Write) -> SmallVec<[CoinTag; 2]> {
         match write {
             Write::Claim { input, .. } => [self.tag(input)].into_iter().collect(),
             Write::Commit { payment, .. } => {
@@ -47,7 +47,7 @@ impl<H> ShardState<H> {
         }
     }
 
-    pub(super) fn tag(&self, input: &Input) -> Tag {
+    pub(super) fn tag(&self, input: &Input) -> CoinTag {
         self.tag_key.tag(&input.coin, &input.owner)
     }
 
@@ -60,17 +60,17 @@ impl<H> ShardState<H> {
         (0..).zip(payment.inputs()).filter(move |(_, input)| range.contains(&input.coin.payment))
     }
 
-    fn output_tags(&self, payment: &Payment) -> SmallVec<[Tag; 2]> {
+    fn output_tags(&self, payment: &Payment) -> SmallVec<[CoinTag; 2]> {
         (0..payment.output_count()).map(|index| self.tag(&payment.spend(index))).collect()
     }
 }
 
 /// Where a tag occurs for the second time, if any does.
-pub(super) fn repeated(tags: &[Tag]) -> Option<usize> {
+pub(super) fn repeated(tags: &[CoinTag]) -> Option<usize> {
     if tags.len() < 2 {
         return None;
     }
-    let mut sorted: SmallVec<[(Tag, usize); 8]> = tags.iter().copied().zip(0..).collect();
+    let mut sorted: SmallVec<[(CoinTag, usize); 8]> = tags.iter().copied().zip(0..).collect();
     sorted.sort_unstable();
     sorted.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1].1)
 }

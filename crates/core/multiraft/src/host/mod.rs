@@ -271,7 +271,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             let urgency = replica.checkpoint_urgency(&self.io);
             let (state, log) = replica.state_and_log_bytes();
             state_bytes += state;
-            // A log that no checkpoint can shorten now must not hurry the others.
+            // A log that no checkpoint can shorten now must not make the other replicas take checkpoints sooner.
             if urgency > 0.0 {
                 log_bytes += log;
                 if most_urgent.is_none_or(|(_, most)| urgency >= most) {

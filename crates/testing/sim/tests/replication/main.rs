@@ -22,7 +22,7 @@ use crate::cluster::Cluster;
 
 /// The commands of a script. Only `write` and `run` let time pass.
 #[derive(goldenscript::Command)]
-pub enum Command {
+pub enum ScriptCommand {
     /// Starts this many nodes. The first three hold the only shard.
     Cluster(u32),
     /// Proposes a word to its shard, and waits until it is committed or the time is up.
@@ -74,25 +74,27 @@ impl std::str::FromStr for NodeName {
 }
 
 impl goldenscript::Runner for Cluster {
-    type Command = Command;
+    type Command = ScriptCommand;
 
-    fn run(&mut self, command: &Command, _: &goldenscript::Context) -> Result<String, Box<dyn Error>> {
+    fn run(&mut self, command: &ScriptCommand, _: &goldenscript::Context) -> Result<String, Box<dyn Error>> {
         match *command {
-            Command::Write(ref word) => return Ok(self.write(word)),
-            Command::Run { ref until } => return Ok(self.settle(until.as_deref())),
-            Command::Cluster(nodes) => self.form(nodes),
-            Command::Stop(NodeName(node)) => self.stop(node),
-            Command::Start(NodeName(node)) => self.start(node),
-            Command::Backup(NodeName(node)) => self.back_up(node),
-            Command::Restore(NodeName(node)) => self.restore(node),
-            Command::Hang(NodeName(node)) | Command::Wake(NodeName(node)) => self.swap_with_hung(node),
-            Command::Isolate(NodeName(node)) => self.set_isolated(node, true),
-            Command::Reconnect(NodeName(node)) => self.set_isolated(node, false),
-            Command::Vouch(NodeName(node)) => self.vouch(node),
-            Command::Move { from: NodeName(from), to: NodeName(to) } => {
+            ScriptCommand::Write(ref word) => return Ok(self.write(word)),
+            ScriptCommand::Run { ref until } => return Ok(self.settle(until.as_deref())),
+            ScriptCommand::Cluster(nodes) => self.form(nodes),
+            ScriptCommand::Stop(NodeName(node)) => self.stop(node),
+            ScriptCommand::Start(NodeName(node)) => self.start(node),
+            ScriptCommand::Backup(NodeName(node)) => self.back_up(node),
+            ScriptCommand::Restore(NodeName(node)) => self.restore(node),
+            ScriptCommand::Hang(NodeName(node)) | ScriptCommand::Wake(NodeName(node)) => {
+                self.swap_with_hung(node)
+            }
+            ScriptCommand::Isolate(NodeName(node)) => self.set_isolated(node, true),
+            ScriptCommand::Reconnect(NodeName(node)) => self.set_isolated(node, false),
+            ScriptCommand::Vouch(NodeName(node)) => self.vouch(node),
+            ScriptCommand::Move { from: NodeName(from), to: NodeName(to) } => {
                 self.order(ChangeKind::Move { from: Some(from), to })
             }
-            Command::Split { at } => self.order(ChangeKind::Split(words::prefix(at))),
+            ScriptCommand::Split { at } => self.order(ChangeKind::Split(words::prefix(at))),
         }
         Ok(String::new())
     }
