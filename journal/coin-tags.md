@@ -2,7 +2,7 @@
 
 - **Decision:** A shard keeps a keyed 16-byte tag and the amount for each coin, in a sorted list of bucketed hash tables.
 - **Status:** In use since 2eac7ab. A look-up by coin ID alone now has to [read the parent payment](horizon.md#reading-a-payment-back).
-- **Key figure:** A whole node takes 40.5 bytes a coin on 70 million, and by extrapolation 39 on 100 million. It took 95.
+- **Key figure:** A whole node takes 40.5 bytes a coin on 70 million, and [39 to 46 on 100 million](costs.md#memory-on-100-million-coins). It took 95.
 - **What lost:** Whole coins in memory, whole coins on disk, BLAKE3 and HMAC for the tag, and a table for each slot.
 
 ## The problem
@@ -95,7 +95,7 @@ kept the default. A node [returns the gaps now and then](costs.md#returning-memo
 | 70 million | 2.84 GB | 40.5 |
 
 That is 34.6 bytes for each further coin, history's filters included, and 0.41 GB whatever the size. It predicts 38.8 on 100 million, against an
-aim of 40. We stopped a run of that size before its import had ended, for want of disk, so the aim is not yet shown to be met.
+aim of 40. We stopped a run of that size before its import had ended, for want of disk, and [later runs](costs.md#memory-on-100-million-coins) took more.
 
 ## What it cost
 

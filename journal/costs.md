@@ -1,7 +1,7 @@
 # What keeping every payment costs
 
 - **Decision:** Releases are built with the profile `dist`. The log that a restart replays has one limit for the whole lane. A node returns the gaps in its memory once many coins have gone.
-- **Status:** The aim of no more CPU a payment than at e2d949f is missed. The aim of a restart within 5 s is met on one node alone.
+- **Status:** The aim of no more CPU a payment than at e2d949f is missed. The aim of a restart within 5 s is met on one node alone. That of 40 bytes a coin is missed by `bench` as it stands.
 - **Key figure:** `retail` takes 95.7 µs a payment, or 90.2 with `dist`, against 80.7 at e2d949f. A two-core node with 10 million coins is ready in 3.0 s.
 - **What lost:** Whole-program optimisation in the `release` profile, a lower ratio of log to state for every shard, and returning gaps all the time.
 
@@ -47,6 +47,18 @@ entries in memory until it had read the last. It now reads them twice instead.
 
 After `tollgate bench --nodes 1 --shards 6 --set cores=2 --coins 10000000 --rate 24000 --keep` for 59, 68 and 77 s, a node on two cores of the quiet machine was
 ready in 3.01, 3.05 and 2.97 s, with 2.1 s of CPU. Its files may have been in the page cache, and it had no partners to catch up with.
+
+## Memory on 100 million coins
+
+`tollgate bench --nodes 1 --coins 100000000 --rate 24000 --seconds 30 --json` at 4b45e45, one run each:
+
+| coins to a mint | cores that the node is sized for | bytes a coin |
+| --- | --- | --- |
+| 2, as `bench` makes them | 32 | **46.1** |
+| 64, by changing `COINS_PER_MINT` | 8 | 38.9 |
+
+We had predicted 38.8 for the first row. History's filters for 50 million mints explain 1.1 of the 7.2 bytes between the rows. We suspect what each lane
+and thread holds for the rest, and have not traced it. The first node was still growing slowly when its run ended.
 
 ## Returning memory
 
