@@ -2,8 +2,8 @@
 
 - **Decision:** The budget of packets is a node's only pacing rule. A lane takes one turn for each round and one after each sync, and writes its
   packets itself.
-- **Status:** In use. It has been measured only in short probes on two-core machines, and it does not reach the aim of 70 ms at 500,000 a second.
-- **Key figure:** On 63 machines a payment takes 5 to 15% less CPU. p99 is the same under load, and 10 ms worse at a light load.
+- **Status:** In use. The gain is small, and it does not reach the aim of 70 ms at 500,000 a second.
+- **Key figure:** On 15 two-core machines at 140,000 a second, p99 fell from 160 to 149 ms. Eight-core machines gained nothing, and use 5% more CPU.
 - **What lost:** Lanes that wake for every message, no turn after a sync, and six timers: the gaps of lanes, signature threads, proposals, syncs
   and client streams, and a second budget for replication.
 
@@ -13,7 +13,7 @@ A payment with a claim passed about 31 hand-offs between threads and six kinds o
 would take a quarter or more off its latency.
 
 All figures are `retail` with TLS on two-core virtual machines (AMD EPYC with IFMA), whose network is a tunnel that runs on the machines' own cores.
-**Each is one probe of 6 to 10 s,** on 3 to 10 million coins. Only rows of one group ran on the same machines, within two minutes. The same settings gave a
+**Unless it says otherwise, each is one probe of 6 to 10 s,** on 3 to 10 million coins. Only rows of one group ran on the same machines, within two minutes. The same settings gave a
 p99 from 112 to 132 ms in different groups, so a difference under a tenth means nothing. The old design is eee79b2, with an archive that encodes and discards.
 
 ## What the profile said
@@ -34,7 +34,7 @@ But whatever a lane makes must wait for a packet anyway, so every other timer on
 
 ## The designs
 
-The commits whose titles begin with "Try", just before the one that adds this entry, have all of them behind environment variables.
+Commit fe30e56 has all of them behind environment variables. We measured that change on top of eee79b2, and 2e5ea56 keeps the best.
 
 | name | when a lane runs |
 | --- | --- |
@@ -91,10 +91,25 @@ Sixty-three machines. Each cell has p50 and p99 in ms, and CPU a payment in µs:
 
 We kept the extra turn. "Rounds only" is simpler and as good on 15 machines, but on 63 a round lasts 6 to 9 ms, and a follower's reply should not wait for that.
 
+## Longer runs
+
+Fifteen machines and 6 million coins. Old and new ran alternately, three times each, for 32 s, which is long enough for checkpoints. No answer was wrong or missing.
+
+| machines, rate | design, budget | p50, ms | p99, ms | CPU a payment, µs |
+| --- | --- | --- | --- | --- |
+| two cores, 140,000 | old, 3,000 | 63, 62, 65 | 172, 153, 160 | 93, 94, 92 |
+| | **extra turn, 3,000** | 64, 63, 61 | 154, 144, 149 | 94, 92, 90 |
+| others of two cores, 140,000 | old, 3,000 | 47, 48, 52 | 114, 118, 127 | 89, 88, 91 |
+| | extra turn, 2,000 | 42, 43, 46 | 102, 100, 113 | 83, 86, 88 |
+| eight cores, 300,000 | old, 3,000 | 43, 45, 46 | 76, 80, 80 | 92, 93, 96 |
+| | **extra turn, 3,000** | 43, 44, 44 | 80, 81, 80 | 97, 98, 100 |
+
+So we keep the design for its simplicity more than for its speed.
+
 ## Wrong guesses
 
-- **That the hand-offs and timers were most of the latency.** With the same budget, removing them takes about a tenth off the median on 15 machines, and
-  nothing on 63. The large gains in the table come from sending fewer packets, and the old design gains nearly as much from that (groups E and H).
+- **That the hand-offs and timers were most of the latency.** With the same budget, removing them leaves the median where it was, though
+  probes had suggested a tenth. The large gains in the table come from sending fewer packets, and the old design gains nearly as much from that (groups E and H).
 - **That a lane should start on a message as soon as it comes.** It gained nothing, since the result waits for the round either way.
 - **That the log needed its own gap.** It now syncs about 300 times a second on 15 machines, not 190, but each sync is shorter.
 
@@ -105,7 +120,8 @@ We kept the extra turn. "Rounds only" is simpler and as good on 15 machines, but
   that would move between those two budgets by itself. We have not built it. The time that a write takes would be a poor measure, since most of a packet's cost falls on other processes.
 - **Hops are the bottleneck.** In the traces of 63 machines at 500,000 a second, the way to the shards and back takes 35 of the median's 80 ms, and 111 of the slowest
   percent's 241. Only fewer hops, or more CPU left for the network, will shorten that.
-- **Nodes with several lanes are not measured.** Each lane flushes replication and answers clients by itself, so such a node may send more packets than it needs.
+- **A node with four lanes now sends twice the IP packets,** 10,500 a second against 5,600, with the same number between nodes. We suspect that each lane answers
+  each client stream by itself, which the streams' pause used to merge. Answers should leave once for each round. Six nodes on one large machine are not measured.
 - The network thread still reads the sockets. It runs for 8% of the time, and keeps links and relays alive while a lane loads or stalls.
 
 ## Why leaders change in a healthy cluster
