@@ -251,8 +251,10 @@ random run of 3,400. There were two causes, and the rarer was in the system: [a 
 The other was in the check. The simulated operator also vouches for a restored disk whose replica has since been removed, or which rejoined before the entry that
 it lost was committed. The group needs nothing from such a disk, and a vouch tells the node not to ask. The check now waives just the entries that a disk lacks at such a vouch.
 
-**Still open: two runs in 18,000 were too slow,** on the code of cc60aad before its last rebase. Neither gave a wrong answer. In seed 3000184 both followers of a shard
-needed a snapshot, the copy at the simulator's slowest pace took over 9 s, and so a claim outlived its 10 s. In seed 3000491 rivals kept a coin from its owner
+**Two runs in 18,000 were too slow,** on the code of cc60aad before its last rebase. Neither gave a wrong answer. In seed 3000184 a claim outlived its 10 s
+because both followers of a shard needed a snapshot, which [they now fetch at full speed](urgent-snapshots.md).
+
+**Still open:** in seed 3000491 rivals kept a coin from its owner
 for 10 s, on a shard with one small entry in flight and a slow log, while most submissions were answered `overloaded`.
 
 ## Found by faults on real processes

@@ -131,6 +131,8 @@ pub enum Bug {
     FinishPause,
     /// A follower that needs a snapshot first finishes its own checkpoint.
     FinishOwnCheckpoint,
+    /// A snapshot without which the shard cannot commit is fetched at the pace of a move.
+    PaceUrgentSnapshot,
     /// A new shard's follower does not tell its leader that the split has initialized it.
     InitializeSilently,
     /// A node looks for the directory only on the nodes in its saved view.
@@ -140,7 +142,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 56] = [
+    pub const ALL: [(&str, Bug); 57] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -193,6 +195,7 @@ impl Bug {
         ("accept-overtaken", Bug::AcceptOvertaken),
         ("finish-pause", Bug::FinishPause),
         ("finish-own-checkpoint", Bug::FinishOwnCheckpoint),
+        ("pace-urgent-snapshot", Bug::PaceUrgentSnapshot),
         ("initialize-silently", Bug::InitializeSilently),
         ("skip-home-when-expiring", Bug::SkipHomeWhenExpiring),
         ("ask-view-only", Bug::AskViewOnly),

@@ -28,6 +28,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::AcceptOvertaken => Some("late-heartbeats"),
         Bug::FinishPause => Some("awaited-checkpoint"),
         Bug::FinishOwnCheckpoint => Some("slow-checkpoint"),
+        Bug::PaceUrgentSnapshot => Some("urgent-snapshot"),
         Bug::InitializeSilently => Some("late-birth"),
         Bug::AskViewOnly => Some("old-view"),
         Bug::RouteFromMapOnly => Some("departed-shard"),

@@ -287,7 +287,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 let header = decode(&message.get_snapshot().data);
                 self.commit_open_split(&header);
                 if self.needs(&header) {
-                    return self.begin_fetch(io, from, header, may_fetch);
+                    self.begin_fetch(io, from, header, may_fetch);
+                    return self.set_fetch_urgency(io, message.context == snapshot::URGENT);
                 }
             }
             _ => {}
@@ -424,11 +425,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.apply(io, &committed);
     }
 
-    fn send_raft(&mut self, io: &mut HostContext<D>, message: eraftpb::Message, after_sync: bool) {
+    fn send_raft(&mut self, io: &mut HostContext<D>, mut message: eraftpb::Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
             // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
             // repeat it.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
+            if self.waits_for_snapshot_of(io, ReplicaId::from_raft(message.to)) {
+                message.context = snapshot::URGENT.into();
+            }
         }
         if message.msg_type == MessageType::MsgRequestVote {
             self.vote_requests.retain(|it| it.to != message.to);

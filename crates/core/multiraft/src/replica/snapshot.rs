@@ -3,6 +3,8 @@
 //! The leader only offers a snapshot. The receiver pulls piece after piece at its own pace, writing each to its next
 //! checkpoint and loading it into a new machine. A checkpoint is committed state, so it stays valid if the leader
 //! changes. Once it is in place, the replica starts Raft again on it, just as after a restart.
+//!
+//! An offer is *urgent* if the group cannot commit without a snapshot. The receiver then pulls as fast as it can.
 
 use std::time::Duration;
 
@@ -16,7 +18,13 @@ use crate::disk::{CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::message::Payload;
-use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
+use crate::timeouts::{ALIVE_FOR, ASK_AGAIN_AFTER, FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
+
+/// How many pieces of an urgent snapshot may be on their way or unwritten. Any other snapshot has one at a time.
+/// More would hold up the heartbeats that share a slow link with them.
+const URGENT_WINDOW: usize = 4;
+/// The `context` of an urgent offer.
+pub(super) const URGENT: &[u8] = b"!";
 
 pub(crate) struct Fetch<M> {
     sender: ReplicaId,
@@ -24,32 +32,33 @@ pub(crate) struct Fetch<M> {
     machine: M,
     token: u64,
     pub bytes: u64,
+    /// When the last piece arrived, or would have at the limited rate. The next is not asked for any sooner.
     last_piece: Now,
-    stage: FetchStage,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum FetchStage {
-    Asking {
-        cursor: Cursor,
-        due: Now,
-    },
-    Writing {
-        next: Option<Cursor>,
-        due: Now,
-    },
-    /// Every piece is written. It is installed once no new shard pins the old state (see [`super::split`]).
-    Complete,
+    /// True if the last offer said that the group cannot commit until a snapshot is installed.
+    is_urgent: bool,
+    /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
+    next: Option<Cursor>,
+    /// The pieces that are on their way, and when to ask for each again.
+    asked: Vec<(Cursor, Now)>,
+    /// How many pieces are with the disk.
+    unwritten: usize,
     /// The disk is putting the checkpoint in place, and meanwhile the replica takes no part in Raft.
-    Installing,
+    is_installing: bool,
 }
 
 impl<M> Fetch<M> {
     pub fn deadline(&self) -> Option<Now> {
-        match self.stage {
-            FetchStage::Asking { due, .. } => Some(due),
-            _ => None,
-        }
+        let next = (self.next.is_some() && self.has_room()).then_some(self.last_piece);
+        self.asked.iter().map(|&(_, again)| again).chain(next).min()
+    }
+
+    fn has_room(&self) -> bool {
+        self.asked.len() + self.unwritten < if self.is_urgent { URGENT_WINDOW } else { 1 }
+    }
+
+    /// Whether every piece is written. It is installed once no new shard pins the old state (see [`super::split`]).
+    fn is_complete(&self) -> bool {
+        self.next.is_none() && self.asked.is_empty() && self.unwritten == 0
     }
 
     /// Whether the sender has owed a piece for longer than `limit`.
@@ -65,7 +74,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn is_installing(&self) -> bool {
-        self.job.fetch().is_some_and(|fetch| fetch.stage == FetchStage::Installing)
+        self.job.fetch().is_some_and(|fetch| fetch.is_installing)
     }
 
     pub(super) fn begin_fetch(
@@ -97,21 +106,63 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
-        let stage = FetchStage::Asking { cursor: Cursor::State(0), due: io.now };
-        let fetch = Fetch { sender, header, machine, token: io.token(), bytes: 0, last_piece: io.now, stage };
+        let fetch = Fetch {
+            sender,
+            header,
+            machine,
+            token: io.token(),
+            bytes: 0,
+            last_piece: io.now,
+            is_urgent: false,
+            next: Some(Cursor::State(0)),
+            asked: Vec::new(),
+            unwritten: 0,
+            is_installing: false,
+        };
         self.job.begin(CheckpointJob::Fetching(fetch));
     }
 
-    pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
-        if let Some(fetch) = self.job.fetch_mut()
-            && let FetchStage::Asking { cursor, due } = &mut fetch.stage
-            && *due <= io.now
-        {
-            *due = io.now + ASK_AGAIN_AFTER;
-            let (sender, ask) =
-                (fetch.sender, Payload::Fetch { index: fetch.header.position.index, cursor: *cursor });
-            self.send(io, sender, ask);
+    /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.
+    pub(super) fn waits_for_snapshot_of(&self, io: &HostContext<D>, receiver: ReplicaId) -> bool {
+        let Some(membership) = self.membership().filter(|it| it.voters().any(|id| id == receiver)) else {
+            return false;
+        };
+        // A leader begins to serve when it has committed an entry.
+        let Some(serving) = self.lifecycle.serving() else { return true };
+        let follows = |id| {
+            serving.heard_within(id, io.now, ALIVE_FOR)
+                && self.raft.matched(id) >= self.raft.store().base().index
+        };
+        !membership
+            .has_quorum(|node| node == self.id.node || membership.on(node).is_some_and(|it| follows(it.id)))
+    }
+
+    /// The rate limit protects payments from a copy that nothing waits for. It is lifted while they wait for this one.
+    pub(super) fn set_fetch_urgency(&mut self, io: &HostContext<D>, is_urgent: bool) {
+        let Some(fetch) = self.job.fetch_mut() else { return };
+        fetch.is_urgent = is_urgent && !planted(Bug::PaceUrgentSnapshot);
+        if fetch.is_urgent {
+            fetch.last_piece = fetch.last_piece.min(io.now);
         }
+    }
+
+    pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
+        let Some(fetch) = self.job.fetch_mut() else { return };
+        while fetch.last_piece <= io.now
+            && fetch.has_room()
+            && let Some(cursor) = fetch.next.take()
+        {
+            fetch.asked.push((cursor, io.now));
+            if let Cursor::Page(number) = cursor {
+                fetch.next = Some(fetch.header.cursor_at_page(number + 1));
+            }
+        }
+        let (sender, index, mut due) = (fetch.sender, fetch.header.position.index, Vec::new());
+        for (cursor, again) in fetch.asked.iter_mut().filter(|(_, again)| *again <= io.now) {
+            *again = io.now + ASK_AGAIN_AFTER;
+            due.push(*cursor);
+        }
+        due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
     }
 
     pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
@@ -132,7 +183,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         read: Option<(Piece, Option<Cursor>)>,
     ) {
         let Some(fetch) = self.job.fetch_mut() else { return };
-        let awaited = matches!(fetch.stage, FetchStage::Asking { cursor: awaited, .. } if awaited == cursor);
+        let awaited = fetch.asked.iter().any(|&(asked, _)| asked == cursor);
         if !awaited || from != fetch.sender || index != fetch.header.position.index {
             return;
         }
@@ -145,24 +196,28 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             Piece::Page(_, page) => page.len(),
             Piece::History(rows) => size_of_val(&rows[..]),
         };
-        let due = (fetch.last_piece + pace(bytes, io.tuning.snapshot_bytes_per_s)).max(io.now);
-        (fetch.bytes, fetch.last_piece) = (fetch.bytes + bytes as u64, due);
-        fetch.stage = FetchStage::Writing { next, due };
+        let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
+        fetch.last_piece = (fetch.last_piece + rest).max(io.now);
+        fetch.bytes += bytes as u64;
+        fetch.asked.retain(|&(asked, _)| asked != cursor);
+        fetch.unwritten += 1;
+        if !matches!(cursor, Cursor::Page(_)) {
+            fetch.next = next;
+        }
         io.disk.submit(DiskJob::WritePiece { group: self.group, piece, token: fetch.token });
     }
 
     pub(super) fn fetched_piece_written(&mut self, io: &HostContext<D>, token: u64) {
-        if let Some(fetch) = self.job.fetch_mut().filter(|fetch| fetch.token == token)
-            && let FetchStage::Writing { next, due } = fetch.stage
-        {
-            fetch.last_piece = due.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
-            fetch.stage = next.map_or(FetchStage::Complete, |cursor| FetchStage::Asking { cursor, due });
+        if let Some(fetch) = self.job.fetch_mut().filter(|fetch| fetch.token == token) {
+            fetch.unwritten -= 1;
+            // Time spent waiting for our own disk is not the sender's silence.
+            fetch.last_piece = fetch.last_piece.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
         }
     }
 
     /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
     pub fn finish_fetch(&mut self, io: &HostContext<D>) {
-        let Some(fetch) = self.job.fetch().filter(|fetch| fetch.stage == FetchStage::Complete) else {
+        let Some(fetch) = self.job.fetch().filter(|fetch| fetch.is_complete() && !fetch.is_installing) else {
             return;
         };
         let (header, token) = (fetch.header.clone(), fetch.token);
@@ -173,7 +228,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         io.disk.submit(DiskJob::FinishCheckpoint { group: self.group, token });
         self.stop_serving(io);
-        self.job.fetch_mut().expect("it is complete").stage = FetchStage::Installing;
+        self.job.fetch_mut().expect("it is complete").is_installing = true;
     }
 
     pub(super) fn install(&mut self, io: &mut HostContext<D>, token: u64) {

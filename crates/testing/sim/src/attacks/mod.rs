@@ -75,6 +75,8 @@ pub enum Attack {
     LateBirth,
     /// A follower that is needed for a majority needs a snapshot, while it slowly writes a checkpoint
     SlowCheckpoint,
+    /// A follower that is needed for a majority needs a snapshot with a long spool, and disks are slow to respond
+    UrgentSnapshot,
     /// The Commit of a payment with many claims waits in a slow log, until the resolver asks about it
     SlowLog,
     /// A rival that passes every dry run, but can never get its other input, is resent while the owner waits
@@ -138,7 +140,7 @@ impl Attack {
             Self::LostHellos | Self::DeposedLeader | Self::LateHeartbeats => (3, 3),
             Self::DepartedDirectory | Self::TornCreation => (3, 3),
             Self::OldView | Self::DepartedShard | Self::GuessedMembers => (3, 3),
-            Self::AwaitedCheckpoint => (3, 6),
+            Self::AwaitedCheckpoint | Self::UrgentSnapshot => (3, 6),
             Self::TransferToNewcomer => (5, 6),
             Self::LostTransfer => (3, 3),
             Self::StuckRival => (3, 6),
@@ -165,6 +167,9 @@ impl Attack {
         }
         if matches!(self, Self::AwaitedCheckpoint) {
             snapshots::lengthen_pauses(&mut drawn);
+        }
+        if matches!(self, Self::UrgentSnapshot) {
+            snapshots::slow_down_snapshots(&mut drawn);
         }
         if matches!(self, Self::LostHellos) {
             drawn.max_lanes = 1;
@@ -252,6 +257,7 @@ impl Attack {
             Self::LeaptSplit => splits::leapt_split(&mut script),
             Self::LateBirth => splits::late_birth(&mut script),
             Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut script),
+            Self::UrgentSnapshot => snapshots::urgent_snapshot(&mut script),
             Self::SlowLog => resolver::slow_log(&mut script),
             Self::StuckRival => resolver::stuck_rival(&mut script),
             Self::MissedSplit => missed_split(&mut script),

@@ -34,11 +34,7 @@ pub fn slow_checkpoint(script: &mut AttackScript) {
 
     script.link_only(&[(leader, laggard)]);
     script.world.resume(server);
-    let began = script.world.event_queue.now();
-    script.pay(leader);
-    let took = script.world.event_queue.now() - began;
-    assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
-    assert!(took <= Duration::from_secs(5), "the shard made no progress for {took:?}");
+    expect_payment_after_snapshot(script, leader);
 }
 
 /// Tunes the run so that a checkpoint is one piece, after which a slow checkpoint pauses for many seconds.
@@ -65,6 +61,40 @@ pub fn awaited_checkpoint(script: &mut AttackScript) {
     }
     script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
     script.expect_within(Duration::from_secs(4), "the move", |script| !script.membership(SHARD).is_moving());
+}
+
+/// Tunes the run so that each payment is a page of the spool, and a snapshot at the limited rate takes many seconds.
+pub fn slow_down_snapshots(mix: &mut Mix) {
+    mix.tuning.ledger.spool.page_bytes = 1;
+    let tuning = &mut mix.tuning.replica;
+    (tuning.min_checkpoint_log_bytes, tuning.log_to_state_ratio) = (4_000, 0.0);
+    (tuning.piece_bytes, tuning.checkpoint_bytes_per_s, tuning.snapshot_bytes_per_s) =
+        (1 << 20, 1 << 20, 5_000);
+}
+
+/// The shard commits nothing until the follower has its snapshot. Either the rate limit, or waiting for both disks
+/// after every page, would make that take too long.
+pub fn urgent_snapshot(script: &mut AttackScript) {
+    let [leader, _, laggard] = script.members();
+    script.silence_directory();
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    script.wait(Duration::from_secs(2));
+    script.world.archive.down_until = Duration::MAX;
+    (0..250).for_each(|_| _ = script.pay(leader));
+    finish_checkpoints(script, leader);
+
+    script.world.mix.bulk_delay = Duration::from_millis(30);
+    script.world.archive.down_until = Duration::ZERO;
+    script.link_only(&[(leader, laggard)]);
+    expect_payment_after_snapshot(script, leader);
+}
+
+fn expect_payment_after_snapshot(script: &mut AttackScript, leader: NodeId) {
+    let began = script.world.event_queue.now();
+    script.pay(leader);
+    let took = script.world.event_queue.now() - began;
+    assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
+    assert!(took <= Duration::from_secs(5), "the shard made no progress for {took:?}");
 }
 
 fn begin_a_checkpoint(script: &mut AttackScript, node: NodeId) {
