@@ -208,7 +208,7 @@ given those seeds another course. We deleted it. Each bug now has an attack, and
 | seed | bug | attack | planted bug | seeds of 100 that fail with it |
 | --- | --- | --- | --- | --- |
 | 14979 | A new shard waited for its source shard's majority. | `missed-split` | `wait-for-split` | 100 |
-| 38095 | A node never found the directory again. | `old-view` | `ask-view-only` | 100 |
+| 38095 | A node never found the directory again. | `old-view`, `old-tombstone` | `ask-view-only` | 100 |
 | 39177 | A voter committed its own removal, and the shard later forked. | `unheard-voter` | `count-unheard-voter` | 100 |
 | 50953, 74300 | Nobody alive knew that a removal was committed. | `unannounced-removal` | `ignore-made-by` | 100 |
 | 52581 | One group's lost Hellos starved another's. | `lost-hellos` | `pace-hellos-by-node` | 100 |

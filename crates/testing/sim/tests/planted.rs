@@ -30,7 +30,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::FinishOwnCheckpoint => Some("slow-checkpoint"),
         Bug::PaceUrgentSnapshot => Some("urgent-snapshot"),
         Bug::InitializeSilently => Some("late-birth"),
-        Bug::AskViewOnly => Some("old-view"),
+        Bug::AskViewOnly => Some("old-tombstone"),
         Bug::RouteFromMapOnly => Some("departed-shard"),
         _ => None,
     }

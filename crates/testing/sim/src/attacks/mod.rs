@@ -122,6 +122,8 @@ pub enum Attack {
     AwaitedCheckpoint,
     /// A node restarts with a view in which all other nodes are dead, and must find the directory
     OldView,
+    /// Like old-view, but the members that its tombstone of the directory names are dead too
+    OldTombstone,
     /// Like old-view, but the node has no replica left, and only a tombstone names a member of the directory
     DepartedDirectory,
     /// A vote is the first thing that a node writes for a new shard, and that write is then taken for torn
@@ -139,7 +141,7 @@ impl Attack {
             Self::SecondVote | Self::StrandedTail | Self::UnheardVoter | Self::UnannouncedRemoval => (5, 5),
             Self::LostHellos | Self::DeposedLeader | Self::LateHeartbeats => (3, 3),
             Self::DepartedDirectory | Self::TornCreation => (3, 3),
-            Self::OldView | Self::DepartedShard | Self::GuessedMembers => (3, 3),
+            Self::OldView | Self::OldTombstone | Self::DepartedShard | Self::GuessedMembers => (3, 3),
             Self::AwaitedCheckpoint | Self::UrgentSnapshot => (3, 6),
             Self::TransferToNewcomer => (5, 6),
             Self::LostTransfer => (3, 3),
@@ -233,6 +235,7 @@ impl Attack {
             Self::DepartedDirectory => old_views::departed_directory(&mut script),
             Self::TornCreation => splits::torn_creation(&mut script),
             Self::OldView => old_views::old_view(&mut script),
+            Self::OldTombstone => old_views::old_tombstone(&mut script),
             Self::DepartedShard => old_views::departed_shard(&mut script),
             Self::GuessedMembers => old_views::guessed_members(&mut script),
             Self::SecondVote => second_vote(&mut script),

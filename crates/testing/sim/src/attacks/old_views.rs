@@ -18,6 +18,17 @@ pub fn old_view(script: &mut AttackScript) {
     expect_newer_view(script, survivor);
 }
 
+/// Like [`old_view`], but every node that its tombstone of the directory names is dead too.
+pub fn old_tombstone(script: &mut AttackScript) {
+    let survivor = outlive_the_founders(script, false);
+    let (named, unnamed) = (script.world.servers[5].node.expect("it has joined"), add_node(script, 6));
+    let replace = ChangeKind::Move { from: Some(named), to: unnamed };
+    script.order(GroupId::DIRECTORY, replace, |it| it.on(named).is_none());
+    script.wait(Duration::from_secs(5));
+    script.destroy(named);
+    expect_newer_view(script, survivor);
+}
+
 /// The node holds no replica, but its tombstone of the directory names the node that took its place.
 pub fn departed_directory(script: &mut AttackScript) {
     let survivor = outlive_the_founders(script, true);
@@ -75,15 +86,7 @@ pub fn guessed_members(script: &mut AttackScript) {
 /// its replica of the shard unless `shard_leaves`.
 fn outlive_the_founders(script: &mut AttackScript, shard_leaves: bool) -> NodeId {
     let [one, other, survivor] = script.members();
-    for server in 3..6 {
-        script.world.add_server("0".to_owned());
-        script.repeat(
-            "a join",
-            |script| script.world.join(server),
-            |script| script.world.servers[server].node.is_some(),
-        );
-    }
-    let [first, second, third] = script.outsiders();
+    let [first, second, third] = [3, 4, 5].map(|server| add_node(script, server));
     // The survivor leaves the directory first, so that its tombstone of that names no other newcomer.
     let mut moves = vec![(GroupId::DIRECTORY, survivor, third)];
     for group in [SHARD, GroupId::DIRECTORY] {
@@ -97,6 +100,16 @@ fn outlive_the_founders(script: &mut AttackScript, shard_leaves: bool) -> NodeId
     script.destroy(one);
     script.destroy(other);
     survivor
+}
+
+fn add_node(script: &mut AttackScript, server: usize) -> NodeId {
+    script.world.add_server("0".to_owned());
+    script.repeat(
+        "a join",
+        |script| script.world.join(server),
+        |script| script.world.servers[server].node.is_some(),
+    );
+    script.world.servers[server].node.expect("it has joined")
 }
 
 fn restart_with_first_view(script: &mut AttackScript, node: NodeId) {
