@@ -253,9 +253,7 @@ it lost was committed. The group needs nothing from such a disk, and a vouch tel
 
 **Two runs in 18,000 were too slow,** on the code of cc60aad before its last rebase. Neither gave a wrong answer. In seed 3000184 a claim outlived its 10 s
 because both followers of a shard needed a snapshot, which [they now fetch at full speed](urgent-snapshots.md).
-
-**Still open:** in seed 3000491 rivals kept a coin from its owner
-for 10 s, on a shard with one small entry in flight and a slow log, while most submissions were answered `overloaded`.
+In seed 3000491 an owner could not spend a coin for 10 s, because [copies of its own payments had filled a slow log](starvation.md#what-we-got-wrong). That is fixed too.
 
 ## Found by faults on real processes
 

@@ -71,6 +71,23 @@ we saw it only in the timeline of a run beside the old code.
 **Seniority was noted too early,** when a claim was queued. The release of the same payment's previous claim could be applied after that and wipe the note.
 Then both members of a ring took themselves for the senior, and waited until the resolver broke it after 700 ms.
 
+**For a contested coin, a copy is a rival after all.** In seed 3000491 (at 94e47d3) the owner resent three valid spends of the same coins some 200 times a second each,
+to shards whose logs took about 150 writes a second. The doomed rivals played almost no part. A released coin went to *every* waiting copy of the senior payment, past the
+limit on the queue, and each copy cost a Claim and a Release. The logs ran 700 ms behind, so the resolver aborted each ticket before it had all its coins, and in 10 s
+no Commit was logged. Now a contested coin takes one Claim at a time, goes to the senior attempt alone, and a junior copy waits like any rival.
+
+We measured this with the simulator changed for the purpose: 2,000 seeds, each with one entry of 300 bytes in flight, a log of 18 to 30 ms, and copies every 5 to 12 ms.
+
+| | runs over 10 s | p99 of the others | their slowest |
+| --- | --- | --- | --- |
+| before | 6 | 2.4 s | 9.3 s |
+| only one Claim at a time | 23 | 4.5 s | 9.9 s |
+| and a released coin goes to one attempt | 2 | 2.1 s | 8.0 s |
+| and junior copies wait | 1 | 1.6 s | 5.0 s |
+| **and the senior is evicted last** | 0 | 0.9 s | 1.4 s |
+
+The last row is a second cause. When a leader had no room for more waiting requests it evicted the oldest, which are the ones that wait-die needs to win.
+
 ## The two untrue answers
 
 A request now tells the shard how long it may wait, so `parent_unseen` or `input_held` comes back before the deadline. At the deadline the validator says

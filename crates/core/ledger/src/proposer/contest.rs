@@ -40,6 +40,10 @@ pub(super) struct Contests {
 }
 
 impl Contests {
+    pub fn has(&self, coin: &CoinId) -> bool {
+        self.get(coin).is_some()
+    }
+
     fn get(&self, coin: &CoinId) -> Option<Option<Ticket>> {
         self.newer.get(coin).or_else(|| self.older.get(coin)).copied()
     }
@@ -102,11 +106,11 @@ impl Proposer {
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
         let is_repeated = || state.has_ticket(&coin, ticket) || self.taking.get(&coin) == Some(&payment);
-        let is_contested = self.contests.get(&coin).is_some();
+        let is_contested = self.contests.has(&coin);
         // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
-        // resolver.
-        let must_queue = holder == Some(payment)
-            && (is_stale(self) || (is_contested && self.parking.has(Awaited::Coin(coin))));
+        // resolver. A junior copy of the holder waits too, or copies could fill the log with Claims and Releases.
+        let is_behind = || self.parking.has(Awaited::Coin(coin)) || !self.is_senior(pending, coin);
+        let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged
         } else if is_contested && met_holder.is_none() && pending.waiting.seniority.is_none() {
@@ -122,16 +126,21 @@ impl Proposer {
     /// holds claims waits only for younger ones, so there can be no deadlock. A first attempt counts as the
     /// youngest.
     pub(super) fn may_wait(&self, pending: &PendingWrite, coin: CoinId) -> bool {
-        let is_senior = |own| self.contests.get(&coin).flatten().is_none_or(|holder| own <= holder);
-        pending.waiting.empty_handed || pending.waiting.seniority.is_some_and(is_senior)
+        pending.waiting.empty_handed || self.is_senior(pending, coin)
     }
 
-    /// Gives a coin that has just been released to the most senior payment that waits for it. The others must do a new
+    /// Whether the request's attempt is at least as old as the holder's.
+    fn is_senior(&self, pending: &PendingWrite, coin: CoinId) -> bool {
+        let holder = self.contests.get(&coin).flatten();
+        pending.waiting.seniority.is_some_and(|own| holder.is_none_or(|holder| own <= holder))
+    }
+
+    /// Gives a coin that has just been released to the most senior attempt that waits for it. The others must do a new
     /// dry run: any number of them may have lost another input meanwhile, and each would hold the coin in its turn.
     pub(super) fn hand_over<H: History>(&mut self, state: &ShardState<H>, coin: CoinId) {
         let mut waiters: Vec<PendingWrite> = Vec::new();
         self.parking.wake(Awaited::Coin(coin), &mut waiters);
-        if self.contests.get(&coin).is_some() {
+        if self.contests.has(&coin) {
             *self.contests.mark(coin) = None;
         }
         let claimant = |pending: &PendingWrite| match pending.write {
@@ -140,15 +149,13 @@ impl Proposer {
             }
             _ => None,
         };
-        let winner = waiters.iter().filter_map(claimant).min().map(|(_, payment)| payment);
+        let winner = waiters.iter().filter_map(claimant).min();
         for pending in waiters {
             match winner.filter(|_| !pending.is_dry_run) {
                 None => self.backlog.push(pending),
                 // Screen the winner at once, so that nothing in the backlog can overtake it.
-                Some(holder) if claimant(&pending).is_some_and(|(_, payment)| payment == holder) => {
-                    self.screen(state, pending, false)
-                }
-                Some(holder) => {
+                Some(senior) if claimant(&pending) == Some(senior) => self.screen(state, pending, false),
+                Some((_, holder)) => {
                     reached("proposer: a released coin went to the senior payment");
                     let mut wanted = coins_taken(IdRange::ALL, &pending.write);
                     let (input, _) = wanted.find(|(_, it)| *it == coin).expect("it waited for the coin");

@@ -282,11 +282,14 @@ impl Proposer {
                 return pending.caller.reply(&mut self.replies, reply);
             }
             Ok(()) => {
-                // Claims for one payment share the coin, so neither has anything to wait for.
-                let is_rival =
-                    |taker| !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker);
+                // Claims for one payment share the coin, so neither has anything to wait for. But a contested coin
+                // takes one Claim at a time, since the next is judged by the holder's seniority.
+                let is_rival = |coin: &CoinId, taker| {
+                    !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker)
+                        || self.contests.has(coin)
+                };
                 let contested = coins_taken(range, &pending.write)
-                    .find(|(_, coin)| self.taking.get(coin).is_some_and(is_rival));
+                    .find(|(_, coin)| self.taking.get(coin).is_some_and(|taker| is_rival(coin, taker)));
                 match (contested, self.refusal(state, &pending.write, is_new)) {
                     (Some((_, coin)), _) => {
                         // The write may be waiting for a copy of itself, in which case the delay is the log's

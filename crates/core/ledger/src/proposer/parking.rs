@@ -1,6 +1,6 @@
 //! Requests that wait at the leader: for a coin to be decided, or for a parent to arrive.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::{ClientId, Now};
@@ -75,16 +75,18 @@ impl Parking {
         taken
     }
 
-    /// Makes room by evicting the oldest quarter of the requests of the client that uses the most.
+    /// Makes room by evicting a quarter of the requests of the client that uses the most: first attempts, oldest first,
+    /// and then the most junior. Wait-die makes progress only if the senior attempt keeps its place.
     pub fn evict(&mut self) -> Vec<Parked> {
         let Some((&greediest, _)) = self.bytes_by_client.iter().max_by_key(|(_, bytes)| **bytes) else {
             return Vec::new();
         };
         let theirs = self.waiting.values().flatten().filter(|parked| parked.pending.client == greediest);
-        let mut arrivals: Vec<Now> = theirs.map(|parked| parked.pending.arrived).collect();
-        let quarter = arrivals.len() / 4;
-        let (_, &mut cutoff, _) = arrivals.select_nth_unstable(quarter);
-        self.take_if(|parked| parked.pending.client == greediest && parked.pending.arrived <= cutoff)
+        let rank = |parked: &Parked| (parked.pending.waiting.seniority.map(Reverse), parked.pending.arrived);
+        let mut ranks: Vec<_> = theirs.map(rank).collect();
+        let quarter = ranks.len() / 4;
+        let (_, &mut cutoff, _) = ranks.select_nth_unstable(quarter);
+        self.take_if(|parked| parked.pending.client == greediest && rank(parked) <= cutoff)
     }
 
     fn account_for_leaving(&mut self, leaving: &[Parked]) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{Obstacle, Op, ShardReply, Waiting};
+use tollgate_ledger::{LedgerTuning, Obstacle, Op, ShardReply, Waiting};
 use tollgate_payment::Payment;
 
 use crate::refused;
@@ -110,6 +110,44 @@ fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
     leader.call(release(coin, 2));
     let held = refused(Obstacle::Held { holder: pay(coin, 8).id() });
     assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held, held]);
+    leader.round();
+    assert!(is_claimed(leader.reply(senior)));
+}
+
+/// A Claim and a Release for every copy would fill a slow log, and no copy would get all its coins in time.
+#[test]
+fn copies_of_a_payment_do_not_each_log_a_claim_on_a_contested_coin() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let payment = pay(coin, 0);
+    leader.call(dry_run(&payment, 2));
+    let copies = [5, 6, 7, 8].map(|age| leader.send_with(claim(&payment, 10 + age), after_dry_run(age)));
+    (0..4).for_each(|_| leader.round());
+    assert_eq!(copies.map(|copy| is_claimed(leader.reply(copy))), [true, false, false, false]);
+}
+
+#[test]
+fn a_released_coin_goes_to_the_senior_copy_of_a_payment() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    let copies = [7, 5, 6].map(|age| leader.send_with(claim(&pay(coin, 1), 10 + age), after_dry_run(age)));
+    leader.call(release(coin, 2));
+    (0..3).for_each(|_| leader.round());
+    assert_eq!(copies.map(|copy| is_claimed(leader.reply(copy))), [false, true, false]);
+}
+
+#[test]
+fn the_senior_is_not_evicted_for_having_waited_longest() {
+    let mut leader = TestLeader::with(LedgerTuning { max_parked_bytes: 4000, ..LedgerTuning::default() });
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    let senior = leader.send_with(claim(&pay(coin, 1), 3), after_dry_run(3));
+    for age in 4..40 {
+        leader.wait(1);
+        leader.send_with(claim(&pay(coin, age), age), after_dry_run(age));
+    }
+    leader.call(release(coin, 2));
     leader.round();
     assert!(is_claimed(leader.reply(senior)));
 }
