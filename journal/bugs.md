@@ -255,6 +255,12 @@ it lost was committed. The group needs nothing from such a disk, and a vouch tel
 because both followers of a shard needed a snapshot, which [they now fetch at full speed](urgent-snapshots.md).
 In seed 3000491 an owner could not spend a coin for 10 s, because [copies of its own payments had filled a slow log](starvation.md#what-we-got-wrong). That is fixed too.
 
+**A dead voter was never replaced** (seed 4006986 at 41a5400). The leader of a source shard had skipped the split by a snapshot, and its replica of the new shard
+waited to rejoin, for a voter that had died. A leader closed a split only when that replica had applied an entry or the new shard had changed its members, so the split stayed open, and
+the source refused every move. The planner kept ordering that move, which took the one slot of the node that should also have repaired the new shard. Now the commit
+index in the answers to a rejoining replica also closes the split. The attack is `unclosed-split`, and the planted bug `close-only-if-applied`.
+**Still open:** the planner does not know that a split is open. So while a new shard has no majority, the refused repair of its source can still hold up other repairs to the same node.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims

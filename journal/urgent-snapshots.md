@@ -27,3 +27,6 @@ its write overlaps the next read. The window is small because pieces share a lin
 
 The change sends that seed on another course, so for the figures above we allowed urgency only for the run's last snapshots. The planted bug `pace-urgent-snapshot` restores the
 old behaviour. The gain has not been measured on real processes.
+
+A later run of 140,000 seeds at 41a5400 failed three more times in the same way: 4007713, 4084825 and 4103159. With urgency allowed only after the storm, so that their faults stay the same,
+all three pass, and their copies take 2.4 to 3.7 s. In the first, both fetches also began again after 1.8 s, probably because the leader finished a checkpoint that it had already begun. That is not fixed.

@@ -133,6 +133,8 @@ pub enum Bug {
     FinishOwnCheckpoint,
     /// A snapshot without which the shard cannot commit is fetched at the pace of a move.
     PaceUrgentSnapshot,
+    /// A leader leaves a split open while its own replica of the new shard waits to rejoin.
+    CloseOnlyIfApplied,
     /// A new shard's follower does not tell its leader that the split has initialized it.
     InitializeSilently,
     /// A node looks for the directory only on the nodes in its saved view.
@@ -142,7 +144,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 57] = [
+    pub const ALL: [(&str, Bug); 58] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -196,6 +198,7 @@ impl Bug {
         ("finish-pause", Bug::FinishPause),
         ("finish-own-checkpoint", Bug::FinishOwnCheckpoint),
         ("pace-urgent-snapshot", Bug::PaceUrgentSnapshot),
+        ("close-only-if-applied", Bug::CloseOnlyIfApplied),
         ("initialize-silently", Bug::InitializeSilently),
         ("skip-home-when-expiring", Bug::SkipHomeWhenExpiring),
         ("ask-view-only", Bug::AskViewOnly),

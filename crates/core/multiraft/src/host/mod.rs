@@ -311,15 +311,19 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     /// Closes each open split whose new shard has committed an entry. We know that it has if its replica here has
-    /// applied one, or if it has changed its members.
+    /// applied one, or has been told of one while it waits to rejoin, or if the new shard has changed its members.
     fn close_splits(&mut self) {
         let new_shard_has_committed = |source: &&Replica<M, D>| {
             let (Some(split), Some(members)) = (source.open_split(), source.membership()) else {
                 return false;
             };
             let new_shard = source.group.new_shard_at(split.at);
-            let state = self.replicas.get(&new_shard).and_then(|it| it.state());
-            state.is_some_and(|state| state.applied.index > split.position.index)
+            let replica = self.replicas.get(&new_shard);
+            let applied = replica.and_then(Replica::state).map(|state| state.applied.index);
+            let reported = replica
+                .and_then(Replica::reported_commit_index)
+                .filter(|_| !planted(Bug::CloseOnlyIfApplied));
+            applied.max(reported).is_some_and(|committed| committed > split.position.index)
                 || self.membership(new_shard).version > members.version
         };
         let sources: Vec<GroupId> =

@@ -276,6 +276,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         Some(self.voters_to_ask(round).into_iter().filter(silent).map(|id| id.node).collect())
     }
 
+    /// The highest commit index in the answers of the current round, if there are any.
+    pub fn reported_commit_index(&self) -> Option<u64> {
+        self.recovery.round()?.answers.values().flatten().map(|answer| answer.committed.index).max()
+    }
+
     pub fn note_non_member(&mut self, io: &mut HostContext<D>, node: NodeId) {
         if let Some(RecoveryRound { query: Some(query), .. }) = self.recovery.round_mut() {
             query.silent.retain(|&silent| silent != node);

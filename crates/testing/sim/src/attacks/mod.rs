@@ -73,6 +73,8 @@ pub enum Attack {
     LeaptSplit,
     /// A follower hears from the new shard before it has applied the split
     LateBirth,
+    /// The source shard's leader skipped the split, and its replica of the new shard waits for a dead voter
+    UnclosedSplit,
     /// A follower that is needed for a majority needs a snapshot, while it slowly writes a checkpoint
     SlowCheckpoint,
     /// A follower that is needed for a majority needs a snapshot with a long spool, and disks are slow to respond
@@ -143,7 +145,7 @@ impl Attack {
             Self::DepartedDirectory | Self::TornCreation => (3, 3),
             Self::OldView | Self::OldTombstone | Self::DepartedShard | Self::GuessedMembers => (3, 3),
             Self::AwaitedCheckpoint | Self::UrgentSnapshot => (3, 6),
-            Self::TransferToNewcomer => (5, 6),
+            Self::TransferToNewcomer | Self::UnclosedSplit => (5, 6),
             Self::LostTransfer => (3, 3),
             Self::StuckRival => (3, 6),
             Self::ZoneMidMove
@@ -180,7 +182,7 @@ impl Attack {
             // The script needs equal logs, so its cut-off leader must not log the time.
             drawn.tuning.ledger.idle_time_interval = Duration::from_secs(3600);
         }
-        if matches!(self, Self::LateBirth) {
+        if matches!(self, Self::LateBirth | Self::UnclosedSplit) {
             // The directory must not split the shard for its size just as the script splits it.
             drawn.settings.split_coins = Settings::default().split_coins;
         }
@@ -258,6 +260,7 @@ impl Attack {
             Self::RevivalInTheDark => revival_in_the_dark(&mut script),
             Self::StrandedTail => stranded_tail(&mut script),
             Self::LeaptSplit => splits::leapt_split(&mut script),
+            Self::UnclosedSplit => splits::unclosed_split(&mut script),
             Self::LateBirth => splits::late_birth(&mut script),
             Self::SlowCheckpoint => snapshots::slow_checkpoint(&mut script),
             Self::UrgentSnapshot => snapshots::urgent_snapshot(&mut script),

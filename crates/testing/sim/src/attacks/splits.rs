@@ -84,3 +84,38 @@ pub fn torn_creation(script: &mut AttackScript) {
     script.world.start(server);
     assert!(on(script, voter).is_some(), "a replica that has voted vanished with a torn write");
 }
+
+/// The source shard keeps its members while the split is open, so a leader that cannot close it prevents its repair.
+pub fn unclosed_split(script: &mut AttackScript) {
+    let [leader, _, _, laggard, dead] = script.members();
+    let at = script.world.raft_checker.groups[&SHARD].range.last / 2;
+    let new_shard = SHARD.new_shard_at(at);
+    script.silence_directory();
+    script.world.cuts.push(script.world.silence(new_shard));
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    script.wait(Duration::from_secs(2));
+    script.pay(leader);
+    script.repeat(
+        "the split",
+        |script| script.world.order(SHARD, ChangeKind::Split(at)),
+        |script| script.has_reached("split: applied"),
+    );
+    script.wait(Duration::from_secs(3));
+
+    // After a restart, the follower cannot know that it never held a replica of the new shard.
+    let server = script.server(laggard);
+    script.world.crash(server);
+    script.world.start(server);
+    script.world.cuts.retain(|cut| cut.only.is_some());
+    script.repeat(
+        "the transfer",
+        |script| script.world.order(SHARD, ChangeKind::Lead(laggard)),
+        |script| script.leads(laggard),
+    );
+    assert!(script.has_reached("snapshot: replaced a state"), "the follower must have skipped the split");
+
+    script.destroy(dead);
+    script.world.cuts.retain(|cut| cut.only != Some(new_shard));
+    script.wait_for("the new shard's leader", |script| script.has_leader(new_shard));
+    script.order(SHARD, ChangeKind::Drop(dead), |members| members.on(dead).is_none());
+}
