@@ -140,6 +140,14 @@ impl Drive {
         self.image.drop_unnamed_pages();
     }
 
+    /// Deletes the checkpoints of groups that have no saved state, as storage does when it is opened. A torn write can
+    /// take a group's first state after its first checkpoint is in place.
+    pub fn open(&mut self) {
+        let DiskImage { logs, checkpoints, .. } = &mut self.image;
+        checkpoints.retain(|group, _| logs.get(group).is_some_and(|log| log.state.is_some()));
+        self.image.drop_unnamed_pages();
+    }
+
     pub fn crash(&mut self, rng: &mut SimRng) {
         for (_, jobs) in std::mem::take(&mut self.queues) {
             let survivors = if rng.chance(0.5) { 0 } else { rng.number(0..=jobs.len()) };

@@ -131,6 +131,7 @@ impl World {
         };
         let (incarnation, lanes) = (Incarnation(self.rng.bits()), self.rng.number(1..=self.mix.max_lanes));
         tracing::info!(%node, lanes, "starting");
+        drive.borrow_mut().open();
         self.raft_checker.started(*node, incarnation);
         let clock = SimClock::start(self.event_queue.now());
         let twin_sightings = TwinSightings::default();
