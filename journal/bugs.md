@@ -265,6 +265,24 @@ the source refused every move. The planner kept ordering that move, which took t
 index in the answers to a rejoining replica also closes the split. The attack is `unclosed-split`, and the planted bug `close-only-if-applied`.
 **Still open:** the planner does not know that a split is open. So while a new shard has no majority, the refused repair of its source can still hold up other repairs to the same node.
 
+### Two alarms in 140,000 seeds that were the simulator's own
+
+Both seeds are of 41a5400. Neither needed a change to the protocol.
+
+**Two leaders in one term, after a false vouch** (seed 4100993). A move replaced n4 by n3 while n1 was cut off, and n3 led term 4. Then n4 was rolled back to before
+the move, and cut off together with n1. By what those two knew, they were a majority. For almost four seconds n4 rightly waited for the others. But the simulated
+operator took its disk for current, since n4 was no longer a member, and vouched for all of it. So n4 voted for n1 in term 4. The runbook forbids that vouch: the disk had been
+restored, and had not logged `this replica is current` for that shard. We had seen such vouches before (above), and only excused them in one check. The operator now leaves out a group in which
+an old disk may have brought back a removed replica, until the node has heard of the removal, and vouches for the other groups one by one.
+
+**A "lost" entry that had never been committed** (seed 4130100, five replicas). Only n1 and n5 had synced entry 21. Then n1 was rolled back, and as it rejoined, n5's twin answered
+in n5's place, from a disk without the entry. That is two old disks of five, and nothing was promised: the three others had never seen it. A second later n5 led, and committed the entry with
+those three. The check then blamed n1, because the entry was committed and n1 had once synced it. It now excuses an entry only if, while the node rejoined, no majority had synced it and
+every other node that had was running twice.
+
+With both changes on the same code, the second seed takes the same course and passes, and the first is the same up to the vouch. Seeds 4,100,000 to 4,101,999 inject as much as before: 3,959 rollbacks
+against 3,958, and 22,934 rejoins under a vouch against 22,870.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims

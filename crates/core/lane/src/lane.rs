@@ -17,7 +17,7 @@ use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, TwinSightings};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, NodeId, Now, Route, Timestamp};
+use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
 use tollgate_trace::Span;
 use tollgate_validator::{ArchiveAnswer, Dispatch, Validator};
 
@@ -649,6 +649,11 @@ impl<D: Disk + History + 'static> Lane<D> {
         let state = self.state(group)?;
         let slice = state.read_spool(SpoolStart::Position(position), max_bytes);
         Some(SpoolTail { slice, end: state.spool().end(), is_leader: self.host.leads(group) })
+    }
+
+    /// The newest membership of the group that this lane has stored or heard of.
+    pub fn membership(&self, group: GroupId) -> Membership {
+        self.host.membership(group)
     }
 
     pub fn view(&self) -> &View {

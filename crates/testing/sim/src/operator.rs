@@ -171,15 +171,22 @@ impl World {
     }
 
     /// Vouches for the whole disk if it is current, or else for those of its groups that have caught up since its
-    /// rollback.
+    /// rollback. A disk that has forgotten that its replica was removed is not current in that group.
     fn vouch_if_current(&mut self, node: NodeId) {
         const FOR: Duration = Duration::from_secs(3);
         let Some(server) = self.server_of(node) else { return };
         let (drive, is_current) = (self.servers[server].drive.clone(), self.raft_checker.is_current(node));
-        let groups = match is_current {
+        let lanes = Vec::from_iter(self.servers[server].lanes());
+        let revivable = self.raft_checker.revivable_groups_of(node, |group, replica| {
+            let number = usize::from(group.lane_key()).checked_rem(lanes.len());
+            number.is_some_and(|number| lanes[number].membership(group).has_removed(replica))
+        });
+        let mut groups = match is_current {
             true => self.raft_checker.groups.keys().copied().collect(),
             false => self.raft_checker.current_groups_of(node),
         };
+        groups.retain(|group| !revivable.contains(group));
+        let is_current = is_current && revivable.is_empty();
         groups.iter().for_each(|&group| self.raft_checker.vouched(node, group, &drive.borrow()));
         if is_current {
             // Clearing the mark of a torn write is the runbook's last resort. It is harmless here, since nothing was

@@ -33,6 +33,8 @@ struct Start {
     announced: BTreeSet<GroupId>,
     /// The entries, by group, index and term, that this start may lack because the operator vouched for its disk.
     waived: BTreeSet<(GroupId, u64, u64)>,
+    /// The entries that this start may lack because nobody could tell it of them. See [`RaftChecker::note_hidden`].
+    hidden: BTreeSet<(GroupId, u64, u64)>,
 }
 
 /// A group as of the last entry that anybody has applied.
@@ -45,6 +47,8 @@ pub struct GroupRecord {
     /// Members whose disks were rolled back or lost. Once one has rejoined, the value is the index that it must apply
     /// to count as current again.
     pub stale: BTreeMap<ReplicaId, Option<u64>>,
+    /// Every replica that has been removed, and whether its node's disk may have forgotten some of what it promised.
+    removed: BTreeMap<ReplicaId, bool>,
     /// The leader of each term.
     leaders: BTreeMap<u64, NodeId>,
     audits: BTreeMap<u64, (ShardAudit, BTreeSet<NodeId>)>,
@@ -58,6 +62,9 @@ impl RaftChecker {
     /// Looks at a lane that has just been polled.
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
         for ReplicaStatus { group: id, route, phase, applied, .. } in lane.statuses() {
+            if matches!(phase, Phase::Rejoining { .. }) {
+                self.note_hidden(node, id);
+            }
             let Some(route) = route else { continue };
             if self.groups.get(&id).is_none_or(|group| applied > group.applied) {
                 self.advance(&route, applied);
@@ -85,7 +92,24 @@ impl RaftChecker {
     }
 
     pub fn started(&mut self, node: NodeId, incarnation: Incarnation) {
-        self.starts.insert(node, Start { incarnation, announced: BTreeSet::new(), waived: BTreeSet::new() });
+        let (announced, waived, hidden) = Default::default();
+        self.starts.insert(node, Start { incarnation, announced, waived, hidden });
+    }
+
+    /// Notes the entries that a rejoining node once synced, that no majority has synced, and whose other holders all
+    /// have twins. The twins may answer in their place, and such an entry can still be committed later, without the
+    /// node's help. An entry that reaches a majority while the node is still rejoining is not excused.
+    fn note_hidden(&mut self, node: NodeId, id: GroupId) {
+        let (Some(start), Some(group)) = (self.starts.get_mut(&node), self.groups.get(&id)) else { return };
+        for (entry, nodes) in self.synced.range((id, group.applied + 1, 0)..=(id, u64::MAX, 0)) {
+            let has_twin_or_is_node = |it: &NodeId| *it == node || self.twinned.contains(it);
+            if group.membership.has_quorum(|it| nodes.contains(&it)) {
+                start.hidden.remove(entry);
+            } else if nodes.len() > 1 && nodes.contains(&node) && nodes.iter().all(has_twin_or_is_node) {
+                start.hidden.insert(*entry);
+            }
+        }
+        start.hidden.retain(|entry| entry.0 != id || entry.1 > group.applied);
     }
 
     /// Notes a vouch for a group that does not count the disk as stale. The disk may still lack entries that the group
@@ -102,7 +126,7 @@ impl RaftChecker {
     /// latest start is held to that, and only while it runs alone.
     pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
         let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
-        let Some(Start { announced, waived, .. }) = latest else {
+        let Some(Start { announced, waived, hidden, .. }) = latest else {
             return;
         };
         for ReplicaStatus { group: id, route, .. } in lane.statuses().filter(|status| status.is_current) {
@@ -119,7 +143,7 @@ impl RaftChecker {
             {
                 let is_lost = nodes.contains(&node) && group.membership.has_quorum(|it| nodes.contains(&it));
                 assert!(
-                    !is_lost || waived.contains(entry),
+                    !is_lost || waived.contains(entry) || hidden.contains(entry),
                     "{node} says that it is current in {id}, but has lost entry {index}"
                 );
             }
@@ -133,10 +157,19 @@ impl RaftChecker {
             let source =
                 self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, source)| source);
             let stale = source.map(|source| source.stale.clone()).unwrap_or_default();
-            let (earlier_membership, (leaders, audits)) = (membership.clone(), Default::default());
+            let (earlier_membership, (removed, leaders, audits)) = (membership.clone(), Default::default());
             self.groups.insert(
                 id,
-                GroupRecord { applied, range, membership, earlier_membership, stale, leaders, audits },
+                GroupRecord {
+                    applied,
+                    range,
+                    membership,
+                    earlier_membership,
+                    stale,
+                    removed,
+                    leaders,
+                    audits,
+                },
             );
             return;
         };
@@ -149,6 +182,8 @@ impl RaftChecker {
         }
         (group.applied, group.range) = (applied, range);
         if membership != group.membership {
+            let removed = group.membership.members.iter().filter(|it| membership.has_removed(it.id));
+            group.removed.extend(removed.map(|it| (it.id, group.stale.contains_key(&it.id))));
             group.stale.retain(|&replica, _| !membership.has_removed(replica));
             group.earlier_membership = std::mem::replace(&mut group.membership, membership);
         }
@@ -170,6 +205,7 @@ impl RaftChecker {
         let is_tolerated = self.groups.values().all(tolerates_it);
         for group in self.groups.values_mut().filter(|_| is_tolerated) {
             group.stale.extend(group.membership.on(node).map(|member| (member.id, None)));
+            group.removed.iter_mut().for_each(|(replica, is_stale)| *is_stale |= replica.node == node);
         }
         is_tolerated
     }
@@ -179,6 +215,22 @@ impl RaftChecker {
         let remembers =
             |it: &GroupRecord| it.membership.on(node).is_some_and(|me| !it.stale.contains_key(&me.id));
         self.groups.iter().filter(|(_, group)| remembers(group)).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the groups in which an old disk may have brought a removed replica back to the node. `knows` says
+    /// whether the node has heard that a replica was removed, after which it neither keeps nor creates it.
+    pub fn revivable_groups_of(
+        &self,
+        node: NodeId,
+        knows: impl Fn(GroupId, ReplicaId) -> bool,
+    ) -> Vec<GroupId> {
+        let is_revivable = |id: &GroupId| {
+            self.groups[id]
+                .removed
+                .iter()
+                .any(|(&it, &is_stale)| it.node == node && is_stale && !knows(*id, it))
+        };
+        self.groups.keys().copied().filter(is_revivable).collect()
     }
 
     /// Whether every group that the node is in already counts its disk as stale.
