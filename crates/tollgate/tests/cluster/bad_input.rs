@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_client::Error;
 use tollgate_payment::{
-    Amount, Draft, Input, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output, PaymentId,
-    PaymentKind, Placement, PublicKey, RejectReason, SecretKey,
+    Amount, Draft, Input, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output, PaymentKind,
+    Placement, PublicKey, RejectReason, SecretKey,
 };
 
 use crate::support::{EXPIRY, TestCluster, new_key, rejection, to};
@@ -101,8 +101,9 @@ async fn a_false_statement_about_a_coin_is_rejected_wherever_the_coin_lies() {
         }
     }
 
-    // A parent that is unseen may yet come, so that answer is never final.
-    let orphan = cluster.spend(&[honest, Input { coin: PaymentId([7; 32]).coin(0), ..coin }]);
+    // A parent that is unseen and has not expired may yet come, so that answer is not final.
+    let unsent_parent = cluster.spend(&[coin]).id();
+    let orphan = cluster.spend(&[honest, Input { coin: unsent_parent.coin(0), ..coin }]);
     let answer = cluster.via(1).with_deadline(Duration::from_secs(3)).submit(&orphan).await;
     assert!(matches!(answer, Err(Error::InDoubt(_))), "{answer:?}");
 
