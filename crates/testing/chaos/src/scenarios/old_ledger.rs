@@ -109,10 +109,16 @@ async fn without_archive(
     client: &RecordingClient,
     AcceptedWithRival { payment, rival, .. }: &AcceptedWithRival,
 ) -> Result<()> {
-    for request in [ClientRequest::Status(payment.id()), submit(payment), ClientRequest::Status(rival.id())] {
-        let reply = client.ask(client.next_endpoint(), request).await;
-        ensure!(reply.is_open(), "without the archive, an old payment was answered {reply:?}");
+    for id in [payment.id(), rival.id()] {
+        let reply = client.ask(client.next_endpoint(), ClientRequest::Status(id)).await;
+        ensure!(reply.is_open(), "without the archive, an old payment's status was {reply:?}");
     }
+    // A leader that still remembers who spent an input can give the true answer without the archive.
+    let reply = client.ask(client.next_endpoint(), submit(payment)).await;
+    ensure!(
+        reply.is_open() || reply == RecordedReply::Accepted,
+        "without the archive, an old payment that was sent again was answered {reply:?}"
+    );
     let (_, reply) = client.submit_signing_again(|| client.take([payment.payment().spend(0)])).await;
     ensure!(reply == RecordedReply::Accepted, "spending an old output was answered {reply:?}");
     match client.submit_signing_again(|| client.take([payment.payment().input(0)])).await.1 {
