@@ -246,7 +246,7 @@ because its count of log bytes restarts from a random value, which can make the 
 
 A replica now takes no checkpoint at the position of its last, and the simulated disk asserts it. Before the fix that assertion failed on 64 of 200 seeds, so the cause was common and only the overlap with a fetch was rare.
 
-That assertion then failed twice in 140,000 runs (seeds 4019301 and 4066482, at 41a5400), and the fault was in the simulated disk. In both, a torn write took a new shard's first
+That assertion then failed three times in 140,000 runs (seeds 4019301, 4066482 and 4076196, at 41a5400), and the fault was in the simulated disk. In each, a torn write took a new shard's first
 saved state after its first checkpoint was in place. Real storage deletes such a checkpoint when it is opened (`a_group_without_a_state_is_deleted_at_the_start`). The simulated disk kept it,
 hidden from the replica, which then wrote another at that index. It now deletes it too, and the assertion is unchanged.
 

@@ -88,6 +88,9 @@ We measured this with the simulator changed for the purpose: 2,000 seeds, each w
 
 The last row is a second cause. When a leader had no room for more waiting requests it evicted the oldest, which are the ones that wait-die needs to win.
 
+Seed 4069056 (at 41a5400) was another such run, with the simulator's smallest queue and least room for waiting requests, and a resolver that starts after 250 ms. With those
+settings forced as well, 8 of 2,000 runs took over 10 s without the fix (b63dc04). With it none did, and the slowest took 1.7 s.
+
 ## The two untrue answers
 
 A request now tells the shard how long it may wait, so `parent_unseen` or `input_held` comes back before the deadline. At the deadline the validator says
