@@ -397,6 +397,9 @@ table, the second column says what the old test did wrong, and the third gives t
 | hot scenarios: finding the leader (fe6dffe) | failed if it read the status during a transfer of leadership | Right: nothing promises a leader at every instant, and the stale status itself was fixed. But 500 ms can hide the end of an election, and only `overload` counts lost leaders. |
 | `storm`, and the recording client (fe6dffe) | timed the client's own packing and locks | As strict: the same rivals, limits and record. Packing no longer counts in the time to send the rivals, or in the 500 ms to answer them. The connections' queues now count in the time to send. |
 | mesh: the quicker relay (5a4e160) | nothing: the rule that it tests was changed | As strict: it holds the threshold between 23 and 25 ms, where it was between 25 and 60. |
+| simulator: `this replica is current` (cc60aad, f973993) | blamed a node for entries that a vouch or a twin had kept it from learning of | Eased too far: a vouch waived even an entry whose majority needed the node. An entry is now excused only if its other holders are a majority by themselves. No planted bug was aimed at this check; `current-early` now is, and fails 10 of seeds 0 to 19. |
+| simulator: level groups (61b068f) | demanded one instant at which dozens of idle shards were all level | Right that nothing promises such an instant, but a run that waited 120 s for it lent that time to the spools and horizons. Such a run must now have drained its spools by then, and reached the horizon that was due when the wait began. With every wait forced to its limit, seeds 0 to 15 pass. |
+| `zone-loss`: a torn write (fc7d207) | demanded that a vouch is taken after a kill had torn a write | Eased too far: any `torn/` was removed unseen. The vouch must now first be refused with `torn_write`, and the folder must hold exactly one copy, not all zeros. A node that cut off one sound write would still pass this step. Kills rarely tear a write, and this branch has not been seen to run. |
 | simulator: seeds and planted bugs | nothing | They only gained cases. An old seed takes another course on newer code, so it does not replay its bug. |
 
 For a while the simulator did not roll a node back while a partner was still behind in some other group. We put that back

@@ -90,6 +90,8 @@ pub enum Bug {
     TrustUncovered,
     /// A starting replica trusts its disk.
     SkipRejoin,
+    /// A replica reports that it is current as soon as it has rejoined, before it has caught up.
+    CurrentEarly,
     /// A replica that has rejoined votes in the highest term that it was told of.
     VoteTwice,
     /// A starting replica does not ask a learner whose promotion is pending.
@@ -144,7 +146,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [(&str, Bug); 58] = [
+    pub const ALL: [(&str, Bug); 59] = [
         ("timer", Bug::Timer),
         ("no-tickets", Bug::NoTickets),
         ("trust-busy", Bug::TrustBusy),
@@ -177,6 +179,7 @@ impl Bug {
         ("read-below-horizon", Bug::ReadBelowHorizon),
         ("trust-uncovered", Bug::TrustUncovered),
         ("skip-rejoin", Bug::SkipRejoin),
+        ("current-early", Bug::CurrentEarly),
         ("vote-twice", Bug::VoteTwice),
         ("skip-promoted", Bug::SkipPromoted),
         ("skip-newcomer", Bug::SkipNewcomer),

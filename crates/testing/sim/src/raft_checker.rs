@@ -44,6 +44,8 @@ pub struct GroupRecord {
     pub membership: Membership,
     /// The entry after a change may have been committed by the members from before it.
     pub earlier_membership: Membership,
+    /// Every membership that has been replaced, with an index by which that had happened.
+    replaced: Vec<(u64, Membership)>,
     /// Members whose disks were rolled back or lost. Once one has rejoined, the value is the index that it must apply
     /// to count as current again.
     pub stale: BTreeMap<ReplicaId, Option<u64>>,
@@ -123,7 +125,8 @@ impl RaftChecker {
 
     /// Checks the line `this replica is current` at the moment that it is logged: the disk must hold every committed
     /// entry that the node has ever synced, on any disk. A process cannot know what a twin is doing, so only a node's
-    /// latest start is held to that, and only while it runs alone.
+    /// latest start is held to that, and only while it runs alone. A waived or hidden entry is excused only if the
+    /// other nodes that synced it are a majority by themselves.
     pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
         let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
         let Some(Start { announced, waived, hidden, .. }) = latest else {
@@ -142,8 +145,10 @@ impl RaftChecker {
                 beyond.take_while(|(entry, _)| (entry.0, entry.1) <= (id, group.applied))
             {
                 let is_lost = nodes.contains(&node) && group.membership.has_quorum(|it| nodes.contains(&it));
+                let is_excused = (waived.contains(entry) || hidden.contains(entry))
+                    && group.could_commit(*index, |it| it != node && nodes.contains(&it));
                 assert!(
-                    !is_lost || waived.contains(entry) || hidden.contains(entry),
+                    !is_lost || is_excused,
                     "{node} says that it is current in {id}, but has lost entry {index}"
                 );
             }
@@ -165,6 +170,7 @@ impl RaftChecker {
                     range,
                     membership,
                     earlier_membership,
+                    replaced: Vec::new(),
                     stale,
                     removed,
                     leaders,
@@ -185,6 +191,7 @@ impl RaftChecker {
             let removed = group.membership.members.iter().filter(|it| membership.has_removed(it.id));
             group.removed.extend(removed.map(|it| (it.id, group.stale.contains_key(&it.id))));
             group.stale.retain(|&replica, _| !membership.has_removed(replica));
+            group.replaced.push((applied, group.membership.clone()));
             group.earlier_membership = std::mem::replace(&mut group.membership, membership);
         }
     }
@@ -247,6 +254,12 @@ impl RaftChecker {
 }
 
 impl GroupRecord {
+    /// Whether the holders are a majority of some membership that has been in force since the entry before `index`.
+    fn could_commit(&self, index: u64, holds: impl Fn(NodeId) -> bool) -> bool {
+        let since = self.replaced.iter().filter(|(until, _)| until + 1 >= index).map(|(_, members)| members);
+        since.chain([&self.membership]).any(|members| members.has_quorum(&holds))
+    }
+
     fn compare(&mut self, node: NodeId, applied: u64, audit: impl FnOnce() -> ShardAudit) {
         if self.audits.get(&applied).is_some_and(|(_, nodes)| nodes.contains(&node)) {
             return;

@@ -87,15 +87,21 @@ impl World {
     }
 
     /// Idle shards still log their time, so among dozens there may be no instant at which no follower lags. When the
-    /// time is up, it is therefore enough that each group was level at some recent instant of its own.
+    /// time is up, it is therefore enough that each group was level at some recent instant of its own. Such a wait
+    /// must not lend its time to later ones, so by then the spools must have drained and the horizons risen as well.
     fn wait_until_healthy(&mut self, also: impl Fn(&mut Self) -> Condition) -> Option<()> {
         let (deadline, mut were_level) = (self.event_queue.now() + REPAIRS_END_WITHIN, BTreeSet::new());
+        let horizon = self.reachable_horizon();
         self.wait_for(REPAIRS_END_WITHIN, |world| {
             let now = world.event_queue.now();
             if now + RECENTLY >= deadline {
                 were_level.extend(world.level_groups());
             }
             world.no_claims()?;
+            if now >= deadline && world.every_group_repaired(|_| false).is_err() {
+                world.every_spool_drained()?;
+                world.every_horizon_reached(horizon)?;
+            }
             world.every_group_repaired(|id| now >= deadline && were_level.contains(&id))?;
             also(world)
         })

@@ -561,7 +561,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         let lag = known.saturating_sub(reached);
         let has_caught_up = self.recovery.has_caught_up(applied, last_index);
-        let is_current = matches!(self.recovery, Recovery::Current { .. });
+        let is_current = matches!(self.recovery, Recovery::Current { .. })
+            || (planted(Bug::CurrentEarly) && self.recovery.has_joined());
         ReplicaStatus {
             group: self.group,
             route: self.route(),

@@ -1,6 +1,9 @@
 //! A whole zone dies. Later, while it is still gone, another node restarts and an operator vouches for it.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
+use tollgate_admin::Error;
 
 use super::Scenario;
 use crate::harness::Harness;
@@ -67,12 +70,17 @@ async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
     harness.bring_back(&[node])?;
     harness.wait(2.0).await;
     let torn = harness.cluster.node(node).data_dir().join("torn");
-    let refusal =
-        async |harness: &Harness| Some(harness.operator.nodes[node].vouch_here(60).await.err()?.to_string());
-    harness.wait_until(async |harness| refusal(harness).await.filter(|_| !torn.exists())).await?;
+    let vouch = async |harness: &Harness| harness.operator.nodes[node].vouch_here(60).await;
+    let refusal = async |harness: &Harness| Some(vouch(harness).await.err()?.to_string());
+    let other_refusal = async |harness: &Harness| {
+        Some(vouch(harness).await.err().filter(|it| !blames_torn_write(it))?.to_string())
+    };
+    harness.wait_until(other_refusal).await?;
     if torn.exists() {
-        // The kill cut a write short, so the node takes no vouch. The runbook's last resort is safe here, since that
-        // write was never acknowledged.
+        let answer = vouch(harness).await;
+        ensure!(answer.as_ref().is_err_and(blames_torn_write), "after a torn write, a vouch got {answer:?}");
+        demand_one_torn_write(&torn)?;
+        // The runbook's last resort is safe here, since the write that the kill cut short was never acknowledged.
         harness.note("discard a torn write");
         std::fs::remove_dir_all(&torn)?;
         harness.wait_until(refusal).await?;
@@ -82,4 +90,17 @@ async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
     harness.report.worst("ready_after_vouch_s", seconds);
     harness.possible_outage(stalled..harness.now(), &ranges_on(&status, &[node], 1));
     demand_service(harness).await
+}
+
+fn blames_torn_write(error: &Error) -> bool {
+    matches!(error, Error::Refused { code, .. } if code == "torn_write")
+}
+
+/// One kill can cut short only one write, whose remains the node must have kept.
+fn demand_one_torn_write(folder: &Path) -> Result<()> {
+    let copies: Vec<_> = std::fs::read_dir(folder)?.collect::<Result<_, _>>()?;
+    ensure!(copies.len() == 1, "one kill left these torn writes: {copies:?}");
+    let remains = std::fs::read(copies[0].path())?;
+    ensure!(remains.iter().any(|&byte| byte != 0), "the node took unused space for a torn write");
+    Ok(())
 }
