@@ -430,3 +430,13 @@ waits up to 500 ms for the status to name a leader. `hot-coins.md` and `admissio
 
 In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every
 other, and handshakes all timed out. See `thousand-nodes.md` for the fixes, and for what is left at 1,000 nodes.
+
+## The simulator judged an answer before it had noted the horizon behind it
+
+Five seeds of a large run at 3962139 (6019644, 6035658, 6141712, 6268420 and 6296491) reported `spent_or_missing` as a wrong answer
+to a coin look-up. The answers were right. In seed 6141712 the coin's parent was rejected as expired at 212 ms. At 1,295.117 ms, in one poll,
+the leader of its home applied a horizon above that expiry and answered the look-up from it, as [the protocol](../docs/protocol.md) says it
+should. The simulator saw the rise, but told the reference ledger only after it had checked that poll's responses.
+
+Now it tells the reference ledger first, as it always did for accepted payments. The rule for the answer is unchanged, and so are the checks
+of each rise. The debug trace now shows every rise of a horizon.

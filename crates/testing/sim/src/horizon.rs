@@ -35,6 +35,7 @@ impl HorizonChecker {
         for (group, state) in lane.statuses().filter_map(|it| Some((it.group, lane.state(it.group)?))) {
             let known = self.horizons.entry(group).or_default();
             if state.horizon() > *known {
+                tracing::debug!(%group, horizon = %state.horizon(), "a horizon rose");
                 self.raised.push((state.range(), std::mem::replace(known, state.horizon())..state.horizon()));
             }
         }

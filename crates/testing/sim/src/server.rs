@@ -264,13 +264,14 @@ impl World {
             self.steps.extend(step_of(&message));
             self.send(node, to, message);
         }
+        // One poll can both raise a horizon and answer from it, so the reference ledger must hear of the rise first.
+        self.check_horizons();
         // A twin's responses are dropped, since its clients disconnected when it hung.
         for (tag, answer) in output.responses.extract_if(.., |_| !is_twins_turn) {
             self.steps.push("answer a client");
             self.answered(tag, answer);
         }
         output.uploads.into_iter().for_each(|(group, upload)| self.begin_upload(place, group, upload));
-        self.check_horizons();
         for rows in output.seals {
             self.steps.push("begin a seal");
             self.send_to_archive(HorizonEvent::Seal(place, rows));
