@@ -43,8 +43,17 @@ fn read_with_duckdb(archive: &Path) -> Vec<String> {
         .collect()
 }
 
+/// Copies a directory that nodes are writing to, so a temporary file may be gone before its turn comes.
 fn copy(from: &Path, to: &Path) {
-    run(Command::new("cp").arg("-r").arg(from).arg(to));
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let target = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy(&entry.path(), &target);
+        } else if let Err(error) = fs::copy(entry.path(), target) {
+            assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{error}");
+        }
+    }
 }
 
 impl TestCluster {
