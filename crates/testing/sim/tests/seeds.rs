@@ -107,3 +107,9 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(run(0).fingerprint, run(1).fingerprint);
 }
+
+/// A seed takes another course when the code changes, so this shows the bug only near the commit that fixed it.
+#[test]
+fn history_that_an_abandoned_snapshot_held_back_is_freed() {
+    assert_eq!(run_all(6_153_829..6_153_830, 1, run).failures, []);
+}

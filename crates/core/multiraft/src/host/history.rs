@@ -25,8 +25,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
         let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
         let held = shards().filter_map(|replica| Some(replica.state()?.range));
-        let incoming = shards().filter_map(|replica| Some(replica.job.fetch()?.header.range));
-        for needed in held.chain(incoming) {
+        let incoming: Vec<IdRange> = shards().filter_map(|it| Some(it.job.fetch()?.header.range)).collect();
+        for needed in held.chain(incoming.iter().copied()) {
             self.unneeded = self.unneeded.iter().flat_map(|range| range.without(&needed)).collect();
         }
         let replayed: Vec<IdRange> = shards().filter_map(|it| Some(it.state()?.restart_range)).collect();
@@ -38,6 +38,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             reached("move: history forgotten");
             self.io.disk.submit(DiskJob::ForgetHistory(range));
         }
+        // A fetch may be abandoned, so its range is looked at again until it has ended. The list does not grow, since
+        // these ranges were taken out above.
+        self.unneeded.extend(incoming);
     }
 
     /// A restart replays the log from the last checkpoint, and must find the same rows as the first time, or a
