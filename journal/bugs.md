@@ -283,6 +283,25 @@ every other node that had was running twice.
 With both changes on the same code, the second seed takes the same course and passes, and the first is the same up to the vouch. Seeds 4,100,000 to 4,101,999 inject as much as before: 3,959 rollbacks
 against 3,958, and 22,934 rejoins under a vouch against 22,870.
 
+### History that an abandoned snapshot left behind
+
+Seed 6153829, at 3962139. Node n3 began a slow snapshot of a shard, and then caught up from another leader's log, while the fetch went on. The shard split, and the new
+shard moved away from n3. Its history was due to be freed, but lay in the range of the snapshot, so it was taken off the list. Only installing a snapshot put a range back on
+that list, and this one was abandoned as no longer needed. So the rows stayed until the next restart or sweep. That wasted disk, and no answer was wrong. Now the range of a fetch
+stays on the list until the fetch has ended. The test is the seed itself, which will drift as the code changes; no scripted attack covers this yet.
+
+### A "lost" entry that had been overwritten
+
+Seed 6085195, at 3962139. The check was wrong. Nodes n2 and n3 synced entry 5 of term 2, while the disk of the leader, n1, was stalled. A replica applies only what it has synced, so nobody
+applied the entry, and all three crashed. Damage took it from n3, and a rollback from n2. Later n1 committed an entry 5 of term 3. The check took the first entry for
+committed, because a majority had once synced it and the group had applied its *index*. Raft itself can overwrite such an entry, with no old disk at all (figure 8 of its paper).
+The check now skips an entry if the group has applied a later term at or before its index, which proves that it is not in the committed log.
+
+Seed 6137825 is alike: n1 and n3 synced entry 14, the leader crashed before it heard so, and both were rolled back in turn. So are 6199795, 6209828 and 6279401. With the new check all five pass.
+
+The first two runs, which we read most closely, were also harsher than what we assume. The simulator took the entry from the second disk while the first still lacked it, since it counts a disk as current once it has
+everything that has been applied. We left that as it is.
+
 ## Found by faults on real processes
 
 - **Claims lasted as long as one link was down, though every shard had a majority** (`partition`, seed 1: 55 claims

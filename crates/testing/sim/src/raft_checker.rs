@@ -23,6 +23,8 @@ pub struct RaftChecker {
     pub twinned: BTreeSet<NodeId>,
     /// The nodes that have ever synced each entry, keyed by its group, index and term.
     synced: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
+    /// The term of each entry at which a group's applied index has stood, as the first replica to get there saw it.
+    applied_terms: BTreeMap<(GroupId, u64), u64>,
     /// The latest start of each node.
     starts: BTreeMap<NodeId, Start>,
 }
@@ -63,13 +65,14 @@ impl RaftChecker {
 
     /// Looks at a lane that has just been polled.
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
-        for ReplicaStatus { group: id, route, phase, applied, .. } in lane.statuses() {
+        for ReplicaStatus { group: id, route, phase, applied, applied_term, .. } in lane.statuses() {
             if matches!(phase, Phase::Rejoining { .. }) {
                 self.note_hidden(node, id);
             }
             let Some(route) = route else { continue };
             if self.groups.get(&id).is_none_or(|group| applied > group.applied) {
                 self.advance(&route, applied);
+                self.applied_terms.insert((id, applied), applied_term);
             }
             let group = self.groups.get_mut(&id).expect("it was just added");
             if applied == group.applied {
@@ -141,9 +144,16 @@ impl RaftChecker {
                 reached("rejoin: an old disk said to be current");
             }
             let beyond = self.synced.range((id, durable + 1, 0)..);
-            for (entry @ (_, index, _), nodes) in
+            for (entry @ (_, index, term), nodes) in
                 beyond.take_while(|(entry, _)| (entry.0, entry.1) <= (id, group.applied))
             {
+                // Even a majority's entry can be overwritten before it commits. Terms never fall along a log, so
+                // this one was if the group has applied a later term at or before its index.
+                let applied = self.applied_terms.range((id, 0)..=(id, *index)).next_back();
+                if applied.is_some_and(|(_, applied_term)| applied_term > term) {
+                    reached("rejoin: an entry that a node lacks was overwritten");
+                    continue;
+                }
                 let is_lost = nodes.contains(&node) && group.membership.has_quorum(|it| nodes.contains(&it));
                 let is_excused = (waived.contains(entry) || hidden.contains(entry))
                     && group.could_commit(*index, |it| it != node && nodes.contains(&it));

@@ -162,6 +162,8 @@ pub struct ReplicaStatus {
     pub route: Option<Route>,
     pub phase: Phase,
     pub applied: u64,
+    /// The term of the entry at `applied`.
+    pub applied_term: u64,
     /// For a leader, the entries that its slowest voter lacks. For a follower, those that it knows of and has not
     /// applied.
     pub lag: u64,
@@ -568,6 +570,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             route: self.route(),
             phase,
             applied,
+            applied_term: self.state().map_or(0, |state| state.applied.term),
             lag,
             has_caught_up,
             is_current,
