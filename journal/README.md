@@ -103,4 +103,5 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [operations.md](operations.md): the console's figures, and what following our own deployment guide found.
 - [restartable.md](restartable.md): why the lack of an alarm does not make a restart safe, and what does.
 - [console-charts.md](console-charts.md): why the node draws the console's charts.
+- [reorganisation.md](reorganisation.md): moving and renaming code, and the evidence that behaviour and speed did not change.
 - [libraries.md](libraries.md): what we took from others, and how we chose it.

@@ -24,6 +24,20 @@ batches, or processors that share cores on a busier machine, and have shown neit
 Offered 300,000 a second, which is more than this machine carries, e2d949f accepted 285,000 (236,000 at worst), and b3c5cc4 only 198,000.
 The generator changed between the two as well, so this does not say which side is at fault.
 
+We compared again at 41a5400, with `tollgate bench --workload retail --nodes 6 --coins 10000000` and `--rate 50000,200000 --seconds 25` or `--rate 300000 --seconds 15`.
+Each row is [a single run](../results/one-machine/rates-41a5400.csv) on a 32-core EPYC, whose host withheld 2 to 9% of its CPU time. We did not record whether it had IFMA.
+The reference check took 71 µs at the two lower rates, and 49 to 53 µs at the highest. The gap remains.
+
+| offered a second | commit | accepted a second | p50, ms | p99, ms | CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | e2d949f | 49,994 | 24 | 43 | 151.0 |
+| 50,000 | 41a5400 | 49,997 | 21 | 49 | 193.5 |
+| 200,000 | e2d949f | 200,009 | 46 | 116 | 85.8 |
+| 200,000 | 41a5400 | 185,288 | 142 | 10,682 | 94.7 |
+| 300,000 | e2d949f | 257,489 | 140 | 13,304 | 80.4 |
+| 300,000 | e2d949f | 231,973 | 179 | 10,551 | 78.5 |
+| 300,000 | 41a5400 | 212,723 | 872 | 18,350 | 90.3 |
+
 What the profile led to:
 
 - A payment's accessors and a bucket's methods were called across crates, even inside the prefetching loop. They are inlined now.

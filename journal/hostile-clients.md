@@ -2,7 +2,7 @@
 
 - **Decision:** The public port has threads of its own. Before any routing, a connection counts against a client's quotas, or else
   against a small allowance that all anonymous connections share. Rate limits go by cost and are on by default. Tokens have scopes.
-- **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` has yet to be measured on a quiet machine.
+- **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` misses its aim under unread responses (215 ms against 100), and meets it under the other attacks.
 - **Key figure:** With no token, 3 MB of requests held 4,254 MiB of a node. The same requests now hold 13 MiB, or 162 MiB with a token.
 - **What lost:** Fixing only the OpenAPI route, limiting only the bytes of responses, and always displacing the oldest connection.
 
@@ -87,3 +87,16 @@ so its quiet p99 of 224 ms means nothing.
 | --- | --- | --- | --- | --- |
 | 15751ec | 3,391 ms | 1,139 ms | 1,274 MiB | fails |
 | with the port's fixes, up to 1e4ee6b | 25 ms | 10 ms | 55 MiB | passes |
+
+## Beside 50,000 payments a second
+
+This is [one run](../results/chaos/hostile-and-starvation-41a5400.jsonl) of `tollgate-chaos --scenario hostile-client --seed 1 --capacity 100000 --seconds 15`
+at 41a5400. The 32-core EPYC ran nothing else, but its host withheld about 6% of its CPU time. No other client lost a payment, and no promise was broken.
+
+| p99, ms (aim: 100) | quiet | floods | unread responses | children | dust |
+| --- | --- | --- | --- | --- | --- |
+| background clients | 40 | 61 | **215** | 63 | 85 |
+| those on the hot shard | 21 | 47 | **164** | 81 | 64 |
+
+We have not found the cause of the miss. Three earlier runs with `--capacity 180000` have no verdict: we stopped each after 190 s, during its closing checks.
+Those verify every archived signature on one thread, which probably explains the time.

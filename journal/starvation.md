@@ -62,6 +62,9 @@ Only the last two were built. Wait-die now orders payments by age, as in the lit
 The scenarios ran with `--capacity 4000 --hot-rate 10000 --seconds 4` or a little less, and the figures were taken before these commits were rebased.
 With the rule for contested coins switched off (the planted bug `trust-rivals`), 12 of 200 seeds fail.
 
+At 41a5400, on a 32-core EPYC, [one run](../results/chaos/hostile-and-starvation-41a5400.jsonl) of `tollgate-chaos --scenario starvation --seed 1 --capacity 100000 --seconds 15`
+met every aim. All 30 valid spends were accepted, the slowest in 142 ms. Other clients lost no payment, and their p99 was 32 ms, against 33 ms when quiet.
+
 ## What we got wrong
 
 **A payment is not its own rival.** At first a second ticket contested the coin, and any restart began with a dry run. A dry run waits until the parent is proposed,
