@@ -294,13 +294,16 @@ stays on the list until the fetch has ended. The test is the seed itself, which 
 
 Seed 6085195, at 3962139. The check was wrong. Nodes n2 and n3 synced entry 5 of term 2, while the disk of the leader, n1, was stalled. A replica applies only what it has synced, so nobody
 applied the entry, and all three crashed. Damage took it from n3, and a rollback from n2. Later n1 committed an entry 5 of term 3. The check took the first entry for
-committed, because a majority had once synced it and the group had applied its *index*. Raft itself can overwrite such an entry, with no old disk at all (figure 8 of its paper).
+committed, because a majority had once synced it and the group had applied its *index*. Here the entry vanished because two disks of three lost it. A separate reason to skip such entries is that
+Raft itself can overwrite one that a majority holds, with no old disk at all (figure 8 of its paper).
 The check now skips an entry if the group has applied a later term at or before its index, which proves that it is not in the committed log.
 
 Seed 6137825 is alike: n1 and n3 synced entry 14, the leader crashed before it heard so, and both were rolled back in turn. So are 6199795, 6209828 and 6279401. With the new check all five pass.
 
 The first two runs, which we read most closely, were also harsher than what we assume. The simulator took the entry from the second disk while the first still lacked it, since it counts a disk as current once it has
 everything that has been applied. We left that as it is.
+
+An independent review found the new check as strict for every entry that was applied. It no longer sees an entry that Raft committed, nobody applied, and a later leader overwrote. No ack depends on such an entry.
 
 ## Found by faults on real processes
 
