@@ -58,14 +58,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
             return f64::MAX;
         }
-        // A quiet shard's log grows too slowly to free its history in time.
-        if state.machine.horizon().0.saturating_sub(state.restart_horizon.0) > io.tuning.max_horizon_lag_s {
-            return 1.0;
-        }
         let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
         // Obsolete pages count too, or a shard that refuses payments for lack of disk would never free them.
         let freed_bytes = state.log_bytes.max(state.machine.obsolete_page_bytes());
-        freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64)
+        let urgency = freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64);
+        // A quiet shard's log grows too slowly to free its history in time, so a lagging horizon makes a checkpoint due.
+        // It must not lower the urgency, or a busy neighbour would take every turn while this log grew without bound.
+        let horizon_lag_s = state.machine.horizon().0.saturating_sub(state.restart_horizon.0);
+        if horizon_lag_s > io.tuning.max_horizon_lag_s { urgency.max(1.0) } else { urgency }
     }
 
     /// The sizes of what a restart would load and replay.
