@@ -360,6 +360,10 @@ The `http` scenario found nothing. With `unavailable` planted to read `not_found
   machine). We relied on the kernel hanging up on a stopped process group whose parent is gone, but it does so only if
   the stop is complete by then. With the two signals sent back to back, 30 of 60 nodes stayed. A supervised node now asks
   Linux to kill it with its parent, and 0 of 60 stay. The test is unchanged.
+- **A busy shard kept its neighbours from checkpointing, so the log was never purged** (`a_failed_sync_of_the_log_stops_the_node` timed out in 6 of 12 runs).
+  A replica whose horizon had jumped reported an urgency of exactly 1, however long its log was, and a neighbour that had checkpointed since the jump always reported more.
+  The lagging horizon now only raises the urgency (bd1526e), and 16 of 16 runs pass. The test is unchanged. We first blamed an overloaded machine, because one run
+  alone passed. The simulator missed it, since it does not check that logs stay bounded under load.
 
 ## Found by hot coins and overload
 

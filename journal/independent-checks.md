@@ -52,7 +52,8 @@ fault is that no alarm rose: nodes do not reread what they have archived.
 | 4451aa9 | 32,000 | 7 | 6 |
 | 78d2b96 | 30,000 | 7 | 8 |
 | 41a5400 | 140,000 | 10 | 21 |
-| 3962139 | 300,000 | 11 | 58 (0.019%) |
+| 3962139 | 300,000 | 11, of which 10 were faults of two checks | 58 (0.019%) |
+| 0176ce5 | 300,024 | 0 | 68 (0.023%) |
 
 The worst of these was two leaders in one term, because a rejoining replica did not ask a learner that had since become a voter (263ef0a). Joint consensus had
 introduced that hole, and the hostile reading had missed it.
