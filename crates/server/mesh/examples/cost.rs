@@ -20,7 +20,9 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, de::value::StrDeserializer};
-use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshStats, MeshTuning, Routing, SendOptions};
+use tollgate_mesh::{
+    Handler, Mesh, MeshConfig, MeshMessage, MeshRouting, MeshStats, MeshTuning, SendOptions,
+};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Identity};
 use tollgate_topology::NodeId;
@@ -49,13 +51,13 @@ struct Args {
     seconds: u64,
     /// direct, grid or auto.
     #[arg(long, default_value = "auto", value_parser = routing)]
-    routing: Routing,
+    routing: MeshRouting,
     #[arg(long, default_value_t = MeshTuning::default().packets_per_s)]
     packets_per_s: u32,
 }
 
-fn routing(name: &str) -> Result<Routing, serde::de::value::Error> {
-    Routing::deserialize(StrDeserializer::new(name))
+fn routing(name: &str) -> Result<MeshRouting, serde::de::value::Error> {
+    MeshRouting::deserialize(StrDeserializer::new(name))
 }
 
 struct EchoNode {

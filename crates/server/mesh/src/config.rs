@@ -17,21 +17,21 @@ pub struct MeshConfig {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MeshTuning {
-    pub routing: Routing,
+    pub routing: MeshRouting,
     /// The packet budget: how many writes a second the node aims to stay under.
     pub packets_per_s: u32,
 }
 
 impl Default for MeshTuning {
     fn default() -> Self {
-        Self { routing: Routing::Auto, packets_per_s: 3_000 }
+        Self { routing: MeshRouting::Auto, packets_per_s: 3_000 }
     }
 }
 
 /// How the messages that may be relayed travel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Routing {
+pub enum MeshRouting {
     Direct,
     Grid,
     /// Uses the grid while direct links would exceed the packet budget and the grid needs fewer packets.

@@ -34,7 +34,7 @@ use std::{io, pin::Pin, sync::Arc, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
-pub use config::{MeshConfig, MeshTuning, Routing};
+pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{CallSession, WIRE_VERSION, call};

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tollgate_topology::{NodeId, Now};
 
-use crate::{Grid, MeshTuning, Routing, handshake::STEP_WITHIN};
+use crate::{Grid, MeshRouting, MeshTuning, handshake::STEP_WITHIN};
 
 /// Together, these two are the longest that messages go on being sent through a dead relay.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -125,7 +125,7 @@ impl RoutingChooser {
     pub fn new(tuning: MeshTuning) -> Self {
         Self {
             tuning,
-            using_grid: AtomicBool::new(tuning.routing == Routing::Grid),
+            using_grid: AtomicBool::new(tuning.routing == MeshRouting::Grid),
             window_start: Mutex::default(),
             direct_packets: AtomicU64::new(0),
         }
@@ -147,7 +147,7 @@ impl RoutingChooser {
     /// Chooses afresh, if a window has ended.
     pub fn review(&self, now: Now, grid: &Grid) {
         let mut start = self.window_start.lock();
-        if self.tuning.routing != Routing::Auto || now < *start + LOAD_WINDOW {
+        if self.tuning.routing != MeshRouting::Auto || now < *start + LOAD_WINDOW {
             return;
         }
         let direct_per_s = self.direct_packets.swap(0, Relaxed) as f64 / (now - *start).as_secs_f64();

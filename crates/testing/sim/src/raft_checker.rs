@@ -26,10 +26,10 @@ pub struct RaftChecker {
     /// The term of each entry at which a group's applied index has stood, as the first replica to get there saw it.
     applied_terms: BTreeMap<(GroupId, u64), u64>,
     /// The latest start of each node.
-    starts: BTreeMap<NodeId, Start>,
+    starts: BTreeMap<NodeId, ObservedStart>,
 }
 
-struct Start {
+struct ObservedStart {
     incarnation: Incarnation,
     /// The groups in which this start has logged `this replica is current`.
     announced: BTreeSet<GroupId>,
@@ -98,7 +98,7 @@ impl RaftChecker {
 
     pub fn started(&mut self, node: NodeId, incarnation: Incarnation) {
         let (announced, waived, hidden) = Default::default();
-        self.starts.insert(node, Start { incarnation, announced, waived, hidden });
+        self.starts.insert(node, ObservedStart { incarnation, announced, waived, hidden });
     }
 
     /// Notes the entries that a rejoining node once synced, that no majority has synced, and whose other holders all
@@ -132,7 +132,7 @@ impl RaftChecker {
     /// other nodes that synced it are a majority by themselves.
     pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
         let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
-        let Some(Start { announced, waived, hidden, .. }) = latest else {
+        let Some(ObservedStart { announced, waived, hidden, .. }) = latest else {
             return;
         };
         for ReplicaStatus { group: id, route, .. } in lane.statuses().filter(|status| status.is_current) {

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, time::sleep};
-use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshTuning, Routing, SendOptions};
+use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshRouting, MeshTuning, SendOptions};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Credentials, Identity};
 use tollgate_topology::NodeId;
@@ -52,7 +52,7 @@ pub fn credentials(authority: &Authority, name: &str) -> Credentials {
 }
 
 /// Nodes 1 to `N`, which know each other.
-pub async fn cluster<const N: usize>(routing: Routing) -> (Authority, [MeshTestNode; N]) {
+pub async fn cluster<const N: usize>(routing: MeshRouting) -> (Authority, [MeshTestNode; N]) {
     let authority = Authority::generate().unwrap();
     let mut nodes = Vec::new();
     for id in 1..=N {
@@ -74,11 +74,16 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 impl MeshTestNode {
-    pub async fn start(authority: &Authority, ledger: LedgerId, id: u8, routing: Routing) -> Self {
+    pub async fn start(authority: &Authority, ledger: LedgerId, id: u8, routing: MeshRouting) -> Self {
         Self::start_with(&credentials(authority, &format!("n{id}")), ledger, id, routing).await
     }
 
-    pub async fn start_with(credentials: &Credentials, ledger: LedgerId, id: u8, routing: Routing) -> Self {
+    pub async fn start_with(
+        credentials: &Credentials,
+        ledger: LedgerId,
+        id: u8,
+        routing: MeshRouting,
+    ) -> Self {
         let socket = TcpListener::bind((IpAddr::from([127, 77, 0, id]), 0)).await.unwrap();
         let (id, listener) = (NodeId(id.into()), socket.local_addr().unwrap());
         let proxy = Proxy::start(listener).await;

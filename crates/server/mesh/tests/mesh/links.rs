@@ -3,7 +3,7 @@
 use std::{thread, time::Duration};
 
 use tokio::time::sleep;
-use tollgate_mesh::{MAX_MESSAGE_BYTES, MeshMessage, Routing, call};
+use tollgate_mesh::{MAX_MESSAGE_BYTES, MeshMessage, MeshRouting, call};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
@@ -12,7 +12,7 @@ use crate::cluster::{LAZY, LEDGER, MeshTestNode, REPLICATION, REQUEST, cluster, 
 
 #[tokio::test]
 async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
-    let (_, [a, b]) = cluster(Routing::Auto).await;
+    let (_, [a, b]) = cluster(MeshRouting::Auto).await;
     let mut batch = a.mesh.batch();
     for lane_key in 0..100 {
         batch.send(b.id, lane_key, [LAZY, REQUEST][usize::from(lane_key % 2)], |bytes| bytes.push(lane_key));
@@ -34,7 +34,7 @@ async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_message_from_many_threads_is_left_in_an_outbox() {
-    let (_, [a, b]) = cluster(Routing::Auto).await;
+    let (_, [a, b]) = cluster(MeshRouting::Auto).await;
     a.reach(&b, REQUEST).await;
     thread::scope(|scope| {
         for options in [LAZY, REQUEST, REPLICATION] {
@@ -52,7 +52,7 @@ async fn no_message_from_many_threads_is_left_in_an_outbox() {
 
 #[tokio::test]
 async fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
-    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     let payload: Vec<u8> = (0..=MAX_MESSAGE_BYTES).map(|index| (index % 251) as u8).collect();
     a.send(&b, REPLICATION, &payload);
     a.send(&b, REPLICATION, &payload[1..]);
@@ -62,7 +62,7 @@ async fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
 
 #[tokio::test]
 async fn crossed_dials_lose_nothing_and_leave_one_link() {
-    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     // With no host name to look up on another thread, both dials begin before either can finish.
     let peer_table = [&a, &b].map(|node| (node.id, node.proxy.address.replace("localhost", "127.0.0.1")));
     a.mesh.set_addresses(peer_table.clone());
@@ -79,7 +79,7 @@ async fn crossed_dials_lose_nothing_and_leave_one_link() {
 
 #[tokio::test]
 async fn a_silent_link_is_closed_and_dialled_again() {
-    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;
     a.cut_from(&b);
     a.send(&b, LAZY, b"lost");
@@ -95,7 +95,7 @@ async fn a_silent_link_is_closed_and_dialled_again() {
 
 #[tokio::test]
 async fn a_receiver_that_keeps_its_messages_holds_the_sender_back() {
-    let (_, [a, b]) = cluster(Routing::Direct).await;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     let payload = vec![0; 1 << 20];
     for _ in 0..200 {
         a.send(&b, REPLICATION, &payload);
@@ -115,8 +115,8 @@ async fn a_receiver_that_keeps_its_messages_holds_the_sender_back() {
 
 #[tokio::test]
 async fn a_stranger_is_answered_at_the_address_that_it_gave() {
-    let (authority, [a]) = cluster(Routing::Direct).await;
-    let stranger = MeshTestNode::start(&authority, LEDGER, 9, Routing::Direct).await;
+    let (authority, [a]) = cluster(MeshRouting::Direct).await;
+    let stranger = MeshTestNode::start(&authority, LEDGER, 9, MeshRouting::Direct).await;
     a.fail_to_reach(stranger.id, &stranger).await;
     stranger.mesh.set_addresses([a.entry()]);
     stranger.reach(&a, REPLICATION).await;
@@ -128,8 +128,8 @@ async fn a_stranger_is_answered_at_the_address_that_it_gave() {
 
 #[tokio::test]
 async fn another_node_or_ledger_at_the_address_hears_nothing() {
-    let (authority, [a, b]) = cluster(Routing::Direct).await;
-    let foreign = MeshTestNode::start(&authority, LedgerId([8; 16]), 4, Routing::Direct).await;
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
+    let foreign = MeshTestNode::start(&authority, LedgerId([8; 16]), 4, MeshRouting::Direct).await;
     a.mesh.set_addresses([(NodeId(3), b.proxy.address.clone()), foreign.entry()]);
     a.fail_to_reach(foreign.id, &foreign).await;
     a.fail_to_reach(NodeId(3), &b).await;
@@ -138,10 +138,10 @@ async fn another_node_or_ledger_at_the_address_hears_nothing() {
 
 #[tokio::test]
 async fn a_node_that_moves_is_found_at_its_new_address() {
-    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;
     // Started first, or it might be given the very port that the old one frees.
-    let moved = MeshTestNode::start(&authority, LEDGER, 2, Routing::Direct).await;
+    let moved = MeshTestNode::start(&authority, LEDGER, 2, MeshRouting::Direct).await;
     drop(b);
     until("the link closes", || a.links_up() == 0).await;
     let b = moved;
@@ -152,7 +152,7 @@ async fn a_node_that_moves_is_found_at_its_new_address() {
 
 #[tokio::test]
 async fn a_call_needs_only_a_certificate() {
-    let (authority, [a]) = cluster(Routing::Direct).await;
+    let (authority, [a]) = cluster(MeshRouting::Direct).await;
     let joiner = Identity::new(&credentials(&authority, "joiner")).unwrap();
     let from = [127, 77, 0, 9].into();
     assert_eq!(call(&joiner, from, &a.proxy.address, b"join").await.unwrap(), "JOIN");
@@ -161,8 +161,8 @@ async fn a_call_needs_only_a_certificate() {
 
 #[tokio::test]
 async fn a_node_that_moves_just_after_it_was_dialled_is_reached_by_its_own_link() {
-    let (authority, [a, hung]) = cluster(Routing::Direct).await;
-    let moved = MeshTestNode::start(&authority, LEDGER, 2, Routing::Direct).await;
+    let (authority, [a, hung]) = cluster(MeshRouting::Direct).await;
+    let moved = MeshTestNode::start(&authority, LEDGER, 2, MeshRouting::Direct).await;
     moved.mesh.set_addresses([a.entry()]);
     a.reach(&hung, REPLICATION).await;
     hung.proxy.cut(a.listener.ip());

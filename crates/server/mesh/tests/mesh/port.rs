@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use tollgate_mesh::{Routing, WIRE_VERSION, call};
+use tollgate_mesh::{MeshRouting, WIRE_VERSION, call};
 use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, Authority, Credentials, Identity, NODE_FILE, NODE_KEY_FILE,
 };
@@ -76,7 +76,7 @@ async fn reply_to(
 
 #[tokio::test]
 async fn only_a_valid_node_certificate_opens_the_port() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let valid = credentials(&authority, "valid");
     let foreign = credentials(&Authority::generate().unwrap(), "foreign");
     let expired = authority.issue("expired", &[], SystemTime::now() - Duration::from_secs(60)).unwrap();
@@ -98,8 +98,8 @@ async fn only_a_valid_node_certificate_opens_the_port() {
 
 #[tokio::test]
 async fn a_dialler_refuses_a_foreign_or_revoked_server() {
-    let (_, [a, b]) = cluster(Routing::Direct).await;
-    let (_, [foreign]) = cluster(Routing::Direct).await;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
+    let (_, [foreign]) = cluster(MeshRouting::Direct).await;
     a.identity.set_revoked([b.identity.certificate().name]);
     for (server, expected) in [(&foreign, "UnknownIssuer"), (&b, "is revoked")] {
         let error = call(&a.identity, a.listener.ip(), &server.proxy.address, b"").await.unwrap_err();
@@ -109,7 +109,7 @@ async fn a_dialler_refuses_a_foreign_or_revoked_server() {
 
 #[tokio::test]
 async fn a_revoked_certificate_loses_its_link_and_a_new_one_restores_it() {
-    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;
     b.identity.set_revoked([a.identity.certificate().serial]);
     until("the link closes", || a.links_up() + b.links_up() == 0).await;
@@ -123,7 +123,7 @@ async fn a_revoked_certificate_loses_its_link_and_a_new_one_restores_it() {
 
 #[tokio::test]
 async fn replacing_a_certificate_leaves_links_open() {
-    let (authority, [a, b]) = cluster(Routing::Direct).await;
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;
     let dials = b.proxy.connections_from(a.listener.ip());
     let renewed = credentials(&authority, "n2");
@@ -137,7 +137,7 @@ async fn replacing_a_certificate_leaves_links_open() {
 
 #[tokio::test]
 async fn another_wire_version_is_told_so() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "newer");
     let reply = reply_to(&call_opening(WIRE_VERSION + 1), &node, &authority, Some(&shown)).await;
     assert!(reply.contains(&format!("wire version {}", WIRE_VERSION + 1)), "{reply}");
@@ -145,7 +145,7 @@ async fn another_wire_version_is_told_so() {
 
 #[tokio::test]
 async fn slow_and_oversized_handshakes_are_closed() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "slow");
 
     let mut dripping = TcpStream::connect(node.listener).await.unwrap();
@@ -160,7 +160,7 @@ async fn slow_and_oversized_handshakes_are_closed() {
 
 #[tokio::test]
 async fn idle_connections_do_not_lock_a_node_out() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let mut idle = Vec::new();
     for _ in 0..300 {
         idle.push(TcpStream::connect(node.listener).await.unwrap());
@@ -174,7 +174,7 @@ async fn idle_connections_do_not_lock_a_node_out() {
 
 #[tokio::test]
 async fn an_oversized_or_unknown_frame_closes_the_link() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "broken");
     let hello = opening(WIRE_VERSION, (0u8, LEDGER, 2u32, node.id, "nowhere:1"));
     for (length, kind) in [(u32::MAX, 0u8), (0, 99)] {
@@ -191,7 +191,7 @@ async fn an_oversized_or_unknown_frame_closes_the_link() {
 
 #[tokio::test]
 async fn the_key_of_the_public_api_does_not_open_the_port() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let folder = tempfile::tempdir().unwrap();
     credentials(&authority, "valid").save(folder.path()).unwrap();
     for (api, peer) in [(API_FILE, NODE_FILE), (API_KEY_FILE, NODE_KEY_FILE)] {
@@ -204,8 +204,9 @@ async fn the_key_of_the_public_api_does_not_open_the_port() {
 
 #[tokio::test]
 async fn a_certificate_can_neither_speak_nor_listen_for_another_node() {
-    let (authority, [a, b]) = cluster(Routing::Direct).await;
-    let impostor = MeshTestNode::start_with(&credentials(&authority, "n3"), LEDGER, 2, Routing::Direct).await;
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
+    let impostor =
+        MeshTestNode::start_with(&credentials(&authority, "n3"), LEDGER, 2, MeshRouting::Direct).await;
     impostor.mesh.set_addresses([a.entry()]);
     impostor.fail_to_reach(a.id, &a).await;
 
@@ -215,8 +216,8 @@ async fn a_certificate_can_neither_speak_nor_listen_for_another_node() {
 
 #[tokio::test]
 async fn a_stranger_loses_its_link_once_its_id_proves_to_be_anothers() {
-    let (authority, [a]) = cluster(Routing::Direct).await;
-    let stranger = MeshTestNode::start(&authority, LEDGER, 9, Routing::Direct).await;
+    let (authority, [a]) = cluster(MeshRouting::Direct).await;
+    let stranger = MeshTestNode::start(&authority, LEDGER, 9, MeshRouting::Direct).await;
     stranger.mesh.set_addresses([a.entry()]);
     stranger.reach(&a, REPLICATION).await;
     a.identity.set_names([(stranger.id, "another".to_owned())]);
@@ -230,7 +231,7 @@ async fn a_stranger_loses_its_link_once_its_id_proves_to_be_anothers() {
 
 #[tokio::test]
 async fn a_frame_that_names_another_sender_counts_as_relayed() {
-    let (authority, [node]) = cluster(Routing::Direct).await;
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let mut stream = connect(&node, &authority, Some(&credentials(&authority, "n2"))).await;
     stream.write_all(&opening(WIRE_VERSION, (0u8, LEDGER, 2u32, node.id, "nowhere:1"))).await.unwrap();
     for (from, relayed) in [(2u32, false), (3, true)] {

@@ -1,6 +1,6 @@
 //! Requests across a grid of four: `a b` above `c d`.
 
-use tollgate_mesh::Routing;
+use tollgate_mesh::MeshRouting;
 
 use crate::cluster::{MeshTestNode, REPLICATION, REQUEST, cluster, until};
 
@@ -20,7 +20,7 @@ async fn reach_by(relay: &MeshTestNode, from: &MeshTestNode, to: &MeshTestNode) 
 
 #[tokio::test]
 async fn requests_take_the_row_and_replication_goes_direct() {
-    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
     a.mesh.send(d.id, 5, REQUEST, |bytes| bytes.extend(b"request"));
     let message = d.receive(1).await.remove(0);
     assert_eq!((message.from, message.lane_key, &message.payload[..]), (a.id, 5, &b"request"[..]));
@@ -33,7 +33,7 @@ async fn requests_take_the_row_and_replication_goes_direct() {
 
 #[tokio::test]
 async fn a_dead_second_hop_is_avoided_until_it_heals() {
-    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
     a.cut_from(&d);
     reach_by(&b, &a, &d).await;
     b.cut_from(&d);
@@ -48,7 +48,7 @@ async fn a_dead_second_hop_is_avoided_until_it_heals() {
 
 #[tokio::test]
 async fn with_both_corners_dead_requests_go_direct() {
-    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
     reach_by(&b, &a, &d).await;
     drop(b);
     a.cut_from(&c);
@@ -57,7 +57,7 @@ async fn with_both_corners_dead_requests_go_direct() {
 
 #[tokio::test]
 async fn a_relay_that_does_not_know_the_destination_is_avoided() {
-    let (_, [a, b, _c, d]) = cluster(Routing::Grid).await;
+    let (_, [a, b, _c, d]) = cluster(MeshRouting::Grid).await;
     b.mesh.set_addresses([a.entry(), b.entry()]);
     a.reach(&d, REQUEST).await;
     assert_eq!(relayed(&b), 0);
@@ -65,7 +65,7 @@ async fn a_relay_that_does_not_know_the_destination_is_avoided() {
 
 #[tokio::test]
 async fn a_destination_that_does_not_know_the_sender_learns_how_to_reply() {
-    let (_, [a, b, c, d]) = cluster(Routing::Grid).await;
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
     d.mesh.set_addresses([b.entry(), c.entry(), d.entry()]);
     until("a reply arrives", || {
         a.send(&d, REQUEST, b"request");

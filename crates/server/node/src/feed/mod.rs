@@ -92,7 +92,7 @@ fn size_of_records(records: &[Record]) -> usize {
 }
 
 /// What the streams of one call share, in one epoch.
-struct FeedCall<'a> {
+struct ServedFeedCall<'a> {
     node: &'a Node,
     filter: &'a FeedFilter,
     /// Set if the epoch is over, and so is all in the archive.
@@ -130,7 +130,7 @@ async fn serve(
         if let Some(cut) = cut {
             cursor.places().try_for_each(|place| place.check_kept(cut))?;
         }
-        let call = FeedCall { node, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
+        let call = ServedFeedCall { node, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();

@@ -10,7 +10,7 @@ use tollgate_feed::{FeedBatch, FeedError, FeedPlace};
 use tollgate_topology::NodeId;
 
 use super::spool::{SpoolAnswer, SpoolQuery, read_here};
-use super::{FeedCall, READ_BYTES, RecordSource, archive, peers, size_of_records};
+use super::{READ_BYTES, RecordSource, ServedFeedCall, archive, peers, size_of_records};
 
 /// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ const LEAST_TRIES: u32 = 4;
 const SKIP_BEYOND_US: u64 = 30_000_000;
 
 pub(super) struct StreamReader<'a> {
-    call: &'a FeedCall<'a>,
+    call: &'a ServedFeedCall<'a>,
     place: FeedPlace,
     segment: Option<OpenSegment>,
     has_searched: bool,
@@ -37,7 +37,7 @@ pub(super) struct StreamReader<'a> {
 }
 
 impl<'a> StreamReader<'a> {
-    pub fn new(call: &'a FeedCall<'a>, place: FeedPlace) -> Self {
+    pub fn new(call: &'a ServedFeedCall<'a>, place: FeedPlace) -> Self {
         let trust_follower_until = Instant::now();
         Self {
             call,
@@ -113,7 +113,7 @@ impl<'a> StreamReader<'a> {
 
     /// An answer with no records counts only from a leader, or from a follower that is still trusted.
     async fn read_spools(&mut self) -> SpoolAnswer {
-        let FeedCall { node, filter, .. } = *self.call;
+        let ServedFeedCall { node, filter, .. } = *self.call;
         let here = read_here(node, self.place, filter).await;
         match here {
             SpoolAnswer::Read { has_records: false, is_leader: false, .. } => {
@@ -155,7 +155,7 @@ impl<'a> StreamReader<'a> {
 
     /// `None` if the archive does not have the next record.
     async fn read_archive(&mut self) -> Result<Option<FeedBatch>, FeedError> {
-        let FeedCall { node, filter, cut, .. } = *self.call;
+        let ServedFeedCall { node, filter, cut, .. } = *self.call;
         let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (archive(node)?, self.place);
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
         if self.segment.is_none() {
@@ -178,7 +178,7 @@ impl<'a> StreamReader<'a> {
 
     /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer.
     async fn skip_unwanted(&mut self) -> Option<FeedBatch> {
-        let FeedCall { node, filter, cut, .. } = *self.call;
+        let ServedFeedCall { node, filter, cut, .. } = *self.call;
         let time = match cut {
             None => filter.since(),
             Some(EpochCut::Time(time)) => filter.since().min(*time),
