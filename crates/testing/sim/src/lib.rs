@@ -11,8 +11,9 @@
 //! - `attacks` are scripted scenarios, for bugs that random faults are unlikely to find;
 //! - `server`, `network`, `disk` and `clock` simulate the machines, and `archive` the object store;
 //! - `workload` and `clients` send requests, `faults` injects faults, and `operator` reshapes the cluster;
-//! - `ledger_checker` checks every response, `raft_checker` every replica, `archive_checker` every upload, `claims` how
-//!   long claims last, and `starvation` how long rivals can keep a coin from its owner.
+//! - `ledger_checker` checks every response, `raft_checker` every replica, `twin_checker` which starts count,
+//!   `archive_checker` every upload, `claims` how long claims last, and
+//!   `starvation` how long rivals can keep a coin from its owner.
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
@@ -39,6 +40,7 @@ mod script;
 mod server;
 mod starvation;
 mod time_checker;
+mod twin_checker;
 mod twin_fault;
 mod twins;
 mod wall_clocks;

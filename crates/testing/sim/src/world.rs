@@ -27,6 +27,7 @@ use crate::raft_checker::RaftChecker;
 use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::time_checker::TimeChecker;
+use crate::twin_checker::TwinChecker;
 use crate::workload::SimWorkload;
 
 const MAINTENANCE_GAP: Duration = Duration::from_millis(250);
@@ -63,6 +64,7 @@ pub struct World {
     pub ledger_checker: LedgerChecker,
     pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
+    pub twin_checker: TwinChecker,
     pub archive: SimArchive,
     pub archive_checker: ArchiveChecker,
     pub time_checker: TimeChecker,
@@ -123,6 +125,7 @@ impl World {
             ledger_checker: LedgerChecker::default(),
             horizon_checker: HorizonChecker::default(),
             raft_checker: RaftChecker::default(),
+            twin_checker: TwinChecker::default(),
             time_checker: TimeChecker::default(),
             time_switched_off: Duration::ZERO,
             is_in_storm: true,

@@ -4,11 +4,11 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::ReplicaId;
 
 use super::{Replica, Unsynced};
-use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
 use crate::message::{Envelope, Payload};
 use crate::starts::Start;
+use crate::{Participation, StateMachine};
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Learns the starts that an envelope names. Returns whether the envelope's payload should be handled.
@@ -35,6 +35,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.send(io, envelope.from, Payload::Outranked);
         }
         !is_outranked && io.superseded.is_none()
+    }
+
+    /// Asserts the rule itself as Raft is given a message, without relying on the table that [`Self::admit`] keeps.
+    pub(super) fn count(&mut self, from: ReplicaId, start: Start) {
+        let membership = self.lifecycle.state().map(|state| &state.membership);
+        let is_voter = |id| membership.is_none_or(|it| it.voters().any(|voter| voter == id));
+        if !is_voter(from) {
+            return;
+        }
+        let last = self.counted.of(from);
+        assert!(last <= Some(start), "an earlier start of {from} counts in {} after a later one", self.group);
+        if last != Some(start) {
+            self.counted.retain(is_voter);
+            self.counted.set(from, start);
+        }
+        Participation::Counted { group: self.group, by: self.id, from, start: start.incarnation }.record();
     }
 
     /// Takes a generation above `other`'s. The replicas of a lane share one counter, so that both halves of a split
