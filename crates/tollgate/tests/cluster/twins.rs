@@ -4,11 +4,11 @@ use std::{fs, process::Command, time::Duration};
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tollgate_admin::{AlarmKind, Vouch};
+use tollgate_admin::{AlarmKind, NodeState, Vouch};
 use tollgate_client::Error;
 use tollgate_local::LocalCluster;
 
-use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually, with_home};
 
 /// Long enough for several elections.
 const A_WHILE: Duration = Duration::from_secs(8);
@@ -68,6 +68,54 @@ async fn a_hung_node_that_wakes_after_its_stand_in_counts_for_nothing_and_exits(
     cluster.local.start().await.unwrap();
     cluster.assert_spent(&coins).await;
     cluster.audit().await;
+}
+
+/// The first process saw the shard split off, and once took that as proof that no replica of it had to rejoin.
+#[tokio::test]
+async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_become() {
+    let (hung, holder, laggard) = (0, 1, 2);
+    let mut cluster = TestCluster::start().await;
+    let (_dir, mut stand_in) = back_up(&mut cluster, hung).await;
+    let (founding, admin) = (cluster.shards().await, cluster.admin(holder));
+    for _ in 0..12 {
+        cluster.coin_on(&founding[0], &cluster.alice).await;
+    }
+    let mut settings = admin.status().await.unwrap().settings;
+    (settings.split_coins, settings.grace_s, settings.moves_per_node, settings.balancing) =
+        (10, 3, 16, false);
+    admin.configure(&settings).await.unwrap();
+    let new_shard =
+        async || Some(cluster.shards().await).filter(|it| it.len() > founding.len())?.get(1).cloned();
+    let new_shard = eventually("a split", new_shard).await;
+    let coin = cluster.coin_on(&new_shard, &cluster.alice).await;
+    let [first, second] = [(); 2].map(|()| cluster.sign(&with_home(&new_shard, cluster.draft(&[coin]))));
+
+    let spare = cluster.local.add_node().unwrap();
+    cluster.local.start().await.unwrap();
+    cluster.local.node_mut(hung).pause();
+    let is_repaired = async || {
+        let status = admin.status().await.ok()?;
+        let mut groups = status.shards.iter().chain([&status.directory]);
+        groups.all(|it| it.voters.iter().all(|voter| voter.0 != 1)).then_some(())
+    };
+    eventually("the repair", is_repaired).await;
+    settings.grace_s = 600;
+    eventually("a long grace", async || admin.configure(&settings).await.ok()).await;
+    stand_in.node_mut(hung).start().unwrap();
+    eventually("the drain to be allowed", async || admin.drain("node-4").await.ok()).await;
+    let is_drained =
+        async || (admin.status().await.ok()?.nodes[spare].state == NodeState::Drained).then_some(());
+    eventually("the stand-in to hold every shard", is_drained).await;
+
+    cluster.local.node_mut(laggard).pause();
+    tokio::time::sleep(A_WHILE).await;
+    cluster.via(holder).submit(&first).await.unwrap();
+
+    [holder, spare].into_iter().for_each(|node| cluster.local.node_mut(node).pause());
+    stand_in.node_mut(hung).pause();
+    [hung, laggard].into_iter().for_each(|node| cluster.local.node_mut(node).resume());
+    let answer = cluster.via(laggard).with_deadline(2 * A_WHILE).submit(&second).await;
+    assert!(matches!(answer, Err(Error::InDoubt(..))), "the second spend was answered with {answer:?}");
 }
 
 #[tokio::test]
