@@ -409,7 +409,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::ArchiveUnavailable => 200,
         RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
     };
-    Retry { reason, after_ms }
+    Retry::new(reason, after_ms)
 }
 
 fn deferred(reason: RetryReason) -> Verdict {

@@ -125,9 +125,18 @@ impl fmt::Display for Rejection {
 pub struct Retry {
     pub reason: RetryReason,
     pub after_ms: u32,
+    /// Whether the cause may lie at this node, so that another endpoint may do better.
+    pub elsewhere: bool,
 }
 
 impl Retry {
+    /// Sets `elsewhere` by the reason alone. A node that knows more, as it does when it is overloaded, overrides that.
+    pub const fn new(reason: RetryReason, after_ms: u32) -> Self {
+        use RetryReason::{ArchiveUnavailable, NoMajority, NotValidating, ShuttingDown};
+        let elsewhere = matches!(reason, NoMajority | ArchiveUnavailable | ShuttingDown | NotValidating);
+        Self { reason, after_ms, elsewhere }
+    }
+
     pub fn after(&self) -> Duration {
         Duration::from_millis(self.after_ms.into())
     }
@@ -193,10 +202,3 @@ reasons!(RetryReason {
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
 });
-
-impl RetryReason {
-    /// Whether the cause may lie at this node, so that another endpoint might do better.
-    pub fn may_be_local(self) -> bool {
-        matches!(self, Self::NoMajority | Self::ArchiveUnavailable | Self::ShuttingDown | Self::NotValidating)
-    }
-}

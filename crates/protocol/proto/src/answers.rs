@@ -26,7 +26,7 @@ impl v1::Answers {
         }
         let group =
             |(answer, tags): (ClientResponse, _)| v1::AnswerGroup { tags, answer: Some(answer.into()) };
-        Self { groups: groups.into_iter().map(group).collect() }
+        Self { groups: groups.into_iter().map(group).collect(), slowness_us: 0 }
     }
 
     pub fn unpack(self) -> Result<Vec<(Tag, ClientResponse)>, BadMessage> {
@@ -167,16 +167,16 @@ impl TryFrom<v1::CoinStatus> for CoinStatus {
 }
 
 impl From<Retry> for v1::Retry {
-    fn from(Retry { reason, after_ms }: Retry) -> Self {
-        Self { code: reason.code().into(), after_ms }
+    fn from(Retry { reason, after_ms, elsewhere }: Retry) -> Self {
+        Self { code: reason.code().into(), after_ms, elsewhere }
     }
 }
 
 impl TryFrom<v1::Retry> for Retry {
     type Error = BadMessage;
 
-    fn try_from(v1::Retry { code, after_ms }: v1::Retry) -> Result<Self, BadMessage> {
+    fn try_from(v1::Retry { code, after_ms, elsewhere }: v1::Retry) -> Result<Self, BadMessage> {
         let reason = *RetryReason::ALL.iter().find(|reason| reason.code() == code).ok_or(UNKNOWN)?;
-        Ok(Self { reason, after_ms })
+        Ok(Self { reason, after_ms, elsewhere })
     }
 }

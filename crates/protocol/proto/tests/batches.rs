@@ -32,7 +32,7 @@ fn any_response() -> impl Strategy<Value = ClientResponse> {
             Verdict::Rejected(Rejection { reason, input })
         )),
         (any_request(), select(RetryReason::ALL), any::<u32>())
-            .prop_map(|(request, reason, after_ms)| request.deferred(Retry { reason, after_ms })),
+            .prop_map(|(request, reason, after_ms)| request.deferred(Retry::new(reason, after_ms))),
         (any::<[u8; 32]>(), 1..u64::MAX).prop_map(|(owner, amount)| {
             ClientResponse::Coin(CoinStatus::Unspent(Output {
                 owner: PublicKey(owner),

@@ -35,12 +35,17 @@ pub struct ApiError {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     retry_after_ms: Option<u32>,
+    /// If true, the cause may lie at this node, so another endpoint may do better.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    retry_elsewhere: Option<bool>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
         let message = message.to_string();
-        Self { status, code, message, field: None, input: None, retry: false, retry_after_ms: None }
+        let (field, input, retry_after_ms, retry_elsewhere) = Default::default();
+        Self { status, code, message, field, input, retry: false, retry_after_ms, retry_elsewhere }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -88,7 +93,8 @@ impl From<Retry> for ApiError {
             RetryReason::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self::new(status, retry.reason.code(), retry.reason).retry_after(retry.after())
+        let error = Self::new(status, retry.reason.code(), retry.reason).retry_after(retry.after());
+        Self { retry_elsewhere: Some(retry.elsewhere), ..error }
     }
 }
 

@@ -10,7 +10,7 @@ use tollgate_payment::{
 
 use crate::{Caller, Service};
 
-const UNREADABLE: Retry = Retry { reason: RetryReason::ArchiveUnavailable, after_ms: 200 };
+const UNREADABLE: Retry = Retry::new(RetryReason::ArchiveUnavailable, 200);
 
 impl dyn Service {
     pub(crate) async fn look_up_payment(self: &Arc<Self>, caller: Caller, id: PaymentId) -> PaymentLookup {

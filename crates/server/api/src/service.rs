@@ -91,7 +91,7 @@ impl dyn Service {
         requests: Vec<ClientRequest<Bytes>>,
     ) -> Vec<ClientResponse> {
         // This is the response if the node stops and drops a request without answering it.
-        let stopped = Retry { reason: RetryReason::ShuttingDown, after_ms: 100 };
+        let stopped = Retry::new(RetryReason::ShuttingDown, 100);
         let mut answers: Vec<ClientResponse> =
             requests.iter().map(|request| request.deferred(stopped)).collect();
 

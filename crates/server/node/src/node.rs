@@ -144,7 +144,7 @@ impl Service for Node {
 
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
         if let Some(reason) = self.why_not_now() {
-            return self.admission.refuse(requests, Retry { reason, after_ms: 50 }, &replier);
+            return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
         }
         let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| limit.charge(&requests));
         if let Some((allowed, retry)) = excess {

@@ -46,7 +46,7 @@ impl<C: Clock> RateLimit<C> {
             requests[allowed..].iter().map(|(_, request)| f64::from(cost(request).get())).sum();
         let for_all = Duration::from_secs_f64((backlog / f64::from(self.cost_per_s.get())).min(1.0));
         let delay = refusal.wait_time_from(self.bucket.clock().now()).max(for_all).max(SHORTEST_DELAY);
-        Some((allowed, Retry { reason: RetryReason::RateLimited, after_ms: delay.as_millis() as u32 }))
+        Some((allowed, Retry::new(RetryReason::RateLimited, delay.as_millis() as u32)))
     }
 }
 

@@ -16,7 +16,7 @@ use tollgate_payment::{
 };
 use tollgate_topology::ClientId;
 
-const RETRY: Retry = Retry { reason: RetryReason::Overloaded, after_ms: 300 };
+const RETRY: Retry = Retry::new(RetryReason::Overloaded, 300);
 
 #[derive(Clone, Copy, PartialEq)]
 enum PlantedFault {

@@ -228,7 +228,7 @@ impl<P: Purpose> BulkClient<P> {
         };
         call.out = None;
         if let Some(retry) = response.retry() {
-            if retry.reason.may_be_local() {
+            if retry.elsewhere {
                 call.blame(&mut self.senders, at, link);
             }
             *self.retries.entry(retry.reason).or_default() += 1;

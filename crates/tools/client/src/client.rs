@@ -296,7 +296,7 @@ impl Client {
             TryError::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
             TryError::Connection(ConnectionError::Broken(_)) => (Duration::ZERO, true),
             // A node that is cut off from the others says that there is no majority.
-            TryError::Retry(retry) => (retry.after(), retry.reason.may_be_local()),
+            TryError::Retry(retry) => (retry.after(), retry.elsewhere),
         };
         if move_on {
             self.shared.router.lock().blame(Instant::now(), position);

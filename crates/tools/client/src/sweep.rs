@@ -281,7 +281,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 }
                 ClientResponse::Submit(Verdict::Retry(retry)) => {
                     *last_retry = Some(retry);
-                    if retry.reason.may_be_local() {
+                    if retry.elsewhere {
                         outcome = Err(TryError::Retry(retry));
                     }
                     if retry.reason == RetryReason::Overloaded {

@@ -9,7 +9,7 @@ fn mint(nonce: u64) -> (PaymentId, Value) {
 }
 
 fn retry(reason: RetryReason) -> Retry {
-    Retry { reason, after_ms: 1200 }
+    Retry::new(reason, 1200)
 }
 
 async fn answered(api: &mut TestServer, line: &str, body: &Value, answers: &[ClientResponse]) -> RawResponse {

@@ -108,5 +108,6 @@ fn deferral(request: &ClientRequest<Bytes>, error: &Value) -> Result<ClientRespo
     ensure!(error["retry"] == true, "the outcome is open");
     let (reason, after_ms) =
         (from_value(error["code"].clone())?, from_value(error["retry_after_ms"].clone())?);
-    Ok(request.deferred(Retry { reason, after_ms }))
+    let elsewhere = error["retry_elsewhere"] == true;
+    Ok(request.deferred(Retry { reason, after_ms, elsewhere }))
 }

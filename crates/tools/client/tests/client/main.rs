@@ -92,7 +92,7 @@ impl StubLedger {
                     });
                 }
                 CoinStatus::NotFound => {
-                    return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, after_ms: 5 });
+                    return Verdict::Retry(Retry::new(RetryReason::ParentUnseen, 5));
                 }
                 _ => {}
             }
@@ -143,7 +143,7 @@ impl Service for StubNode {
             match (self.script)(number) {
                 StubAction::Answer => responses.push((tag, ledger_state.answer(&request))),
                 StubAction::Defer(reason, after_ms) => {
-                    responses.push((tag, request.deferred(Retry { reason, after_ms })))
+                    responses.push((tag, request.deferred(Retry::new(reason, after_ms))))
                 }
                 StubAction::Ignore => {}
                 StubAction::ActSilently => _ = ledger_state.answer(&request),
