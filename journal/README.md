@@ -93,6 +93,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [spool.md](spool.md): holding accepted payments until they are archived, through checkpoints and outages.
 - [feed.md](feed.md): streaming accepted payments from any past point, with no state in the nodes.
 - [horizon.md](horizon.md): forgetting expired payments safely, so that nodes do not grow with the ledger's age.
+- [scattered-expiries.md](scattered-expiries.md): why clients could choose how many files a node opens, and how large a sealed file is.
 - [flush-policy.md](flush-policy.md): a budget of packets, and when to send through relays.
 - [node-certificates.md](node-certificates.md): binding a certificate to a node ID, and a separate key for the public API.
 - [links.md](links.md): dialling, noticing death, and certificates between nodes.

@@ -42,7 +42,7 @@ interval. A query that one entry would make final now waits for that entry.
 
 A reading is never extrapolated, so a delayed message can only hold time back. With a voter silent there is no single median, only two bounds
 on it. Ledger time takes the lower bound. The limit on expiries takes the upper, or else one dead voter and one slow clock would refuse every
-payment after an hour.
+payment after an hour. That let one fast clock admit any expiry, so the upper bound now [counts for an hour at most](scattered-expiries.md).
 
 ## What an idle cluster pays
 

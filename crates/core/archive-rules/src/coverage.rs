@@ -8,7 +8,7 @@ use std::{iter, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::PaymentId;
-use tollgate_topology::IdRange;
+use tollgate_topology::FineRange;
 
 use crate::{BrokenRule, require};
 
@@ -66,7 +66,7 @@ impl ExpirySpan {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Coverage {
     pub epoch: u32,
-    pub range: IdRange,
+    pub range: FineRange,
     pub span: ExpirySpan,
 }
 

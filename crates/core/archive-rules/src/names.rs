@@ -1,6 +1,6 @@
 //! The name of every object. Numbers have a fixed width, so names sort as the numbers do.
 
-use tollgate_topology::IdRange;
+use tollgate_topology::FineRange;
 
 use crate::{Coverage, ExpirySpan, MAX_SEGMENT_PAYMENTS, StreamCursor};
 
@@ -57,14 +57,13 @@ pub fn sealed_folder(epoch: u32, span: ExpirySpan) -> String {
 }
 
 pub fn sealed(coverage: &Coverage) -> String {
-    let IdRange { first, last } = coverage.range;
-    format!("{}/{first:08x}-{last:08x}.parquet", sealed_folder(coverage.epoch, coverage.span))
+    format!("{}/{}.parquet", sealed_folder(coverage.epoch, coverage.span), coverage.range)
 }
 
 /// The range of IDs that the sealed file of this name claims to cover.
-pub fn parse_sealed(name: &str) -> Option<IdRange> {
+pub fn parse_sealed(name: &str) -> Option<FineRange> {
     let (first, last) = parquet_stem(name)?.split_once('-')?;
-    Some(IdRange { first: u32::from_str_radix(first, 16).ok()?, last: u32::from_str_radix(last, 16).ok()? })
+    Some(FineRange { first: u64::from_str_radix(first, 16).ok()?, last: u64::from_str_radix(last, 16).ok()? })
 }
 
 pub fn probe(name: &str) -> String {

@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{IdRange, Now};
+use tollgate_topology::{FineRange, Now};
 
 use crate::ShardState;
 
@@ -29,7 +29,7 @@ impl Default for SealTuning {
 /// The accepted IDs of a range that expire within a span of time.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SealPart {
-    pub range: IdRange,
+    pub range: FineRange,
     pub expiries: Range<Expiry>,
 }
 
@@ -47,12 +47,12 @@ impl Sealer {
         if now < self.pause_until || target <= state.horizon() || target > state.first_open_expiry() {
             return None;
         }
-        let (whole, from) = (state.range(), state.horizon());
+        let (whole, from) = (FineRange::from(state.range()), state.horizon());
         self.sealed.take_if(|sealed| sealed.expiries.start != from || sealed.range.last >= whole.last);
         Some(match &self.sealed {
             Some(sealed) => {
                 reached("horizon: sealed in parts");
-                SealPart { range: IdRange { first: sealed.range.last + 1, ..whole }, ..sealed.clone() }
+                SealPart { range: FineRange { first: sealed.range.last + 1, ..whole }, ..sealed.clone() }
             }
             None => SealPart { range: whole, expiries: from..target },
         })
@@ -67,7 +67,7 @@ impl Sealer {
         (part, is_sealed): (SealPart, bool),
         tuning: &SealTuning,
     ) -> Option<Expiry> {
-        let whole = state.range();
+        let whole = FineRange::from(state.range());
         let continues = |sealed: &SealPart| {
             sealed.expiries == part.expiries && sealed.range.last.checked_add(1) == Some(part.range.first)
         };
@@ -75,7 +75,7 @@ impl Sealer {
         let is_due = part.expiries.start == state.horizon() && part.expiries.end <= state.first_open_expiry();
         let counts = is_next && is_due && (is_sealed || planted(Bug::HorizonUnsealed));
         if counts && part.range.last < whole.last && !planted(Bug::SealOnePart) {
-            self.sealed = Some(SealPart { range: IdRange { first: whole.first, ..part.range }, ..part });
+            self.sealed = Some(SealPart { range: FineRange { first: whole.first, ..part.range }, ..part });
             return None;
         }
         self.pause_until = now + tuning.retry_after;

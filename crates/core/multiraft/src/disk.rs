@@ -15,7 +15,7 @@ pub use raft::eraftpb::Entry;
 use thiserror::Error;
 use tollgate_payment::{Expiry, PaymentId};
 pub use tollgate_topology::Position;
-use tollgate_topology::{GroupId, IdRange, Membership, Timestamp};
+use tollgate_topology::{FineRange, GroupId, IdRange, Membership, Timestamp};
 
 /// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
 pub trait Disk: Clone {
@@ -162,9 +162,9 @@ pub enum DiskJob {
     ForgetHistory(IdRange),
     /// Like `ForgetHistory`, but frees only the rows that expire below a horizon.
     ForgetExpired(IdRange, Expiry),
-    /// Reads the rows that were inserted before this job. If there are many more than `max_rows`, it reads only a
+    /// Reads the rows that were inserted before this job. If there are more than `max_rows`, it reads only a
     /// first part of the range. Ends in [`DiskDone::ExpiredRead`].
-    ReadExpired { group: GroupId, range: IdRange, expiries: Range<Expiry>, max_rows: usize },
+    ReadExpired { group: GroupId, range: FineRange, expiries: Range<Expiry>, max_rows: usize },
     /// Reads and verifies a piece of the checkpoint at log index `index`. Ends in [`DiskDone::PieceRead`].
     ReadPiece { group: GroupId, index: u64, cursor: Cursor, token: u64 },
 }
@@ -196,7 +196,7 @@ pub enum DiskDone {
 #[derive(Debug, Clone, PartialEq)]
 pub struct ExpiredRows {
     pub group: GroupId,
-    pub range: IdRange,
+    pub range: FineRange,
     pub expiries: Range<Expiry>,
     pub rows: Vec<(PaymentId, HistoryRecord)>,
 }

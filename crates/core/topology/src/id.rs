@@ -62,6 +62,15 @@ name! {
     }
 }
 
+name! {
+    /// The payment IDs whose first eight bytes lie in `first..=last`. A client can give any number of payments the same
+    /// four-byte prefix, so an [`IdRange`] cannot divide them. Sharing eight bytes costs 2^48 hashes for each payment.
+    pub struct FineRange {
+        pub first: u64,
+        pub last: u64,
+    }
+}
+
 impl ReplicaId {
     pub fn to_raft(self) -> u64 {
         u64::from(self.serial) << 32 | u64::from(self.node.0)
@@ -136,6 +145,29 @@ impl IdRange {
     }
 }
 
+impl FineRange {
+    pub const ALL: Self = Self { first: 0, last: u64::MAX };
+
+    /// Where an ID lies among such ranges.
+    pub fn place_of(id: &PaymentId) -> u64 {
+        u64::from_be_bytes(*id.0.first_chunk().expect("an ID has 32 bytes"))
+    }
+
+    pub fn contains(&self, id: &PaymentId) -> bool {
+        (self.first..=self.last).contains(&Self::place_of(id))
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+}
+
+impl From<IdRange> for FineRange {
+    fn from(IdRange { first, last }: IdRange) -> Self {
+        Self { first: u64::from(first) << 32, last: u64::from(last) << 32 | u64::from(u32::MAX) }
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "n{}", self.0)
@@ -163,6 +195,12 @@ impl fmt::Display for ReplicaId {
 impl fmt::Display for GroupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if *self == Self::DIRECTORY { f.write_str("directory") } else { write!(f, "{:08x}", self.first()) }
+    }
+}
+
+impl fmt::Display for FineRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.first, self.last)
     }
 }
 

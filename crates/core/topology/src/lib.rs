@@ -11,7 +11,7 @@ mod scope;
 pub mod timeouts;
 mod timestamp;
 
-pub use id::{ClientId, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
+pub use id::{ClientId, FineRange, GroupId, IdRange, Incarnation, NodeId, ReplicaId};
 pub use map::{RangeMap, Route};
 pub use membership::{Member, Membership, Position};
 pub use order::{ChangeKind, GroupChange};

@@ -43,6 +43,8 @@ pub const IDLE_TIME_INTERVAL: Duration = Duration::from_secs(5);
 pub const LEDGER_TIME_SPEED: u32 = 10;
 /// The most that ledger time gains at one reading of the clocks, however long ago the last one was.
 pub const LONGEST_TIME_STEP: Duration = Duration::from_secs(5);
+/// How much further ahead than usual a payment may expire, at most, while the voters that answer disagree on the time.
+pub const MOST_CLOCK_DOUBT: Duration = Duration::from_secs(3600);
 /// A leader counts a voter's wall clock for this long after it last heard from it.
 pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
 

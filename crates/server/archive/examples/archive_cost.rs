@@ -62,7 +62,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         .await;
     let sealed = names::sealed(&Coverage {
         epoch: 0,
-        range: IdRange::ALL,
+        range: IdRange::ALL.into(),
         span: ExpirySpan { start: 0, seconds: 600 },
     });
     let sealed = sealed.into();

@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tollgate_archive_rules::{BrokenRule, Coverage, Epoch, SegmentHeader, StreamCursor, names};
 use tollgate_payment::LedgerId;
-use tollgate_topology::{IdRange, NodeId};
+use tollgate_topology::{FineRange, IdRange, NodeId};
 
 use crate::{
     Error, Result, Store,
@@ -60,7 +60,7 @@ pub struct Archive {
     pub(crate) lookups: Semaphore,
     pub(crate) segment_indexes: Cache<Index<SegmentHeader>>,
     pub(crate) sealed_indexes: Cache<Index<Coverage>>,
-    pub(crate) sealed_ranges: Cache<Vec<IdRange>>,
+    pub(crate) sealed_ranges: Cache<Vec<FineRange>>,
     pub(crate) origins: Cache<Vec<StreamCursor>>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, ExpirySpan, StreamCursor, expiry, names};
 use tollgate_payment::PaymentId;
-use tollgate_topology::IdRange;
+use tollgate_topology::FineRange;
 
 use crate::{
     Archive, Error, Result,
@@ -44,7 +44,7 @@ impl Archive {
         let epoch = self.lineage.iter().find(|epoch| epoch.ids_from() <= expiry(id));
         let epoch = epoch.expect("epoch 0 answers from time 0").number;
         let spans = || ExpirySpan::containing(expiry(id), self.manifest.period_seconds);
-        let covering = |span, ranges: &[IdRange]| {
+        let covering = |span, ranges: &[FineRange]| {
             ranges.iter().find(|range| range.contains(id)).map(|&range| Coverage { epoch, range, span })
         };
         // A cached listing may be out of date, so it can show that a file exists, but not that one is absent.
@@ -60,7 +60,7 @@ impl Archive {
         Ok(None)
     }
 
-    pub(crate) async fn list_sealed(&self, epoch: u32, span: ExpirySpan) -> Result<Arc<Vec<IdRange>>> {
+    pub(crate) async fn list_sealed(&self, epoch: u32, span: ExpirySpan) -> Result<Arc<Vec<FineRange>>> {
         let folder = names::sealed_folder(epoch, span);
         let names = self.store.list(&folder).await?;
         let ranges: Arc<Vec<_>> =

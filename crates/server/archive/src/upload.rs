@@ -10,7 +10,7 @@ use tollgate_archive_rules::{
     Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Overlap, Record, Segment, StreamCursor, expiry,
     names,
 };
-use tollgate_topology::IdRange;
+use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, Result, archive::compute, frame, table};
 
@@ -117,7 +117,13 @@ impl Archive {
     /// should be in the stream already. Start the first call at [`crate::Epoch::ids_from`], so that there is
     /// an answer for every past expiry. After a split each shard seals its own range, and what the source shard
     /// may have sealed of the same span is compared with it.
-    pub async fn seal(&self, range: IdRange, expiries: Range<u32>, mut ids: Vec<AcceptedId>) -> Result<()> {
+    pub async fn seal(
+        &self,
+        range: impl Into<FineRange>,
+        expiries: Range<u32>,
+        mut ids: Vec<AcceptedId>,
+    ) -> Result<()> {
+        let range: FineRange = range.into();
         let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
         if expiries.start < self.epoch().ids_from() {
             return Err(BrokenRule("those expiries belong to an earlier epoch").into());
@@ -163,7 +169,12 @@ impl Archive {
         self.compare_sealed(coverage, &ids, coverage.range).await
     }
 
-    async fn compare_sealed(&self, ours: Coverage, ids: &Arc<Vec<AcceptedId>>, range: IdRange) -> Result<()> {
+    async fn compare_sealed(
+        &self,
+        ours: Coverage,
+        ids: &Arc<Vec<AcceptedId>>,
+        range: FineRange,
+    ) -> Result<()> {
         let (theirs, ids) = (Coverage { range, ..ours }, ids.clone());
         let name = names::sealed(&theirs);
         let stored = self.read_sealed(&theirs).await?.ok_or_else(|| collision_in_progress(&name))?;

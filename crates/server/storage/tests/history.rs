@@ -2,7 +2,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
 use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob, Piece};
 use tollgate_payment::Expiry;
-use tollgate_topology::IdRange;
+use tollgate_storage::StorageOptions;
+use tollgate_topology::{FineRange, IdRange};
 
 use crate::harness::*;
 
@@ -158,18 +159,72 @@ fn expired_rows_are_read_whole_in_parts_even_from_memory() {
     let dir = tempdir().unwrap();
     let (node, mut all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 2_345));
     node.insert(&all);
-    let (mut read, mut rest) = (Vec::new(), Some(IdRange::ALL));
+    let (mut read, mut rest) = (Vec::new(), Some(FineRange::ALL));
     while let Some(range) = rest {
         let job =
             DiskJob::ReadExpired { group: shard(0), range, expiries: Expiry(30)..Expiry(90), max_rows: 500 };
         let DiskDone::ExpiredRead(part) = node.run(job).unwrap() else { panic!("another job ended") };
         assert!(part.rows.len() <= 500 && part.rows.iter().all(|(id, _)| part.range.contains(id)));
         read.extend(part.rows);
-        rest = range.without(&part.range).next();
+        rest = part.range.last.checked_add(1).map(|first| FineRange { first, ..range });
     }
     all.retain(|(id, _)| (30..90).contains(&id.expiry().0));
     all.sort_by_key(|(id, _)| *id);
     assert_eq!(read, all);
+}
+
+/// A client can give all its payments one prefix, at 65,536 hashes each, and one expiry too. The archive refuses a part
+/// that is too large, and the sealer would ask for the same part for ever.
+#[test]
+fn a_part_to_seal_is_bounded_even_if_its_ids_share_a_prefix() {
+    let dir = tempdir().unwrap();
+    let (node, mut all) = (TestStorage::open(dir.path()).unwrap(), rows(0, 50_000));
+    for (id, _) in &mut all {
+        id.0[..4].fill(7);
+        *id = id.with_expiry(Expiry(100));
+    }
+    node.insert(&all);
+    let (range, expiries) = (FineRange::ALL, Expiry(0)..Expiry(128));
+    let job = DiskJob::ReadExpired { group: shard(0), range, expiries, max_rows: 500 };
+    let DiskDone::ExpiredRead(part) = node.run(job).unwrap() else { panic!("another job ended") };
+    assert_eq!(part.rows.len(), 500);
+    assert_eq!(all.iter().filter(|(id, _)| part.range.contains(id)).count(), 500);
+}
+
+#[test]
+fn expiries_from_a_whole_year_make_few_files_and_are_all_found_and_sealed() {
+    let dir = tempdir().unwrap();
+    let options = StorageOptions { history_buffer_rows: 2_000, ..TINY };
+    let (node, mut all) = (TestStorage::open_with(dir.path(), options).unwrap(), rows(0, 20_000));
+    for ((id, _), number) in all.iter_mut().zip(0..) {
+        *id = id.with_expiry(Expiry(number * 1_577));
+    }
+    node.insert(&all);
+    make_durable(&node);
+    assert!(files(&dir.path().join("history")).len() <= 128 * 7 + 1);
+    assert_eq!(node.count_held(&all), all.len());
+
+    all.sort_by_key(|(id, _)| *id);
+    for expiries in [1_577..1_578, 8_100..9_500, 10_000..18_150, 1_000_000..9_000_000] {
+        let (range, expiries) = (FineRange::ALL, Expiry(expiries.start)..Expiry(expiries.end));
+        let expected = Vec::from_iter(all.iter().filter(|(id, _)| expiries.contains(&id.expiry())).copied());
+        let job = DiskJob::ReadExpired { group: shard(0), range, expiries, max_rows: all.len() };
+        let DiskDone::ExpiredRead(part) = node.run(job).unwrap() else { panic!("another job ended") };
+        assert_eq!(part.rows, expected);
+    }
+}
+
+#[test]
+fn a_row_that_expires_late_does_not_keep_the_others_of_its_run() {
+    let dir = tempdir().unwrap();
+    let options = StorageOptions { history_buffer_rows: 3_000, ..TINY };
+    let (node, mut all) = (TestStorage::open_with(dir.path(), options).unwrap(), rows(0, 2_000));
+    all[0].0 = all[0].0.with_expiry(Expiry(1 << 30));
+    node.insert(&all);
+    node.disk.submit(DiskJob::ForgetExpired(IdRange::ALL, Expiry(128)));
+    make_durable(&node);
+    assert_eq!(node.count_held(&all), 1);
+    assert!(node.storage.stats().history_disk_bytes < 1_000);
 }
 
 #[test]

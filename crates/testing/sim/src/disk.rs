@@ -15,7 +15,7 @@ use tollgate_multiraft::disk::{
     LogWrite, Piece, Position, StoredGroup,
 };
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, Timestamp};
+use tollgate_topology::{FineRange, GroupId, Timestamp};
 
 use crate::rng::SimRng;
 
@@ -244,7 +244,7 @@ impl Drive {
                 let rows = self.image.history.iter().chain(&self.unsynced_history);
                 let rows = rows.filter(|(id, _)| range.contains(id) && expiries.contains(&id.expiry()));
                 let mut rows: BTreeMap<_, _> = rows.map(|(id, record)| (*id, *record)).collect();
-                range.last = rows.keys().nth(max_rows).map_or(range.last, PaymentId::prefix);
+                range.last = rows.keys().nth(max_rows).map_or(range.last, FineRange::place_of);
                 rows.retain(|id, _| range.contains(id));
                 let rows = rows.into_iter().collect();
                 return Some(DiskDone::ExpiredRead(ExpiredRows { group, range, expiries, rows }));

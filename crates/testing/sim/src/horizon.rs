@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 use tollgate_lane::{ArchiveAnswer, Lane, SealOutcome};
 use tollgate_multiraft::disk::ExpiredRows;
 use tollgate_payment::{Expiry, PaymentId};
-use tollgate_topology::{GroupId, IdRange};
+use tollgate_topology::{FineRange, GroupId, IdRange};
 
 use crate::disk::SimDisk;
 use crate::script::Condition;
@@ -43,11 +43,15 @@ impl HorizonChecker {
 
     /// Whether sealed files cover every ID of `range` that has this expiry.
     fn covers(&self, range: IdRange, expiry: Expiry) -> bool {
-        let mut left = vec![range];
-        for file in self.files.iter().filter(|file| file.expiries.contains(&expiry)) {
-            left = left.iter().flat_map(|range| range.without(&file.range)).collect();
+        let FineRange { first: mut next, last } = range.into();
+        let ranges = self.files.iter().filter(|file| file.expiries.contains(&expiry)).map(|file| file.range);
+        while let Some(covering) = ranges.clone().find(|range| (range.first..=range.last).contains(&next)) {
+            if covering.last >= last {
+                return true;
+            }
+            next = covering.last + 1;
         }
-        left.is_empty()
+        false
     }
 
     pub fn lists(&self, id: &PaymentId) -> Option<bool> {

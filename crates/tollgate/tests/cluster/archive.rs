@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tollgate_admin::{Alarm, AlarmKind};
 use tollgate_client::FoundPayment;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Draft, MAX_OUTPUTS, PaymentStatus, RetryReason, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, Draft, Expiry, MAX_OUTPUTS, PaymentStatus, RetryReason, SignedPayment,
+    Verdict,
 };
 
 use crate::programs::{duckdb_python, run, start_s3};
@@ -231,6 +233,23 @@ async fn a_cluster_for_measurements_empties_its_spools_and_keeps_nothing() {
     cluster.coins(20).await;
     cluster.wait_until_archived().await;
     assert!(!cluster.local.archive_dir().exists());
+}
+
+#[tokio::test]
+async fn a_cluster_for_measurements_raises_its_horizons_and_knows_nothing_below_them() {
+    let cluster = TestCluster::start_as(Spec { discards_payments: true, ..spec(&[]) }).await;
+    let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
+    settings.horizon_grace_s = 0;
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    let expiry = Expiry::after(Duration::from_secs(5));
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]).expiring(expiry));
+    cluster.via(0).submit(&mint).await.unwrap();
+
+    let has_passed =
+        async || cluster.shards().await.iter().all(|shard| shard.horizon > expiry.0).then_some(());
+    eventually("every horizon to pass the mint", has_passed).await;
+    let answer = cluster.via(0).ask_once(ClientRequest::Status(mint.id())).await.unwrap();
+    assert_eq!(answer.retry().map(|retry| retry.reason), Some(RetryReason::ArchiveUnavailable), "{answer:?}");
 }
 
 #[tokio::test]

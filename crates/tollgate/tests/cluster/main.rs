@@ -17,6 +17,8 @@ mod payments;
 mod programs;
 mod races;
 mod routing;
+#[cfg(target_os = "linux")]
+mod scattered_expiries;
 mod setting_up;
 mod support;
 mod traces;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tollgate_payment::PaymentId;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
+use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP, MOST_CLOCK_DOUBT};
 use tollgate_topology::{Now, Timestamp};
 
 /// Bounds on the median of the wall clocks of a shard's voters. They are equal unless some voter is silent.
@@ -54,9 +54,19 @@ impl Timekeeper {
         self.next = current.max(clocks.earliest.min(limit));
         self.proposed = self.proposed.max(ledger_time);
 
-        let present =
-            if planted(Bug::LimitFromLedgerTime) { self.next } else { self.next.max(clocks.latest) };
-        self.last_reading = Some((now, present + max_lifetime));
+        // While a voter is silent, a fast clock cannot be told from a slow one. The later clock is believed, so that a
+        // slow one refuses nothing, but only so far, so that a fast one cannot make nodes keep payments for a year.
+        let surely_reached = self.next.max(clocks.earliest);
+        let present = match planted(Bug::LimitFromLedgerTime) {
+            true => self.next,
+            false => clocks.latest.clamp(self.next, surely_reached + MOST_CLOCK_DOUBT),
+        };
+        let last_expiry = match self.last_reading {
+            // No majority has been heard lately, so nothing new is known.
+            Some((_, earlier)) if clocks.earliest == Timestamp::ZERO => earlier.max(present + max_lifetime),
+            _ => present + max_lifetime,
+        };
+        self.last_reading = Some((now, last_expiry));
 
         // A new leader logs the time sooner than usual. Otherwise frequent elections could keep it from ever being
         // logged.

@@ -111,6 +111,18 @@ fn an_expiry_too_far_ahead_is_told_to_retry_until_it_is_near_enough() {
 }
 
 #[test]
+fn with_a_voter_silent_a_fast_clock_admits_one_hour_more_and_a_slow_one_refuses_nothing() {
+    let (mut leader, [coin, other]) = begin();
+    leader.read_two_clocks(START_S, START_S + 52 * WEEK_S);
+    let too_far = Some(ShardReply::Busy(RetryReason::ExpiryTooFar));
+    assert_eq!(leader.call(commit(&pay_by(coin, START_S + 7201), 2)), too_far);
+    assert_eq!(leader.call(commit(&pay_by(coin, START_S + 7200), 2)), Some(ShardReply::Accepted));
+
+    leader.read_two_clocks(START_S - WEEK_S, START_S + 3600);
+    assert_eq!(leader.call(commit(&pay_by(other, START_S + 7200), 3)), Some(ShardReply::Accepted));
+}
+
+#[test]
 fn a_parent_from_a_shard_that_is_ahead_moves_the_watermark_and_not_the_ledger_time() {
     let (mut leader, [coin, _]) = begin();
     let (payment, after) = (pay_by(coin, START_S), Timestamp((START_S + WEEK_S) * 1_000_000));

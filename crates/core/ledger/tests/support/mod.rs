@@ -113,12 +113,13 @@ impl TestLeader {
 
     /// Tells the shard that all its voters' clocks read this Unix time, and that expiries may be an hour ahead.
     pub fn read_clocks(&mut self, seconds: u64) {
-        let time = Timestamp(seconds * 1_000_000);
-        self.shard.read_clocks(
-            self.now,
-            VoterClocks { earliest: time, latest: time },
-            Duration::from_secs(3600),
-        );
+        self.read_two_clocks(seconds, seconds);
+    }
+
+    /// The same when one of three voters is silent.
+    pub fn read_two_clocks(&mut self, earlier_s: u64, later_s: u64) {
+        let [earliest, latest] = [earlier_s, later_s].map(|seconds| Timestamp(seconds * 1_000_000));
+        self.shard.read_clocks(self.now, VoterClocks { earliest, latest }, Duration::from_secs(3600));
     }
 
     pub fn mint(&mut self, nonce: u64) -> Input {

@@ -11,8 +11,11 @@ use crate::support::*;
 
 on_both_stores!(a_missing_archive_is_not_refilled, another_ledger_is_refused, misplaced_files_are_damage);
 
-const COVERAGE: Coverage =
-    Coverage { epoch: 0, range: IdRange::ALL, span: ExpirySpan { start: EXPIRY, seconds: PERIOD } };
+const COVERAGE: Coverage = Coverage {
+    epoch: 0,
+    range: tollgate_topology::FineRange::ALL,
+    span: ExpirySpan { start: EXPIRY, seconds: PERIOD },
+};
 
 async fn one_payment(archive: &Archive) -> AcceptedId {
     upload(archive, origin(), &payments(1, 1..=1), 1).await;

@@ -7,7 +7,7 @@
 //! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group,
 //! and once the horizons of the node's shards have passed a group, its runs are deleted with their filters. Large runs
 //! are never merged. Small ones are, so that clients who scatter their expiries cannot multiply the files: a group has
-//! fewer than eight small runs, and the limit on lifetimes bounds the number of groups.
+//! fewer than eight small runs, and there are 128 groups, which expiries that lie 2.3 hours apart share.
 //!
 //! One thread makes all changes.
 //!
@@ -32,14 +32,14 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, IdRange};
+use tollgate_topology::{FineRange, GroupId, IdRange};
 
 pub use self::{
     recent::{Frozen, Recent},
-    row::{HistoryRow, key, lowest_id},
+    row::{HistoryRow, key},
 };
 use self::{
-    row::{HistoryKey, expiry, group_of, prefix},
+    row::{HistoryKey, expiry, group_of, lowest_key},
     run::Run,
     runs::{Forgotten, Runs},
 };
@@ -118,8 +118,7 @@ impl HistoryStore {
                 fs::remove_file(&path).at(&path)?;
             }
         }
-        let mut opened = Runs::default();
-        opened.forgotten = forgotten;
+        let mut opened = Runs::new(forgotten);
         runs.iter().try_for_each(|&number| Run::open(dir, number).map(|run| opened.add(run)))?;
         Ok(Self {
             dir: dir.to_owned(),
@@ -148,45 +147,32 @@ impl HistoryStore {
         expiries: Range<u64>,
         limit: usize,
     ) -> Result<Vec<HistoryRow>> {
-        self.scan_while(range, from, expiries, |rows, _| rows.len() < limit)
-    }
-
-    /// All rows that expire in `expiries` and lie in `range`. If there are many more than `limit`, it narrows the range
-    /// to a first part that has about that many.
-    pub fn scan_part(
-        &self,
-        range: IdRange,
-        expiries: Range<u64>,
-        limit: usize,
-    ) -> Result<(IdRange, Vec<HistoryRow>)> {
-        let mut part = range;
-        let rows = self.scan_while(range, lowest_id(range.first), expiries, |rows, next| {
-            let is_over =
-                rows.len() >= limit && rows.last().is_some_and(|it| prefix(it.key) < prefix(next.key));
-            if is_over {
-                part.last = prefix(next.key) - 1;
-            }
-            !is_over
-        })?;
-        Ok((part, rows))
-    }
-
-    fn scan_while(
-        &self,
-        range: IdRange,
-        from: PaymentId,
-        expiries: Range<u64>,
-        mut wants: impl FnMut(&[HistoryRow], HistoryRow) -> bool,
-    ) -> Result<Vec<HistoryRow>> {
-        let mut rows = Vec::new();
-        self.runs.read().scan((range, key(&from.max(lowest_id(range.first)))), expiries, |row| {
-            if !wants(&rows, row) {
-                return ControlFlow::Break(());
-            }
+        let (mut rows, ids) = (Vec::new(), (key(&from).max(lowest_key(range)), FineRange::from(range).last));
+        self.runs.read().scan(ids, expiries, |row| {
             rows.push(row);
-            ControlFlow::Continue(())
+            if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(rows)
+    }
+
+    /// All rows that expire in `expiries` and lie in `range`. If there are more than `limit`, it narrows the range to a
+    /// first part that has that many, and any more that share their first eight bytes with the last.
+    pub fn scan_part(
+        &self,
+        mut range: FineRange,
+        expiries: Range<u64>,
+        limit: usize,
+    ) -> Result<(FineRange, Vec<HistoryRow>)> {
+        let mut rows: Vec<HistoryRow> = Vec::new();
+        self.runs.read().scan((lowest_key(range), range.last), expiries, |next| {
+            if rows.len() >= limit && rows.last().is_some_and(|row| row.key[0] < next.key[0]) {
+                range.last = next.key[0] - 1;
+                return ControlFlow::Break(());
+            }
+            rows.push(next);
+            ControlFlow::Continue(())
+        })?;
+        Ok((range, rows))
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -232,7 +218,7 @@ impl HistoryStore {
         let replaced: Vec<Vec<Arc<Run>>> = runs.due_for_compaction().collect();
         for old in &replaced {
             let rows = runs.rows_left(old)?;
-            runs.remove(old);
+            old.iter().for_each(|run| runs.remove(run));
             if !rows.is_empty() {
                 runs.add(self.write_run(&rows)?);
             }

@@ -1,7 +1,10 @@
 //! One accepted payment, as it is stored.
 
+use std::ops::Range;
+
 use tollgate_multiraft::disk::HistoryRecord;
 use tollgate_payment::PaymentId;
+use tollgate_topology::FineRange;
 
 /// A payment ID as four numbers, which sort as its bytes do, only faster.
 pub type HistoryKey = [u64; 4];
@@ -21,15 +24,24 @@ pub fn expiry(key: HistoryKey) -> u64 {
     key[3] & u64::from(u32::MAX)
 }
 
-/// Rows are grouped by the 64 seconds in which they expire, which is the usual step of the horizon.
-pub fn group_of(expiry: u64) -> u64 {
-    expiry / 64
+/// The usual step of the horizon.
+const GROUP_S: u64 = 64;
+/// Enough for 2.3 hours, so that with the usual limit on lifetimes no two spans of time share a group.
+pub const GROUPS: usize = 128;
+
+/// Rows are grouped by the 64 seconds in which they expire. Spans take the groups in turn, as in a timing wheel.
+pub fn group_of(expiry: u64) -> usize {
+    (expiry / GROUP_S) as usize % GROUPS
 }
 
-pub fn lowest_id(prefix: u32) -> PaymentId {
-    let mut id = PaymentId([0; 32]);
-    id.0[..4].copy_from_slice(&prefix.to_be_bytes());
-    id
+/// The groups that hold these expiries, once each.
+pub fn groups_of(expiries: &Range<u64>) -> impl Iterator<Item = usize> {
+    let first = expiries.start - expiries.start % GROUP_S;
+    (first..expiries.end).step_by(GROUP_S as usize).take(GROUPS).map(group_of)
+}
+
+pub fn lowest_key(range: impl Into<FineRange>) -> HistoryKey {
+    [range.into().first, 0, 0, 0]
 }
 
 /// Rows sort by ID.

@@ -29,6 +29,7 @@ struct RunSummary {
     number: u64,
     rows: u64,
     expiries: Range<u64>,
+    late_expiry: u64,
     first_keys: Vec<HistoryKey>,
     filter: Filter,
 }
@@ -62,15 +63,23 @@ impl Run {
             writer.append(&bytes)?;
         }
         let first_keys = rows.iter().step_by(BLOCK_ROWS as usize).map(|row| row.key).collect();
-        let expiries = rows.iter().map(|row| expiry(row.key));
-        let expiries = expiries.clone().min().expect("it has rows")..expiries.max().expect("it has rows") + 1;
-        let summary = RunSummary { number, rows: rows.len() as u64, expiries, first_keys, filter };
+        let mut all = Vec::from_iter(rows.iter().map(|row| expiry(row.key)));
+        let (earlier, &mut late_expiry, later) = all.select_nth_unstable(rows.len() * 3 / 4);
+        let expiries =
+            *earlier.iter().min().unwrap_or(&late_expiry)..later.iter().max().unwrap_or(&late_expiry) + 1;
+        let summary =
+            RunSummary { number, rows: rows.len() as u64, expiries, late_expiry, first_keys, filter };
         Ok(Self { file: writer.seal(&summary)?, summary })
     }
 
     /// The narrowest range that holds the expiry of every row.
     pub fn expiries(&self) -> &Range<u64> {
         &self.summary.expiries
+    }
+
+    /// Three quarters of the rows expire no later than this.
+    pub fn late_expiry(&self) -> u64 {
+        self.summary.late_expiry
     }
 
     /// Runs are numbered in the order in which they were written.
@@ -97,7 +106,7 @@ impl Run {
 
     #[inline]
     pub fn may_have(&self, key: HistoryKey) -> bool {
-        self.summary.filter.may_have(key)
+        self.summary.expiries.contains(&expiry(key)) && self.summary.filter.may_have(key)
     }
 
     pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {

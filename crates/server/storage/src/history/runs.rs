@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, binary_heap::PeekMut},
+    collections::{BinaryHeap, binary_heap::PeekMut},
     ops::{ControlFlow, Range},
     sync::Arc,
 };
@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::IdRange;
 
 use super::{
-    row::{HistoryKey, HistoryRow, expiry, group_of, key, lowest_id, prefix},
+    row::{GROUPS, HistoryKey, HistoryRow, expiry, group_of, groups_of, lowest_key, prefix},
     run::Run,
 };
 use crate::failure::Result;
@@ -19,8 +19,8 @@ use crate::failure::Result;
 /// A group's runs of fewer than [`SMALL_RUN_ROWS`] are merged once there are this many.
 const MAX_SMALL_RUNS: usize = 8;
 const SMALL_RUN_ROWS: u64 = 32_768;
-/// A run is rewritten once no more than one row in this many is still needed, so copying adds at most a third to the
-/// writes.
+/// A run is rewritten once the horizons have passed most of its rows, in all but one part in this many of its IDs.
+/// Fewer than half of its rows are then left, and usually none.
 const LEFT_SHARE: u64 = 4;
 
 /// A range deletion: the rows of `range` that expire below `below` are ignored in every run whose number is
@@ -38,33 +38,33 @@ impl Forgotten {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Runs {
-    /// No group is empty. Each has its newest run first, since most hits are of recent payments.
-    groups: BTreeMap<u64, Vec<Arc<Run>>>,
+    /// Each group has its newest run first, since most hits are of recent payments.
+    groups: Box<[Vec<Arc<Run>>; GROUPS]>,
     pub forgotten: Vec<Forgotten>,
 }
 
 impl Runs {
+    pub fn new(forgotten: Vec<Forgotten>) -> Self {
+        Self { groups: Box::new([const { Vec::new() }; GROUPS]), forgotten }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Run>> {
-        self.groups.values().flatten()
+        self.groups.iter().flatten()
     }
 
     /// Runs must be added in the order of their numbers.
     pub fn add(&mut self, run: Run) {
-        self.groups.entry(group_of(run.expiries().start)).or_default().insert(0, Arc::new(run));
+        self.groups[group_of(run.expiries().start)].insert(0, Arc::new(run));
     }
 
-    pub fn remove(&mut self, old: &[Arc<Run>]) {
-        self.groups.retain(|_, runs| {
-            runs.retain(|run| !old.iter().any(|old| Arc::ptr_eq(old, run)));
-            !runs.is_empty()
-        });
+    pub fn remove(&mut self, old: &Arc<Run>) {
+        self.groups[group_of(old.expiries().start)].retain(|run| !Arc::ptr_eq(old, run));
     }
 
     pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
-        let group = self.groups.get(&group_of(expiry(key))).into_iter().flatten();
-        for run in group.filter(|run| run.may_have(key)) {
+        for run in self.groups[group_of(expiry(key))].iter().filter(|run| run.may_have(key)) {
             if let Some(row) = run.get(key)?.filter(|row| self.counts(run, row)) {
                 return Ok(Some(row));
             }
@@ -72,33 +72,34 @@ impl Runs {
         Ok(None)
     }
 
-    /// Passes the rows of `range` from `from` on that expire in `expiries` to `each`, ascending and once each,
-    /// until it breaks off.
+    /// Passes the rows from `from` on that expire in `expiries` to `each`, ascending and once each, until the first
+    /// eight bytes of their IDs pass `last` or `each` breaks off.
     pub fn scan(
         &self,
-        (range, from): (IdRange, HistoryKey),
+        (from, last): (HistoryKey, u64),
         expiries: Range<u64>,
         mut each: impl FnMut(HistoryRow) -> ControlFlow<()>,
     ) -> Result<()> {
         let overlaps =
             |run: &&Arc<Run>| run.expiries().start < expiries.end && expiries.start < run.expiries().end;
         let (mut readers, mut heads) = (Vec::new(), BinaryHeap::new());
-        for (source, run) in self.iter().filter(overlaps).enumerate() {
+        let runs = groups_of(&expiries).flat_map(|group| &self.groups[group]);
+        for (source, run) in runs.filter(overlaps).enumerate() {
             let mut reader = run.read_from(from)?;
             heads.extend(reader.next_row()?.map(|row| Reverse((row, source))));
             readers.push((run, reader));
         }
 
-        let mut last = None;
-        while let Some(mut head) = heads.peek_mut().filter(|head| prefix(head.0.0.key) <= range.last) {
+        let mut previous = None;
+        while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0.key[0] <= last) {
             let Reverse((row, source)) = *head;
             let (run, reader) = &mut readers[source];
             match reader.next_row()? {
                 Some(next) => *head = Reverse((next, source)),
                 None => drop(PeekMut::pop(head)),
             }
-            if last != Some(row.key) && expiries.contains(&expiry(row.key)) && self.counts(run, &row) {
-                last = Some(row.key);
+            if previous != Some(row.key) && expiries.contains(&expiry(row.key)) && self.counts(run, &row) {
+                previous = Some(row.key);
                 if each(row).is_break() {
                     break;
                 }
@@ -113,20 +114,22 @@ impl Runs {
             let is_small = |run: &Run| run.rows() < SMALL_RUN_ROWS;
             let is_crowded = runs.iter().filter(|run| is_small(run)).count() >= MAX_SMALL_RUNS;
             let is_spent = |run: &Run| {
-                let left: u64 = self.remembered(run, IdRange::ALL).iter().map(|&it| run.rows_in(it)).sum();
+                // A few rows that expire far later than the others must not keep the whole run.
+                let left = self.remembered(run, IdRange::ALL, run.late_expiry());
+                let left: u64 = left.iter().map(|&it| run.rows_in(it)).sum();
                 left * LEFT_SHARE <= run.rows()
             };
             Vec::from_iter(runs.iter().filter(|run| (is_crowded && is_small(run)) || is_spent(run)).cloned())
         };
-        self.groups.values().map(due).filter(|runs| !runs.is_empty())
+        self.groups.iter().map(due).filter(|runs| !runs.is_empty())
     }
 
     /// The rows of these runs that are not forgotten, ascending and once each. It skips the forgotten ranges.
     pub fn rows_left(&self, runs: &[Arc<Run>]) -> Result<Vec<HistoryRow>> {
         let mut rows = Vec::new();
         for run in runs {
-            for part in self.remembered(run, IdRange::ALL) {
-                let mut reader = run.read_from(key(&lowest_id(part.first)))?;
+            for part in self.remembered(run, IdRange::ALL, run.expiries().end - 1) {
+                let mut reader = run.read_from(lowest_key(part))?;
                 while let Some(row) = reader.next_row()?.filter(|row| prefix(row.key) <= part.last) {
                     rows.extend(self.counts(run, &row).then_some(row));
                 }
@@ -140,8 +143,8 @@ impl Runs {
     /// False only if no row of `range` that expires below `below` is left.
     pub fn may_have_rows(&self, range: IdRange, below: u64) -> Result<bool> {
         for run in self.iter().filter(|run| run.expiries().start < below) {
-            for part in self.remembered(run, range) {
-                let first = run.read_from(key(&lowest_id(part.first)))?.next_row()?;
+            for part in self.remembered(run, range, run.expiries().end - 1) {
+                let first = run.read_from(lowest_key(part))?.next_row()?;
                 if first.is_some_and(|row| part.contains_prefix(prefix(row.key))) {
                     return Ok(true);
                 }
@@ -150,10 +153,10 @@ impl Runs {
         Ok(false)
     }
 
-    /// The parts of `range` that are not wholly forgotten in this run.
-    fn remembered(&self, run: &Run, range: IdRange) -> Vec<IdRange> {
+    /// The parts of `range` in which this run's rows that expire at `expiry` are not forgotten.
+    fn remembered(&self, run: &Run, range: IdRange, expiry: u64) -> Vec<IdRange> {
         let mut left = vec![range];
-        for forgotten in self.forgotten_in(run).filter(|it| run.expiries().end <= it.below) {
+        for forgotten in self.forgotten_in(run).filter(|it| expiry < it.below) {
             left = left.iter().flat_map(|range| range.without(&forgotten.range)).collect();
         }
         left
