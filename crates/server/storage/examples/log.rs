@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
+use procfs::{CurrentSI, KernelStats};
 use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskDone, DiskJob, Entry, LogWrite, Piece, Position};
 use tollgate_storage::{Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
@@ -19,10 +20,7 @@ use tollgate_topology::{GroupId, IdRange, Membership};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LANES: u8 = 4;
 const LANE_GROUPS: u64 = 4;
-/// Each lane submits a job this often, with an entry for each of its groups.
-const GAP: Duration = Duration::from_millis(2);
 /// Each lane checkpoints one of its groups after this many jobs, and drops that group's log.
 const CHECKPOINT_JOBS: u64 = 1_000;
 
@@ -30,6 +28,11 @@ const CHECKPOINT_JOBS: u64 = 1_000;
 struct Args {
     #[arg(long, default_value_t = 20)]
     seconds: u64,
+    #[arg(long, default_value_t = 4)]
+    lanes: u8,
+    /// Each lane submits a job this often, with an entry for each of its four groups.
+    #[arg(long, default_value_t = 2)]
+    gap_ms: u64,
     /// The default makes 64 MB of log a second.
     #[arg(long, default_value_t = 8_000)]
     entry_bytes: usize,
@@ -46,21 +49,30 @@ fn main() {
     let open =
         || Storage::open(dir.path(), StorageOptions::default(), |failure| panic!("{failure}")).unwrap();
 
-    let storage = open();
-    let wait_us: Histogram<u64> = on_each_lane(|lane| write(&storage, lane, &args)).into_iter().sum();
+    let (storage, before) = (open(), KernelStats::current().unwrap());
+    let wait_us: Histogram<u64> = on_each_lane(&args, |lane| write(&storage, lane, &args)).into_iter().sum();
     let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| wait_us.value_at_quantile(quantile) as f64 / 1e3);
-    println!("a log job waits: p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms\n{:#?}", storage.stats());
+    let (stats, after) = (storage.stats(), KernelStats::current().unwrap());
+    println!("{stats:#?}\na log job waits: p50 {p50:.2} ms, p99 {p99:.2} ms, max {max:.1} ms");
+    // A sync's work is spread over kernel threads, so these are the figures of the whole machine.
+    let kernel_ms = |it: &KernelStats| it.total.system_ms() + it.total.softirq_ms().unwrap_or(0);
+    println!(
+        "a sync: {:.2?}, {} context switches, {} µs in the kernel",
+        stats.log_sync_time / stats.log_syncs as u32,
+        (after.ctxt - before.ctxt) / stats.log_syncs,
+        (kernel_ms(&after) - kernel_ms(&before)) * 1_000 / stats.log_syncs,
+    );
     drop(storage);
 
     let start = Instant::now();
     let storage = open();
-    let bytes: usize = on_each_lane(|lane| read(&storage, lane)).into_iter().sum();
+    let bytes: usize = on_each_lane(&args, |lane| read(&storage, lane, &args)).into_iter().sum();
     println!("reopened and read {} MB in {:.2?}", bytes / 1_000_000, start.elapsed());
 }
 
-fn on_each_lane<T: Send>(work: impl Fn(u8) -> T + Copy + Send) -> Vec<T> {
+fn on_each_lane<T: Send>(args: &Args, work: impl Fn(u8) -> T + Copy + Send) -> Vec<T> {
     thread::scope(|scope| {
-        let lanes: Vec<_> = (0..LANES).map(|lane| scope.spawn(move || work(lane))).collect();
+        let lanes: Vec<_> = (0..args.lanes).map(|lane| scope.spawn(move || work(lane))).collect();
         lanes.into_iter().map(|lane| lane.join().unwrap()).collect()
     })
 }
@@ -68,12 +80,12 @@ fn on_each_lane<T: Send>(work: impl Fn(u8) -> T + Copy + Send) -> Vec<T> {
 /// Returns how long its log jobs waited.
 fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
     let (on_done, done) = crossbeam_channel::unbounded();
-    let disk = storage.lane(lane.into(), LANES.into(), move |done| drop(on_done.send(done)));
+    let disk = storage.lane(lane.into(), args.lanes.into(), move |done| drop(on_done.send(done)));
     let group = |number: u64| GroupId::shard((number % LANE_GROUPS) as u32, lane);
     let (data, piece) = (Bytes::from(vec![1; args.entry_bytes]), Piece::State(vec![2; 1 << 20].into()));
     let (start, mut waiting, mut wait_us) = (Instant::now(), VecDeque::new(), Histogram::new(3).unwrap());
 
-    for index in 1..=args.seconds * 1_000 / GAP.as_millis() as u64 {
+    for index in 1..=args.seconds * 1_000 / args.gap_ms {
         let entry = Entry { index, data: data.clone(), ..Entry::default() };
         let mut writes: Vec<_> =
             (0..LANE_GROUPS).map(|at| LogWrite::Append(group(at), vec![entry.clone()])).collect();
@@ -101,7 +113,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
         disk.submit(DiskJob::Log { sequence: index, writes });
         waiting.push_back((index, Instant::now()));
 
-        while let Ok(done) = done.recv_deadline(start + GAP * index as u32) {
+        while let Ok(done) = done.recv_deadline(start + Duration::from_millis(args.gap_ms * index)) {
             let DiskDone::Logged { sequence } = done else { continue };
             while let Some((_, since)) = waiting.pop_front_if(|(index, _)| *index <= sequence) {
                 wait_us += since.elapsed().as_micros() as u64;
@@ -112,8 +124,8 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
 }
 
 /// Returns how many bytes it read.
-fn read(storage: &Storage, lane: u8) -> usize {
-    let (disk, mut bytes) = (storage.lane(lane.into(), LANES.into(), drop), 0);
+fn read(storage: &Storage, lane: u8, args: &Args) -> usize {
+    let (disk, mut bytes) = (storage.lane(lane.into(), args.lanes.into(), drop), 0);
     for stored in disk.stored().unwrap() {
         let mut next = u64::from_le_bytes(stored.state.try_into().unwrap()) + 1;
         while let Some(last) = stored.last_index.filter(|&last| next <= last) {
