@@ -4,7 +4,9 @@
 //! 1. A segment is named by its start alone, and is created only if absent.
 //! 2. An upload starts at the stream's origin or at the end of a stored segment, since a spool is trimmed
 //!    only to such an end. So stored segments never overlap, however many leaders upload.
-//! 3. The hash depends on the records, and not on where segments end.
+//! 3. The shard's log fixes a segment's end before anybody uploads it. So all who write one name write the same
+//!    records, and nothing is lost if a store lets two racing creates both succeed.
+//! 4. The hash depends on the records, and not on where segments end.
 //!
 //! A watermark is not a record. It is a promise attached to a cursor: no later record of the stream, or of
 //! a stream that later splits from it, is a payment with a timestamp at or below it.
@@ -133,19 +135,6 @@ pub struct Segment {
     pub payments: Vec<Accepted>,
 }
 
-/// What an uploader learns from finding its segment's name taken.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Overlap {
-    /// The stored segment holds a prefix of the uploader's records. The uploader may trim to this cursor, and must
-    /// continue from it.
-    Contained(StreamCursor),
-    /// The uploader's records are a prefix of the stored segment, which ends at this position. The uploader may trim
-    /// nothing until it can offer that many records.
-    Longer { position: u64 },
-    /// The records differ. The uploader must trim nothing, and raise an alarm.
-    Mismatch,
-}
-
 impl Segment {
     /// Takes one segment from the front of `records`, which follow `start`. `watermark` must hold after the
     /// last of `records`; it is lowered as needed for those that are left over.
@@ -186,16 +175,11 @@ impl Segment {
         self.payments.iter().cloned().map(Record::Payment).chain(self.header.split.map(Record::Split))
     }
 
-    /// Compares this stored segment with the `records` that an uploader holds from `start` on.
-    pub fn overlap(&self, start: &StreamCursor, records: &[Record]) -> Overlap {
-        let SegmentHeader { end, .. } = self.header;
-        if self.header.start != *start || self.records().zip(records).any(|(stored, ours)| stored != *ours) {
-            Overlap::Mismatch
-        } else if start.position + (records.len() as u64) < end.position {
-            Overlap::Longer { position: end.position }
-        } else {
-            Overlap::Contained(end)
-        }
+    /// Whether this stored segment holds the first of the `records` that an uploader has from `start` on, and no others.
+    pub fn is_prefix_of(&self, start: &StreamCursor, records: &[Record]) -> bool {
+        self.header.start == *start
+            && self.header.end.position <= start.position + records.len() as u64
+            && self.records().zip(records).all(|(stored, ours)| stored == *ours)
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tollgate_archive_rules::Written;
 use tollgate_directory::{
     Agent, AgentEvent, Alarm, CommandOutcome, Directory, DirectoryCommand, Genesis, LaneReport, MemoryUsage,
     Origin, Traffic, View,
@@ -27,6 +28,7 @@ use crate::locating::{LocateCaller, RecordPlace, SpoolRead, locate};
 use crate::report::{Reporter, replica_stats};
 use crate::sealing::{SealOutcome, Sealing};
 use crate::tracer::Tracer;
+use crate::witnesses::{HeldOutcome, WitnessRequest, Witnesses};
 use crate::{Inspection, LaneMessage, LaneStats, LedgerTuning, ReplicaTuning, ValidatorTuning};
 
 /// Beyond this share of the node's memory limit, its shards refuse payments that add coins.
@@ -70,6 +72,10 @@ pub struct LaneOutput {
     pub uploads: Vec<(GroupId, Upload)>,
     /// IDs to be sealed. Each list must be answered by one call of [`Lane::finish_seal`].
     pub seals: Vec<ExpiredRows>,
+    /// Files to look for in the archive. Call [`Lane::bear_witness`] for each that is there.
+    pub witness_requests: Vec<WitnessRequest>,
+    /// The other voters did not find a file that this node has written.
+    pub lacked_witnesses: bool,
     /// Payments below the horizon, with tags. Each must be answered by one call of [`Lane::take_archive_answer`].
     pub archive_queries: Vec<(u64, PaymentId)>,
     /// Reads of a spool, to be done on another thread. Each should be answered by a call of
@@ -99,6 +105,7 @@ pub struct Lane<D: Disk + History> {
     agent: Agent,
     reporter: Reporter,
     sealing: Sealing<D>,
+    witnesses: Witnesses,
     clocks: WallClocks,
     tracer: Tracer,
     /// The routes that this lane's replicas knew at the last tick.
@@ -183,6 +190,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             agent: Agent::new(origin, known, now),
             reporter: Reporter::default(),
             sealing,
+            witnesses: Witnesses::default(),
             clocks: WallClocks::new(origin.node, wall_clock),
             tracer: Tracer::new(me, sampling),
             routes: Vec::new(),
@@ -261,7 +269,16 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     pub fn finish_seal(&mut self, now: Now, outcome: SealOutcome) {
-        self.sealing.finish(now, &mut self.host, outcome);
+        if !outcome.is_sealed || planted(Bug::SealUnwitnessed) {
+            return self.release(now, outcome.group, HeldOutcome::Seal(outcome), true);
+        }
+        let (range, Range { start, end }) = (outcome.part.range, &outcome.part.expiries);
+        let written = Written::Sealed { range, expiries: start.0..end.0 };
+        self.witnesses.hold(now, self.me.node, outcome.group, written, HeldOutcome::Seal(outcome));
+    }
+
+    pub fn bear_witness(&mut self, WitnessRequest { leader, group, written }: WitnessRequest) {
+        self.outbox.push((leader, LaneMessage::Witnessed(group, written)));
     }
 
     pub fn take_archive_answer(&mut self, now: Now, tag: u64, answer: ArchiveAnswer) {
@@ -269,8 +286,28 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     pub fn finish_upload(&mut self, now: Now, group: GroupId, outcome: UploadOutcome) {
-        if let Some(GroupMachine::Shard(shard)) = self.host.machine_mut(group) {
-            shard.finish_upload(now, outcome);
+        let held = HeldOutcome::Upload(outcome);
+        match outcome {
+            UploadOutcome::Stored { start, end } if !planted(Bug::TrimUnwitnessed) => {
+                self.witnesses.hold(now, self.me.node, group, Written::Segment { start, end }, held)
+            }
+            _ => self.release(now, group, held, true),
+        }
+    }
+
+    /// Tells a shard how its write to the archive ended. One that does not stand counts as failed.
+    fn release(&mut self, now: Now, group: GroupId, outcome: HeldOutcome, stands: bool) {
+        match outcome {
+            HeldOutcome::Seal(seal) => self.sealing.finish(
+                now,
+                &mut self.host,
+                SealOutcome { is_sealed: seal.is_sealed && stands, ..seal },
+            ),
+            HeldOutcome::Upload(outcome) => {
+                if let Some(GroupMachine::Shard(shard)) = self.host.machine_mut(group) {
+                    shard.finish_upload(now, if stands { outcome } else { UploadOutcome::Failed });
+                }
+            }
         }
     }
 
@@ -352,6 +389,10 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.validator.take_probe_answer(now, from, &route, serving)
             }
             LaneMessage::DiskFull(group) => _ = self.disk_full_elsewhere.insert(group, now + FULL_FOR),
+            LaneMessage::Witness(group, written) => {
+                self.witnesses.requests.push(WitnessRequest { leader: from, group, written })
+            }
+            LaneMessage::Witnessed(_, written) => self.witnesses.hear(from, &written),
             LaneMessage::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
             LaneMessage::Replica(message, wall_clock) => {
                 self.clocks.hear(now, from, wall_clock);
@@ -442,6 +483,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
         self.again |= has_backlog;
         output.backpressure.append(&mut self.backpressured_shards);
+        output.witness_requests.append(&mut self.witnesses.requests);
         output.seals.extend(self.sealing.read.take());
         output.archive_queries.extend(self.validator.take_archive_queries());
         output.spool_reads.append(&mut self.spool_reads);
@@ -517,6 +559,11 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn tick_spools(&mut self, now: Now, output: &mut LaneOutput) {
+        let ended = self.witnesses.poll(now, |group| self.host.membership(group), &mut self.outbox);
+        for (group, outcome, is_witnessed) in ended {
+            output.lacked_witnesses |= !is_witnessed;
+            self.release(now, group, outcome, is_witnessed);
+        }
         self.disk_full_elsewhere.retain(|_, until| now < *until);
         for (group, machine) in self.host.machines_mut() {
             let GroupMachine::Shard(shard) = machine else { continue };

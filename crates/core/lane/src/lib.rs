@@ -12,6 +12,7 @@ mod message;
 mod report;
 mod sealing;
 mod tracer;
+mod witnesses;
 
 pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning, SpoolTail};
 pub use locating::{LocateCaller, RecordPlace, SpoolRead};
@@ -21,3 +22,4 @@ pub use sealing::SealOutcome;
 pub use tollgate_ledger::{LedgerTuning, ShardAudit, SpoolSlice, SpoolStart, Upload, UploadOutcome};
 pub use tollgate_multiraft::{Phase, ReplicaStatus, ReplicaTuning, Superseded, TwinSightings};
 pub use tollgate_validator::{ArchiveAnswer, ValidatorTuning};
+pub use witnesses::WitnessRequest;

@@ -1,6 +1,7 @@
 //! Everything that one lane can say to another.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::Written;
 use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
@@ -39,6 +40,10 @@ pub enum LaneMessage {
     Full(GroupId),
     /// Like `Full`, but sent while the node has no disk space for more of the spool.
     DiskFull(GroupId),
+    /// A leader asks a voter to look for a file in the archive.
+    Witness(GroupId, Box<Written>),
+    /// The voter has found it. A voter that has not says nothing.
+    Witnessed(GroupId, Box<Written>),
     /// A message between replicas, with the sender's wall clock, from which leaders derive ledger time.
     Replica(tollgate_multiraft::ReplicaMessage, Timestamp),
     Directory {
@@ -80,6 +85,8 @@ impl LaneMessage {
             | Self::Probe { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
+            | Self::Witness(group, _)
+            | Self::Witnessed(group, _)
             | Self::Locate { group, .. }
             | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
@@ -96,6 +103,7 @@ impl LaneMessage {
             Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
             Self::Replica(message, _) => message.is_urgent(),
             Self::Directory { .. } | Self::Full(_) | Self::DiskFull(_) => false,
+            Self::Witness(..) | Self::Witnessed(..) => false,
             _ => true,
         }
     }

@@ -52,9 +52,9 @@ impl<D: Disk + History> Sealing<D> {
 
 #[derive(Debug, Clone)]
 pub struct SealOutcome {
-    group: GroupId,
-    part: SealPart,
-    is_sealed: bool,
+    pub(crate) group: GroupId,
+    pub(crate) part: SealPart,
+    pub(crate) is_sealed: bool,
 }
 
 impl SealOutcome {

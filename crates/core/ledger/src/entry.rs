@@ -5,7 +5,7 @@ use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
-use crate::{Ticket, Write};
+use crate::{SpoolCut, SpoolPlace, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -16,6 +16,7 @@ const RAISE_FLOOR: u64 = 5;
 const ADVANCE_TIME: u64 = 6;
 const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
+const CUT_SPOOL: u64 = 12;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -56,6 +57,9 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 [*position, *serial].into_iter().for_each(|number| to.number(number));
                 to.id(&PaymentId(*hash));
             }
+            Write::CutSpool(SpoolCut { end, watermark }) => {
+                [CUT_SPOOL, end.position, end.serial, *watermark].into_iter().for_each(|it| to.number(it));
+            }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
@@ -94,6 +98,10 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
+        CUT_SPOOL => Write::CutSpool(SpoolCut {
+            end: SpoolPlace { position: from.number(), serial: from.number() },
+            watermark: from.number(),
+        }),
         TRIM_SPOOL => Write::TrimSpool(StreamCursor {
             epoch: from.number() as u32,
             range: IdRange { first: from.number() as u32, last: from.number() as u32 },

@@ -20,8 +20,8 @@ pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tick
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{
-    Spool, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats, Upload, UploadOutcome,
-    UploadTuning,
+    Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats, Upload,
+    UploadOutcome, UploadTuning,
 };
 pub use state::{ShardAudit, ShardState};
 pub use tollgate_coins::TagKey;

@@ -36,6 +36,9 @@ pub enum Write {
     Release { coin: CoinId, ticket: Ticket },
     /// Made by the leader itself: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
+    /// Made by the leader itself: the next upload ends here, whoever makes it. It is ignored while another cut awaits
+    /// its trim.
+    CutSpool(crate::SpoolCut),
     /// Made by the leader itself: the archive holds the shard's stream up to here, so the spool can drop it.
     TrimSpool(StreamCursor),
     /// Made by the leader itself: the ledger time is now at least this.
@@ -70,7 +73,11 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::RaiseFloor(_) | Self::RaiseHorizon(_) | Self::AdvanceTime(_) | Self::TrimSpool(_) => None,
+            Self::RaiseFloor(_)
+            | Self::RaiseHorizon(_)
+            | Self::AdvanceTime(_)
+            | Self::CutSpool(_)
+            | Self::TrimSpool(_) => None,
         }
     }
 

@@ -11,7 +11,7 @@ use tollgate_topology::{IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::sealer::{SealPart, Sealer};
-use crate::spool::Uploader;
+use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
@@ -167,8 +167,13 @@ impl<H: History> Shard<H> {
     /// a disk of the shard `is_nearly_full` and the spool is spilling, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
-        self.proposer.as_mut()?.capacity.is_disk_full = is_nearly_full && self.state.spool().is_spilling();
-        self.uploader.poll(now, &self.state, &self.tuning.upload)
+        let proposer = self.proposer.as_mut()?;
+        proposer.capacity.is_disk_full = is_nearly_full && self.state.spool().is_spilling();
+        match self.uploader.poll(now, &self.state, &self.tuning.upload)? {
+            UploadStep::Upload(upload) => return Some(upload),
+            UploadStep::LogCut(cut) => proposer.write(now, &self.state, Write::CutSpool(cut)),
+        }
+        None
     }
 
     pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {

@@ -1,5 +1,6 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{fs::File, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -11,19 +12,25 @@ use object_store::{
 
 use crate::{Error, Result, archive::compute};
 
+/// The largest upload then gets through a link of 20 kB/s.
+const MAX_DOUBLINGS: u32 = 5;
+
 /// Where an archive lives. Cloning it is cheap.
 #[derive(Debug, Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     limit: Duration,
     directory: Option<PathBuf>,
-    discards_tables: bool,
+    pub(crate) discards_tables: bool,
+    /// How often the time limit for moving a whole file has been doubled.
+    doublings: Arc<AtomicU32>,
 }
 
 impl Store {
     /// Any store that honours create-only puts, and whose listings show every finished put.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, limit: Duration::from_secs(30), directory: None, discards_tables: false }
+        let (limit, doublings) = (Duration::from_secs(30), Arc::default());
+        Self { objects, limit, directory: None, discards_tables: false, doublings }
     }
 
     /// For measurements only. It reports every Parquet file as stored and keeps none, so all payments are lost. The
@@ -54,7 +61,8 @@ impl Store {
         // Callers retry and raise alarms, so they should hear of an outage soon.
         let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-        for (key, value) in options {
+        // Our own time limits apply instead.
+        for (key, value) in [("timeout", "1h")].into_iter().chain(options) {
             builder = builder.with_config(key.parse().map_err(unsuitable)?, value);
         }
         Ok(Self::new(Arc::new(PrefixStore::new(builder.build().map_err(unsuitable)?, prefix))))
@@ -93,7 +101,7 @@ impl Store {
 
     async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
         let create = mode == PutMode::Create;
-        match self.timed(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into())).await? {
+        match self.timed_put(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into())).await? {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) if create => {
                 self.sync_name(name).await.map(|()| false)
@@ -103,7 +111,8 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        self.read(name, async { self.objects.get(&name.into()).await?.bytes().await }).await
+        let limit = self.limit * (1 << self.doublings.load(Relaxed));
+        found(within(limit, name, async { self.objects.get(&name.into()).await?.bytes().await }).await?)
     }
 
     /// Returns fewer bytes if the object ends within the range.
@@ -144,15 +153,35 @@ impl Store {
         name: &str,
         call: impl Future<Output = object_store::Result<T>>,
     ) -> Result<Option<T>> {
-        match self.timed(name, call).await? {
-            Ok(value) => Ok(Some(value)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(source) => Err(Error::Unreadable { source }),
+        found(self.timed(name, call).await?)
+    }
+
+    /// A segment's size is fixed before its upload. So on a slow link its time limit has to grow, or it would fail for
+    /// ever.
+    async fn timed_put<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
+        if !name.ends_with(".parquet") {
+            return self.timed(name, call).await;
         }
+        let doublings = self.doublings.load(Relaxed);
+        let result = within(self.limit * (1 << doublings), name, call).await;
+        let next = if result.is_ok() { doublings.saturating_sub(1) } else { doublings + 1 };
+        self.doublings.store(next.min(MAX_DOUBLINGS), Relaxed);
+        result
     }
 
     async fn timed<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
-        let slow = |_| Error::Slow { name: name.into(), limit: self.limit };
-        tokio::time::timeout(self.limit, call).await.map_err(slow)
+        within(self.limit, name, call).await
+    }
+}
+
+async fn within<T>(limit: Duration, name: &str, call: impl Future<Output = T>) -> Result<T> {
+    tokio::time::timeout(limit, call).await.map_err(|_| Error::Slow { name: name.into(), limit })
+}
+
+fn found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(source) => Err(Error::Unreadable { source }),
     }
 }

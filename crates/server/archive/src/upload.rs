@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::{
-    Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Overlap, Record, Segment, StreamCursor, expiry,
+    Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Record, Segment, StreamCursor, Written, expiry,
     names,
 };
 use tollgate_topology::FineRange;
@@ -23,9 +23,6 @@ pub enum Appended {
     /// The records before this cursor are durable. Trim the spool exactly to it, and append from it next,
     /// at once if records are left. It may fall short of what was offered.
     TrimTo(StreamCursor),
-    /// Another leader has stored a longer segment, which agrees so far. Trim nothing, and call again with
-    /// at least the records before this position.
-    OfferUpTo { position: u64 },
     /// There were no records, and the watermark is stored.
     Idle,
 }
@@ -42,7 +39,7 @@ impl Archive {
     ///
     /// - `from` is the cursor of the first record: the stream's [`StreamCursor::origin`], or a
     ///   [`Appended::TrimTo`] that any replica was given. It must never be computed in another way.
-    /// - `records` and `watermark` must come from committed state.
+    /// - `records` and `watermark` must come from committed state, and be the same for all who append from `from`.
     /// - `watermark` must hold after the last of `records`. If they are not the whole spool, lower it to the
     ///   least [`Record::highest_watermark_before`] of the rest, or pass 0, which promises nothing.
     ///
@@ -72,27 +69,45 @@ impl Archive {
             end
         } else {
             let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
-            match compute(move || stored.overlap(&from, &records)).await {
-                Overlap::Contained(end) => end,
-                Overlap::Longer { position } => return Ok(Appended::OfferUpTo { position }),
-                Overlap::Mismatch => return Err(Error::Mismatch { name }),
-            }
+            let end = compute(move || stored.is_prefix_of(&from, &records).then_some(stored.header.end));
+            end.await.ok_or_else(|| Error::Mismatch { name: name.clone() })?
         };
-        let is_stored = async {
-            Ok(self.read_index::<Accepted>(&name).await?.is_some_and(|index| index.header.end == end))
-        };
-        self.confirm(&name, is_stored).await.map(|()| Appended::TrimTo(end))
+        self.confirm(&Written::Segment { start: from, end }).await.map(|()| Appended::TrimTo(end))
     }
 
     /// Confirms a write that the caller will rely on. If the directory was unmounted for any part of the write, it went
     /// to the empty mount point instead. So this checks that the archive is there now, and then reads the file back
     /// from it.
-    async fn confirm(&self, name: &str, is_stored: impl Future<Output = Result<bool>>) -> Result<()> {
+    async fn confirm(&self, written: &Written) -> Result<()> {
         self.check_present().await?;
-        if !self.store.is_directory() || is_stored.await? {
+        if !self.store.is_directory() || self.holds(written).await? {
             return Ok(());
         }
-        Err(Error::unwritable(format!("the directory was replaced while {name} was written")))
+        Err(Error::unwritable("the directory was replaced during a write"))
+    }
+
+    /// Whether the archive, as this node sees it, has what some node has written. It reads only the files' indexes.
+    pub async fn holds(&self, written: &Written) -> Result<bool> {
+        if self.store.discards_tables {
+            return Ok(true);
+        }
+        match written {
+            Written::Segment { start, end } => {
+                let origin = names::origin(start.epoch, start.shard());
+                let has_origin = start.position > 0 || self.read_small(&origin).await? == Some(*start);
+                let index = self.read_index::<Accepted>(&names::segment(start)).await?;
+                Ok(has_origin && index.is_some_and(|it| (it.header.start, it.header.end) == (*start, *end)))
+            }
+            &Written::Sealed { range, ref expiries } => {
+                for span in ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)? {
+                    let name = names::sealed(&Coverage { epoch: self.epoch().number, range, span });
+                    if self.read_index::<AcceptedId>(&name).await?.is_none() {
+                        return Ok(false);
+                    }
+                }
+                Ok(true)
+            }
+        }
     }
 
     async fn record_origin(&self, origin: StreamCursor) -> Result<()> {
@@ -107,7 +122,7 @@ impl Archive {
                 return Err(Error::Mismatch { name });
             }
         }
-        self.confirm(&name, async { Ok(self.read_small(&name).await? == Some(origin)) }).await
+        Ok(())
     }
 
     /// Declares that `ids`, in any order, are all the accepted IDs in `range` that expire in `expiries`.
@@ -131,6 +146,7 @@ impl Archive {
         if ids.len() > MAX_SEALED_IDS {
             return Err(BrokenRule("too many IDs to seal at once").into());
         }
+        let whole = expiries.clone();
         let ids = compute(move || {
             ids.sort_unstable();
             let inside = ids.iter().all(|row| range.contains(&row.id) && expiries.contains(&expiry(&row.id)));
@@ -140,12 +156,9 @@ impl Archive {
         .await?;
         self.check_present().await?;
         for span in spans {
-            let coverage = Coverage { epoch: self.epoch().number, range, span };
-            self.seal_span(coverage, ids.clone()).await?;
-            let name = names::sealed(&coverage);
-            self.confirm(&name, async { Ok(self.read_index::<AcceptedId>(&name).await?.is_some()) }).await?;
+            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
         }
-        Ok(())
+        self.confirm(&Written::Sealed { range, expiries: whole }).await
     }
 
     async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {

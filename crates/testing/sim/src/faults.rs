@@ -55,6 +55,8 @@ pub enum Fault {
     ArchiveOutage,
     /// The same, while the node is nearly out of disk.
     FullDisk,
+    /// The node finds a copy of the archive at the archive's path.
+    CopiedArchive,
     ClockLeap,
     ClockPace,
     /// The wall clocks of one node, several or all jump by up to a year, and are later corrected.
@@ -86,6 +88,7 @@ impl Fault {
         Self::FullMemory,
         Self::ArchiveOutage,
         Self::FullDisk,
+        Self::CopiedArchive,
         Self::ClockLeap,
         Self::ClockPace,
         Self::WallClockJump,
@@ -217,6 +220,7 @@ impl World {
                 self.later(outage, FaultStep::FreeMemory(victim));
             }
             Fault::ArchiveOutage => self.archive.down_until = self.archive.down_until.max(time + 2 * outage),
+            Fault::CopiedArchive => self.mount_copy_of_archive(victim, time + 2 * outage),
             Fault::FullDisk => {
                 self.archive.down_until = self.archive.down_until.max(time + outage);
                 self.feed_all(victim, || SimInput::DiskFull(true));

@@ -5,7 +5,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tollgate_lane::{ArchiveAnswer, Lane, SealOutcome};
+use tollgate_archive_rules::Written;
+use tollgate_lane::{ArchiveAnswer, Lane, SealOutcome, WitnessRequest};
 use tollgate_multiraft::disk::ExpiredRows;
 use tollgate_payment::{Expiry, PaymentId};
 use tollgate_topology::{FineRange, GroupId, IdRange};
@@ -19,11 +20,16 @@ pub enum HorizonEvent {
     Seal(LaneAddress, ExpiredRows),
     Sealed(LaneAddress, SealOutcome),
     Query(LaneAddress, u64, PaymentId),
+    Witness(LaneAddress, WitnessRequest),
+}
+
+pub fn sealed_file(rows: &ExpiredRows) -> Written {
+    Written::Sealed { range: rows.range, expiries: rows.expiries.start.0..rows.expiries.end.0 }
 }
 
 #[derive(Default)]
 pub struct HorizonChecker {
-    files: Vec<ExpiredRows>,
+    pub files: Vec<ExpiredRows>,
     /// The highest horizon that any replica of each shard has had.
     horizons: BTreeMap<GroupId, Expiry>,
     /// The shards whose horizons have risen since the last check, with their ranges.
@@ -72,10 +78,18 @@ impl World {
         let (place, input) = match event {
             HorizonEvent::Seal(place, rows) => {
                 self.send_to_archive(HorizonEvent::Sealed(place, SealOutcome::of(&rows, !is_down)));
-                if !is_down || self.rng.chance(0.2) {
+                if let Some(files) = self.copy_at(place.server) {
+                    files.push(sealed_file(&rows));
+                } else if !is_down || self.rng.chance(0.2) {
                     self.store_sealed(rows);
                 }
                 return;
+            }
+            HorizonEvent::Witness(place, request) => {
+                if is_down || !self.finds_in_archive(place.server, &request.written) {
+                    return;
+                }
+                (place, SimInput::Witnessed(request))
             }
             HorizonEvent::Sealed(place, outcome) => (place, SimInput::Sealed(outcome)),
             HorizonEvent::Query(place, tag, id) => {

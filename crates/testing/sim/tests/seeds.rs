@@ -6,6 +6,8 @@ use tollgate_sim::{Attack, run, run_all, run_attack};
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
     "archive: a cut held payments",
+    "archive: a write found no witnesses",
+    "archive: an upload went to a copy",
     "archive: uploads overlapped",
     "attempt: aborted",
     "attempt: an input had left home",
@@ -70,7 +72,6 @@ const MUST_BE_REACHED: &[&str] = &[
     "spool: a page checkpointed",
     "spool: a page spilled",
     "spool: a payment refused for lack of disk",
-    "spool: another leader had stored more",
     "starts: a generation raised",
     "starts: an envelope of a lower start refused",
     "time: an expiry was too far ahead",

@@ -24,3 +24,4 @@ mod support;
 mod traces;
 mod twins;
 mod wallet;
+mod wrong_archive;

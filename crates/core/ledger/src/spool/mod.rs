@@ -8,6 +8,7 @@
 //! 1. The pages are consecutive, and hold every record from the last trim on.
 //! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica.
 //! 3. The spool is trimmed only to the end of a segment that the archive holds.
+//! 4. While the front stays where it is, at most one [cut](SpoolCut) is made, so every upload from there is the same.
 
 mod page;
 mod slice;
@@ -26,8 +27,8 @@ pub use self::page::SpoolPlace;
 use self::page::{OpenPage, PageSummary};
 use self::slice::SlicePage;
 pub use self::slice::{SpoolSlice, SpoolStart};
-pub(crate) use self::uploader::Uploader;
 pub use self::uploader::{Upload, UploadOutcome, UploadTuning};
+pub(crate) use self::uploader::{UploadStep, Uploader};
 
 /// Summaries of pages in one piece of a checkpoint.
 const SUMMARIES_PER_PIECE: usize = 8192;
@@ -80,8 +81,19 @@ impl SpoolFront {
     }
 }
 
+/// Where the next upload ends. The log fixes this beforehand, so that a deposed leader's upload cannot differ from its
+/// successor's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpoolCut {
+    pub end: SpoolPlace,
+    /// The watermark at `end`.
+    pub watermark: u64,
+}
+
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SpoolStats {
+    /// How far the archive must hold the stream. `None` until the first trim.
+    pub archived: Option<StreamCursor>,
     pub records: u64,
     pub size_bytes: u64,
     pub memory_bytes: u64,
@@ -92,6 +104,8 @@ pub struct SpoolStats {
 pub struct Spool {
     limits: SpoolLimits,
     front: SpoolFront,
+    /// It lies beyond the front.
+    cut: Option<SpoolCut>,
     /// The full pages, of which the first has the number `first_page`, and their size.
     pages: VecDeque<PageSummary>,
     first_page: u64,
@@ -111,7 +125,7 @@ pub struct Spool {
 /// A part of a spool in a checkpoint. The head comes first.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SpoolPiece {
-    Head { front: SpoolFront, first_page: u64, open: OpenPage },
+    Head { front: SpoolFront, cut: Option<SpoolCut>, first_page: u64, open: OpenPage },
     Pages(Vec<PageSummary>),
 }
 
@@ -122,6 +136,7 @@ impl Spool {
         Self {
             limits: SpoolLimits::default(),
             front,
+            cut: None,
             pages: VecDeque::new(),
             first_page: 0,
             full_bytes: 0,
@@ -153,6 +168,7 @@ impl Spool {
 
     pub fn stats(&self) -> SpoolStats {
         SpoolStats {
+            archived: if let SpoolFront::Trimmed(cursor) = self.front { Some(cursor) } else { None },
             records: self.end().position - self.front.place().position,
             size_bytes: self.full_bytes + self.open.summary.size_bytes,
             memory_bytes: self.unwritten_bytes + self.open.summary.size_bytes,
@@ -192,6 +208,17 @@ impl Spool {
         Some(SpoolSlice { from, pages, end, watermark: watermark.min(rest) })
     }
 
+    /// The records from the front up to the cut, if there is one.
+    fn read_cut(&self) -> Option<SpoolSlice> {
+        let SpoolCut { end, watermark } = self.cut?;
+        let pages = self.pages.iter().chain([&self.open.summary]);
+        let size_bytes =
+            pages.take_while(|page| page.start.position < end.position).map(|it| it.size_bytes).sum();
+        let mut slice = self.read(SpoolStart::Position(self.front.place().position), size_bytes, 0)?;
+        slice.pages.retain(|page| page.start.position < end.position);
+        Some(SpoolSlice { end, watermark, ..slice })
+    }
+
     /// Copies only the records that are wanted, so that a look-up of one payment is cheap.
     fn copy_open_page(&self, from: SpoolStart, max_bytes: u64) -> (SlicePage, SpoolPlace) {
         let (mut rest, mut end) = (&self.open.bytes[..], self.open.summary.start);
@@ -229,6 +256,14 @@ impl Spool {
         self.pages.push_back(page);
     }
 
+    /// Two leaders may each log a cut, and only the first counts.
+    pub(crate) fn cut(&mut self, cut: SpoolCut) {
+        assert!(cut.end.position <= self.end().position, "a cut lies beyond the end of the spool");
+        if self.cut.is_none() && cut.end.position > self.front.place().position {
+            self.cut = Some(cut);
+        }
+    }
+
     /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored.
     pub(crate) fn trim(&mut self, to: StreamCursor) {
         if to.position <= self.front.place().position {
@@ -236,6 +271,7 @@ impl Spool {
         }
         assert!(to.position <= self.end().position, "a trim lies beyond the end of the spool");
         self.front = SpoolFront::Trimmed(to);
+        self.cut.take_if(|cut| cut.end.position <= to.position);
         while let Some(&page) = self.pages.front().filter(|page| page.end.position <= to.position) {
             if self.written_pages() > 0 {
                 self.obsolete_bytes += page.size_bytes;
@@ -279,16 +315,20 @@ impl Spool {
     /// then returns for writing.
     pub(crate) fn capture(&mut self) -> Vec<SpoolPiece> {
         (self.captured_pages, self.obsolete_bytes) = (self.pages().end, 0);
-        let head =
-            SpoolPiece::Head { front: self.front, first_page: self.first_page, open: self.open.clone() };
+        let head = SpoolPiece::Head {
+            front: self.front,
+            cut: self.cut,
+            first_page: self.first_page,
+            open: self.open.clone(),
+        };
         let summaries = self.pages.make_contiguous().chunks(SUMMARIES_PER_PIECE);
         [head].into_iter().chain(summaries.map(|pages| SpoolPiece::Pages(pages.to_vec()))).collect()
     }
 
     pub(crate) fn restore(&mut self, piece: SpoolPiece) {
         match piece {
-            SpoolPiece::Head { front, first_page, open } => {
-                (self.front, self.first_page, self.open) = (front, first_page, open);
+            SpoolPiece::Head { front, cut, first_page, open } => {
+                (self.front, self.cut, self.first_page, self.open) = (front, cut, first_page, open);
                 if planted(Bug::UnsavedSpool) {
                     self.open = OpenPage::empty_at(self.end());
                 }

@@ -55,6 +55,10 @@ impl SpoolSlice {
         for (number, page) in self.pages.iter().enumerate() {
             let mut place = page.start;
             for (record, after) in page::records(page.bytes.as_ref()?, page.start) {
+                // The last page may have grown since its end was chosen.
+                if after.position > self.end.position {
+                    break;
+                }
                 records.extend(self.from.is_before(after).then_some(record));
                 place = after;
             }

@@ -1,24 +1,18 @@
 //! When a shard's leader copies its spool to the archive.
 //!
 //! The lane never waits for the archive. It hands out an [`Upload`], goes on with its work, and is told the outcome
-//! later. A replica has one upload under way at most, but a deposed leader's may overlap its successor's. The
-//! archive's rules make that harmless.
+//! later. A replica has one upload under way at most, but a deposed leader's may overlap its successor's. So a leader
+//! first logs a [`SpoolCut`], and both then write the same file.
 
 use std::time::Duration;
 
-use tollgate_archive_rules::{MAX_SEGMENT_BYTES, StreamCursor};
+use tollgate_archive_rules::StreamCursor;
 use tollgate_multiraft::disk::History;
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
 
-use super::{Spool, SpoolFront, SpoolSlice, SpoolStart};
+use super::{Spool, SpoolCut, SpoolFront, SpoolSlice, SpoolStart};
 use crate::ShardState;
-
-/// The bound on an offer that must match another leader's segment. Twice the largest segment is enough for any, even
-/// with the spool's own overhead.
-const LARGEST_OFFER_BYTES: u64 = 2 * MAX_SEGMENT_BYTES as u64;
-/// Failures shrink an offer to no less than this fraction of the usual.
-const LEAST_OFFER_DIVISOR: u64 = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub struct UploadTuning {
@@ -27,7 +21,7 @@ pub struct UploadTuning {
     pub interval: Duration,
     /// A spool of this size is uploaded without waiting for the interval.
     pub due_at_bytes: u64,
-    /// The most that an upload offers, unless it has to match another leader's segment.
+    /// About the most that one upload holds.
     pub max_bytes: u64,
     /// The pause after an upload that failed.
     pub retry_after: Duration,
@@ -53,30 +47,29 @@ pub struct Upload {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum UploadOutcome {
-    /// A stored segment ends here.
-    TrimTo(StreamCursor),
-    /// Another leader has stored a longer segment, so more must be offered.
-    OfferMore,
+    /// The archive has a segment with these bounds.
+    Stored { start: StreamCursor, end: StreamCursor },
     /// There were no records, and the watermark is stored.
     Idle,
     /// Nothing may be trimmed. Whoever made the attempt raises the alarm.
     Failed,
 }
 
+pub(crate) enum UploadStep {
+    LogCut(SpoolCut),
+    Upload(Upload),
+}
+
 #[derive(Default)]
 pub(crate) struct Uploader {
     is_under_way: bool,
-    /// The start time of the last upload that succeeded. The next field is that of the upload under way.
-    succeeded: Option<Now>,
-    began: Now,
-    /// No upload begins before this time, unless the spool has been trimmed up to `awaited_trim`.
+    /// When the interval between uploads last began. `None` after a failure.
+    began: Option<Now>,
+    /// The spool's front and cut at the last step. While they stay so, no step is taken before `pause_until`.
+    stepped_at: (u64, Option<SpoolCut>),
     pause_until: Now,
-    awaited_trim: Option<u64>,
-    /// Where the last upload ended. Records before it that are still in the spool are overdue.
-    offered: u64,
-    /// The size of the next offer, once an upload has ended. It is halved by a failure, or a backlog would never
-    /// drain through a link on which a full upload runs out of time.
-    offer_bytes: Option<u64>,
+    /// Where the spool ended when the interval began. Records before it that are still in the spool are overdue.
+    overdue_before: u64,
     /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
 }
@@ -91,25 +84,38 @@ impl Uploader {
         now - self.unarchived.1
     }
 
-    /// Returns an upload if one is due. Only a leader calls this.
+    /// Returns the next step if one is due. Only a leader calls this.
     pub fn poll<H: History>(
         &mut self,
         now: Now,
         state: &ShardState<H>,
         tuning: &UploadTuning,
-    ) -> Option<Upload> {
+    ) -> Option<UploadStep> {
         let (spool, position) = (state.spool(), state.spool().front().place().position);
-        let is_paused = now < self.pause_until && self.awaited_trim.is_none_or(|trim| position < trim);
-        let is_due = self.succeeded.is_none_or(|last| now >= last + tuning.interval)
-            || position < self.offered
+        let is_paused = now < self.pause_until && self.stepped_at == (position, spool.cut);
+        let is_due = spool.cut.is_some()
+            || self.began.is_none_or(|last| now >= last + tuning.interval)
+            || position < self.overdue_before
             || (spool.stats().records > 0 && spool.stats().size_bytes >= tuning.due_at_bytes);
         if self.is_under_way || is_paused || !is_due {
             return None;
         }
-        let max_bytes = self.offer_bytes.unwrap_or(tuning.max_bytes);
-        let slice = state.read_spool(SpoolStart::Position(position), max_bytes).expect("that is its front");
-        (self.is_under_way, self.began, self.offered) = (true, now, spool.end().position);
-        Some(Upload { from: spool.front(), slice })
+        self.stepped_at = (position, spool.cut);
+        let slice = match spool.read_cut() {
+            Some(slice) => slice,
+            None => {
+                (self.began, self.overdue_before) = (Some(now), spool.end().position);
+                let slice = state.read_spool(SpoolStart::Position(position), tuning.max_bytes);
+                let slice = slice.expect("that is its front");
+                if slice.end.position > position && !planted(Bug::UnloggedCut) {
+                    self.pause_until = now + tuning.retry_after;
+                    return Some(UploadStep::LogCut(SpoolCut { end: slice.end, watermark: slice.watermark }));
+                }
+                slice
+            }
+        };
+        self.is_under_way = true;
+        Some(UploadStep::Upload(Upload { from: spool.front(), slice }))
     }
 
     /// Returns the trim to be logged, if there is one.
@@ -119,24 +125,11 @@ impl Uploader {
         outcome: UploadOutcome,
         tuning: &UploadTuning,
     ) -> Option<StreamCursor> {
-        (self.is_under_way, self.pause_until, self.awaited_trim) = (false, now + tuning.retry_after, None);
-        let offer_bytes = self.offer_bytes.unwrap_or(tuning.max_bytes);
-        self.offer_bytes = Some(match outcome {
-            UploadOutcome::TrimTo(_) | UploadOutcome::Idle => (2 * offer_bytes).min(tuning.max_bytes),
-            UploadOutcome::OfferMore => (2 * offer_bytes).min(LARGEST_OFFER_BYTES),
-            UploadOutcome::Failed => (offer_bytes / 2).max(tuning.max_bytes.div_ceil(LEAST_OFFER_DIVISOR)),
-        });
+        (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
         match outcome {
-            UploadOutcome::TrimTo(cursor) => {
-                (self.succeeded, self.awaited_trim) = (Some(self.began), Some(cursor.position));
-                return Some(cursor);
-            }
-            UploadOutcome::OfferMore => {
-                reached("spool: another leader had stored more");
-                self.succeeded = None;
-            }
-            UploadOutcome::Idle => (self.succeeded, self.pause_until) = (Some(self.began), now),
-            UploadOutcome::Failed => self.succeeded = None,
+            UploadOutcome::Stored { end, .. } => return Some(end),
+            UploadOutcome::Idle => self.pause_until = now,
+            UploadOutcome::Failed => self.began = None,
         }
         None
     }

@@ -154,6 +154,7 @@ impl<H: History> ShardState<H> {
             Write::Release { coin, ticket } => self.release(coin, ticket),
             Write::RaiseHorizon(horizon) => self.raise_horizon(horizon),
             Write::AdvanceTime(time) => self.totals.time.advance(time),
+            Write::CutSpool(cut) => self.spool.cut(cut),
             Write::TrimSpool(cursor) => self.spool.trim(cursor),
             Write::RaiseFloor(floor) => {
                 reached("ledger: floor raised");
@@ -204,6 +205,7 @@ impl<H: History> ShardState<H> {
             | Write::RaiseFloor(_)
             | Write::RaiseHorizon(_)
             | Write::AdvanceTime(_)
+            | Write::CutSpool(_)
             | Write::TrimSpool(_) => Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tollgate_archive_rules::{Record, Segment};
 use tollgate_ledger::{
-    LedgerTuning, Shard, ShardReply, SpoolLimits, SpoolSlice, SpoolStart, UploadOutcome, UploadTuning,
+    LedgerTuning, Shard, ShardReply, SpoolLimits, SpoolSlice, SpoolStart, Upload, UploadOutcome, UploadTuning,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{LedgerId, Payment, RetryReason};
@@ -25,6 +25,12 @@ fn signed(payment: &Payment, fill: u8) -> Payment {
 fn records(mut slice: SpoolSlice, disk: &BTreeMap<u64, Bytes>) -> Vec<Record> {
     slice.pages_on_disk().for_each(|(number, page)| *page = disk.get(&number).cloned());
     slice.records().unwrap()
+}
+
+fn cut_and_upload(leader: &mut TestLeader, now: Duration) -> Upload {
+    assert!(leader.shard.tick_spool(now, false).is_none(), "nothing is uploaded before the cut is applied");
+    leader.round();
+    leader.shard.tick_spool(now, false).unwrap()
 }
 
 #[test]
@@ -65,10 +71,10 @@ fn a_long_outage_takes_bounded_memory_and_writes_each_page_once() {
         assert!(matches!(&records(slice, &disk)[0], Record::Payment(it) if it.id == mint(serial - 1).id()));
     }
 
-    let upload = leader.shard.tick_spool(Duration::ZERO, false).unwrap();
+    let upload = cut_and_upload(&mut leader, Duration::ZERO);
     let (from, offered) = (upload.from.cursor(LedgerId([0; 16]), 0), records(upload.slice, &disk));
     let end = Segment::cut(from, &offered[..120], 0).unwrap().header.end;
-    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::TrimTo(end));
+    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Stored { start: from, end });
     leader.round();
     assert!(leader.shard.state().read_spool(SpoolStart::Serial(120), 0).is_none());
     assert_eq!(records(leader.shard.tick_spool(Duration::ZERO, false).unwrap().slice, &disk), offered[120..]);
@@ -91,39 +97,33 @@ fn a_full_disk_refuses_new_payments_and_still_ends_claims() {
     assert_eq!(leader.shard.state().claim_count(), 0);
 }
 
-/// Uploads a backlog of 200 records, 100 or so of which make a full offer. `store` is given the position of an offer
-/// and its length, and says how many of its records end up stored.
-fn drain(store: impl Fn(u64, usize) -> Result<usize, UploadOutcome>) {
-    let upload = UploadTuning { max_bytes: 10_000, ..UploadTuning::default() };
+#[test]
+fn a_backlog_drains_without_waiting_for_the_interval() {
+    let upload = UploadTuning { max_bytes: 2_000, ..UploadTuning::default() };
     let spool = SpoolLimits { page_bytes: 500, ..SpoolLimits::default() };
     let mut leader = TestLeader::with(LedgerTuning { spool, upload, ..LedgerTuning::default() });
     (0..200).for_each(|nonce| _ = leader.mint(nonce));
-    for now in (0..100).map(Duration::from_secs) {
-        let Some(upload) = leader.shard.tick_spool(now, false) else { continue };
-        let (from, offered) = (upload.from.cursor(LedgerId([0; 16]), 0), upload.slice.records().unwrap());
-        let outcome = match store(from.position, offered.len()) {
-            Ok(0) => UploadOutcome::Idle,
-            Ok(stored) => {
-                UploadOutcome::TrimTo(Segment::cut(from, &offered[..stored], 0).unwrap().header.end)
-            }
-            Err(outcome) => outcome,
-        };
-        leader.shard.finish_upload(now, outcome);
+    while leader.shard.stats().spool.records > 0 {
+        let upload = cut_and_upload(&mut leader, Duration::ZERO);
+        let (start, offered) = (upload.from.cursor(LedgerId([0; 16]), 0), upload.slice.records().unwrap());
+        assert!(offered.len() < 50);
+        let end = Segment::cut(start, &offered, 0).unwrap().header.end;
+        leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Stored { start, end });
         leader.round();
     }
-    assert_eq!(leader.shard.stats().spool.records, 0);
 }
 
+/// A store that lets two racing creates both succeed would otherwise lose the records that only one of them has.
 #[test]
-fn a_backlog_drains_through_a_link_too_slow_for_a_full_upload() {
-    drain(|_, offered| if offered <= 20 { Ok(offered) } else { Err(UploadOutcome::Failed) });
-}
+fn a_new_leader_uploads_the_same_records_as_the_one_before() {
+    let mut leader = TestLeader::with(small_spool());
+    (0..3).for_each(|nonce| _ = leader.mint(nonce));
+    let first = cut_and_upload(&mut leader, Duration::ZERO).slice;
+    (3..12).for_each(|nonce| _ = leader.mint(nonce));
 
-#[test]
-fn an_offer_grows_until_it_matches_another_leaders_segment() {
-    drain(|position, offered| match position {
-        0 if offered < 190 => Err(UploadOutcome::OfferMore),
-        0 => Ok(190),
-        _ => Ok(offered),
-    });
+    let mut successor = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), small_spool());
+    leader.log.iter().for_each(|entry| successor.apply(Duration::ZERO, entry, false));
+    successor.lead(Duration::ZERO, true);
+    let second = successor.tick_spool(Duration::ZERO, false).unwrap().slice;
+    assert_eq!((second.records(), second.watermark), (first.records(), first.watermark));
 }

@@ -10,6 +10,7 @@ use crate::support::*;
 
 on_both_stores!(
     two_leaders_with_different_ends_make_one_stream,
+    racing_leaders_are_all_told_the_same_end,
     a_split_ledger_is_cut_at_its_lowest_watermark,
     lost_segments_are_found,
     any_payment_of_a_long_stream_can_be_fetched,
@@ -26,8 +27,8 @@ async fn two_leaders_with_different_ends_make_one_stream(site: &TestArchive) {
     let (old, new, spool) = (site.open().await, site.open().await, payments(1, 1..=10));
     let six = upload(&old, origin(), &spool[..6], 0).await;
 
-    let behind = new.append(origin(), spool[..4].to_vec(), 0).await.unwrap();
-    assert_eq!(behind, Appended::OfferUpTo { position: 6 });
+    let behind = new.append(origin(), spool[..4].to_vec(), 0).await;
+    assert!(matches!(behind, Err(Error::Mismatch { .. })), "{behind:?}");
     assert_eq!(new.append(origin(), spool.clone(), 10).await.unwrap(), Appended::TrimTo(six));
     let ten = upload(&new, six, &spool[6..], 10).await;
 
@@ -45,20 +46,19 @@ async fn two_leaders_with_different_ends_make_one_stream(site: &TestArchive) {
     assert!(matches!(new.append(ten, payments(1, 12..=12), 0).await, Err(Error::Refused(_))));
 }
 
-/// This does not run on s3s-fs, which checks that a name is free and then writes it, in two steps.
-#[tokio::test]
-async fn racing_leaders_are_all_told_the_same_end() {
-    let site = TestArchive::directory().await;
+/// s3s-fs checks that a name is free and then writes it, so there several of these uploads are told that they won.
+async fn racing_leaders_are_all_told_the_same_end(site: &TestArchive) {
     let (archive, mut from) = (site.open().await, origin());
-    for _ in 0..10 {
-        let offer = |count| archive.append(from, payments(1, from.serial + 1..=from.serial + count), 0);
-        let results = join_all((1..=8).map(offer)).await;
+    for count in 1..=10 {
+        let offer = |_| archive.append(from, payments(1, from.serial + 1..=from.serial + count), 0);
+        let results = join_all((0..8).map(offer)).await;
         let end = archive.segment_at(&from).await.unwrap().unwrap().header.end;
-        for (count, result) in (1..).zip(results) {
-            let short = from.position + count < end.position;
-            let expected =
-                if short { Appended::OfferUpTo { position: end.position } } else { Appended::TrimTo(end) };
-            assert_eq!(result.unwrap(), expected);
+        assert_eq!(end.position, from.position + count);
+        for result in results {
+            match result {
+                Err(error) => assert!(error.is_transient() && site.server.is_some(), "{error}"),
+                Ok(appended) => assert_eq!(appended, Appended::TrimTo(end)),
+            }
         }
         from = end;
     }

@@ -31,11 +31,13 @@ use self::reads::ReadRation;
 pub use self::reads::start_query;
 pub use self::records::{find_record, start_spool_read};
 pub use self::seal::start_seal;
-pub use self::upload::{load_records, start_upload};
+pub use self::upload::{load_records, start_upload, start_witnessing};
 use crate::{config::NodeConfig, node::Node, process};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
 const UPLOADS_AT_ONCE: usize = 4;
+/// Each reads an index of 16 KiB at a time.
+const WITNESSING_AT_ONCE: usize = 64;
 /// This makes 2,000 reads a second at most.
 const READS_AT_ONCE: usize = 16;
 /// Each may read a page from disk, on the thread that writes checkpoints.
@@ -53,6 +55,7 @@ pub struct NodeArchive {
     /// Set once other nodes have seen what this one wrote.
     shared: OnceLock<Arc<Archive>>,
     uploads: Semaphore,
+    witnessing: Semaphore,
     reads: ReadRation,
     /// For other nodes too, whose own rations would add up.
     spool_reads: ReadRation,
@@ -78,6 +81,7 @@ impl NodeArchive {
             opened: OnceLock::new(),
             shared: OnceLock::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
             spool_reads: ReadRation::new(SPOOL_READS_AT_ONCE),
             health: ArchiveHealth::default(),

@@ -1,11 +1,11 @@
-//! Carrying out the uploads that lanes ask for.
+//! Carrying out the uploads that lanes ask for, and witnessing those of other nodes.
 
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tollgate_archive::{Appended, Archive, Error, Record};
-use tollgate_lane::{SpoolSlice, Upload, UploadOutcome};
+use tollgate_lane::{SpoolSlice, Upload, UploadOutcome, WitnessRequest};
 use tollgate_topology::GroupId;
 
 use crate::node::Node;
@@ -43,12 +43,26 @@ async fn run(
         return Ok(UploadOutcome::Failed);
     };
     let (outcome, archived) = match archive.append(from, records, watermark).await? {
-        Appended::TrimTo(cursor) => (UploadOutcome::TrimTo(cursor), cursor.serial - from.serial),
-        Appended::OfferUpTo { .. } => (UploadOutcome::OfferMore, 0),
+        Appended::TrimTo(end) => (UploadOutcome::Stored { start: from, end }, end.serial - from.serial),
         Appended::Idle => (UploadOutcome::Idle, 0),
     };
     node.archive.health.note_success(group, archived);
     Ok(outcome)
+}
+
+/// Returns at once. The shard's lane is told only if the file is there, since a leader that hears nothing asks again.
+pub fn start_witnessing(node: &Arc<Node>, request: WitnessRequest) {
+    let task_node = node.clone();
+    node.archive.spawn(async move {
+        let node = task_node;
+        let (Some(archive), Ok(_permit)) = (node.archive.opened.get(), node.archive.witnessing.try_acquire())
+        else {
+            return;
+        };
+        if let Ok(true) = archive.holds(&request.written).await {
+            node.lanes.bear_witness(request);
+        }
+    });
 }
 
 /// Decodes a slice of a spool, reading from disk what it must. `None` if some of it has since left the spool.

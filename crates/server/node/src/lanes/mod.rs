@@ -13,7 +13,7 @@ use tollgate_api::Tag;
 use tollgate_directory::{Alarm, CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_lane::{
     ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, SealOutcome, SpoolTail,
-    UploadOutcome,
+    UploadOutcome, WitnessRequest,
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
@@ -61,6 +61,7 @@ enum LaneInput {
     Locate(PaymentId, oneshot::Sender<RecordPlace>),
     SpoolRead(LocateCaller, RecordPlace),
     Sealed(SealOutcome),
+    Witnessed(WitnessRequest),
     ArchiveAnswer(u64, ArchiveAnswer),
     DiskFull(bool),
     Alarms(Vec<Alarm>),
@@ -156,6 +157,10 @@ impl Lanes {
 
     pub fn finish_seal(&self, group: GroupId, outcome: SealOutcome) {
         self.0[self.index_of(group.lane_key())].post([LaneInput::Sealed(outcome)]);
+    }
+
+    pub fn bear_witness(&self, request: WitnessRequest) {
+        self.0[self.index_of(request.group.lane_key())].post([LaneInput::Witnessed(request)]);
     }
 
     pub fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer) {

@@ -137,6 +137,7 @@ impl LaneThread<'_> {
             }
             LaneInput::SpoolRead(caller, place) => self.lane.finish_spool_read(caller, place),
             LaneInput::Sealed(outcome) => self.lane.finish_seal(now, outcome),
+            LaneInput::Witnessed(request) => self.lane.bear_witness(request),
             LaneInput::ArchiveAnswer(tag, answer) => self.lane.take_archive_answer(now, tag, answer),
             LaneInput::DiskFull(is_disk_full) => self.lane.set_disk_full(is_disk_full),
             LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
@@ -182,6 +183,7 @@ impl LaneThread<'_> {
             .uploads
             .drain(..)
             .for_each(|(group, upload)| archive::start_upload(self.node, group, upload));
+        self.output.witness_requests.drain(..).for_each(|it| archive::start_witnessing(self.node, it));
         self.output.seals.drain(..).for_each(|rows| archive::start_seal(self.node, rows));
         self.output
             .archive_queries

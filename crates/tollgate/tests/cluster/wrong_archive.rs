@@ -1,0 +1,69 @@
+//! One node has lost the archive, or has a copy in its place, while the others still have it.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tollgate_local::Spec;
+
+use crate::support::*;
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
+    let settings = vec![("archive_interval_s".into(), "0.2".into())];
+    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let (shared, folder) = (cluster.local.archive_dir(), cluster.local.dir().to_owned());
+    let (mount, old_copy) = (folder.join("mount"), folder.join("old-copy"));
+    let wait_until_archived = async |cluster: &TestCluster| {
+        for node in 0..3 {
+            let is_empty =
+                async || (cluster.admin(node).stats().await.ok()?.spool_records == 0).then_some(());
+            _ = timeout(Duration::from_secs(20), eventually("empty spools", is_empty)).await;
+        }
+    };
+    cluster.local.stop().await;
+    copy(&shared, &old_copy);
+    symlink(&shared, &mount).unwrap();
+    cluster.local.node_mut(1).set("archive", mount.display());
+    cluster.local.start().await.unwrap();
+    let mut coins = cluster.coins(100).await;
+    sleep(Duration::from_secs(3)).await;
+    wait_until_archived(&cluster).await;
+
+    // node-2 reboots, and the same path now leads to a copy which lacks every segment.
+    cluster.local.node_mut(1).kill();
+    fs::remove_file(&mount).unwrap();
+    symlink(&old_copy, &mount).unwrap();
+    cluster.local.start().await.unwrap();
+    let leads = async || {
+        let me = cluster.admin(0).status().await.ok()?;
+        let id = me.nodes.iter().find(|node| node.name == "node-2")?.id;
+        me.shards.iter().any(|shard| shard.leader == Some(id)).then_some(())
+    };
+    eventually("node-2 to lead a shard", leads).await;
+    sleep(Duration::from_secs(3)).await;
+    coins.extend(cluster.coins(100).await);
+    wait_until_archived(&cluster).await;
+    sleep(Duration::from_secs(15)).await;
+
+    let mut spooled = 0;
+    for node in 0..3 {
+        spooled += cluster.admin(node).stats().await.unwrap().spool_records;
+    }
+    let client = cluster.via(0).with_deadline(Duration::from_secs(3));
+    let found = join_all(coins.iter().map(|coin| client.payment(coin.coin.payment))).await;
+    let lost = found.iter().filter(|it| it.is_err()).count();
+    let alarms = cluster.admin(0).status().await.unwrap().alarms;
+    println!(
+        "{lost} of 200 acked payments cannot be read back; {spooled} records are in spools; alarms: {alarms:?}"
+    );
+    assert_eq!(lost, 0);
+}
