@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, Audit, Error, NodeState, NodeStatus, Settings, Vouch};
+use tollgate_admin::{Admin, Audit, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use toml::Table;
@@ -126,6 +126,9 @@ pub struct VouchArgs {
     /// I have read what this risks
     #[arg(long)]
     accept_risk: bool,
+    /// With --here, cover even replicas that the node knows or suspects to be behind. Only for a partner gone for good
+    #[arg(long, conflicts_with_all = ["node", "all"])]
+    accept_loss: bool,
     #[command(flatten)]
     connect: ConnectArgs,
 }
@@ -139,11 +142,9 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
         for endpoint in args.connect.endpoints()? {
             vouched.push(endpoint.url().to_owned());
             let admin = Admin::new(endpoint)?;
-            if args.shards.is_empty() {
-                admin.vouch_here(seconds).await?;
-            }
-            for shard in &args.shards {
-                admin.vouch_for_shard(shard, seconds).await?;
+            let whole_disk = args.shards.is_empty().then_some(None);
+            for shard in args.shards.iter().cloned().map(Some).chain(whole_disk) {
+                admin.vouch_here(&VouchHere { shard, seconds, accept_loss: args.accept_loss }).await?;
             }
         }
     } else {

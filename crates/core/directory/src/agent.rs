@@ -48,8 +48,8 @@ pub struct Agent {
     report_at: Now,
     commands: BTreeMap<u64, PendingCommand>,
     vouches: BTreeMap<u64, Vouching>,
-    /// If this is true, the lane refuses every vouch, and tells the operator why.
-    pub has_torn_write: bool,
+    /// True if the lane has a replica that no ordinary vouch covers. The operator who vouches is told so.
+    pub is_in_doubt: bool,
     /// The furthest that the directory has allowed horizons to rise.
     pub horizon_target: Expiry,
     next_number: u64,
@@ -76,7 +76,7 @@ impl Agent {
             report_at: now,
             commands: BTreeMap::new(),
             vouches: BTreeMap::new(),
-            has_torn_write: false,
+            is_in_doubt: false,
             horizon_target: Expiry::ZERO,
             next_number: 0,
             events: Vec::new(),
@@ -132,18 +132,16 @@ impl Agent {
             DirectoryMessage::Order(order) => self.events.push(AgentEvent::Order(order)),
             DirectoryMessage::Redirect(route) => self.follow(&route),
             DirectoryMessage::Vouch { id, to, seconds } => {
-                let has_torn_write = self.has_torn_write;
-                let is_taken = to == Some(self.origin.incarnation) && !has_torn_write;
+                let is_in_doubt = self.is_in_doubt;
+                let is_taken = to == Some(self.origin.incarnation);
                 self.events
                     .extend(is_taken.then_some(AgentEvent::Vouch(Duration::from_secs(seconds.into()))));
-                let reply = DirectoryMessage::VouchReply { id, from: self.origin, is_taken, has_torn_write };
+                let reply = DirectoryMessage::VouchReply { id, from: self.origin, is_taken, is_in_doubt };
                 self.events.push(AgentEvent::Send((from, id.origin.lane, reply)));
             }
-            DirectoryMessage::VouchReply { id, from, is_taken, has_torn_write }
-                if id.origin == self.origin =>
-            {
+            DirectoryMessage::VouchReply { id, from, is_taken, is_in_doubt } if id.origin == self.origin => {
                 if let Some(vouching) = self.vouches.get_mut(&id.number) {
-                    if has_torn_write {
+                    if is_in_doubt {
                         vouching.leave_out(from.node)
                     } else {
                         vouching.record_reply(now, from, is_taken)

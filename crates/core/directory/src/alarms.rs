@@ -134,13 +134,13 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
 }
 
 /// What to do about a node that cannot rejoin until it hears from the `awaited` ones.
-pub fn rejoin_advice(waiter: &str, awaited: &[&NodeRecord], has_torn_write: bool) -> String {
+pub fn rejoin_advice(waiter: &str, awaited: &[&NodeRecord], is_in_doubt: bool) -> String {
     let names = |is_retired: bool| {
         let nodes = awaited.iter().filter(|node| node.lifecycle.is_retired() == is_retired);
         Vec::from_iter(nodes.map(|node| format!("{} (ID {})", node.profile.name, node.id))).join(", ")
     };
-    let otherwise = match has_torn_write {
-        true => "see \"A torn write\" in the runbook".to_owned(),
+    let otherwise = match is_in_doubt {
+        true => "see \"A disk in doubt\" in the runbook".to_owned(),
         false => format!("if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"),
     };
     match (names(false), names(true)) {

@@ -59,8 +59,10 @@ pub enum CommandError {
     Unavailable,
     #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]
     NotRunning,
-    #[error("the node takes no vouch, since its log may have lost a synced write; see the runbook")]
-    TornWrite,
+    #[error(
+        "the node takes no vouch for replicas whose disk may be old; see \"A disk in doubt\" in the runbook"
+    )]
+    InDoubt,
     #[error("there is no node {0}")]
     UnknownNode(NodeId),
     #[error("there is no credential named {0}")]

@@ -39,7 +39,7 @@ pub enum DirectoryMessage {
         id: RequestId,
         from: Origin,
         is_taken: bool,
-        has_torn_write: bool,
+        is_in_doubt: bool,
     },
 }
 

@@ -54,10 +54,10 @@ impl Vouching {
         }
     }
 
-    /// Stops waiting for a node that has refused the vouch because of a torn write.
+    /// Stops waiting for a node that has replicas in doubt, which the vouch does not cover.
     pub fn leave_out(&mut self, node: NodeId) {
         self.nodes.remove(&node);
-        self.refusal = CommandError::TornWrite;
+        self.refusal = CommandError::InDoubt;
     }
 
     /// Sends the messages that are due, or the outcome. Returns whether the command is still under way.

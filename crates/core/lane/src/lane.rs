@@ -15,7 +15,7 @@ use tollgate_ledger::{
     UploadOutcome,
 };
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
-use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, TwinSightings};
+use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, Vouch};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
@@ -44,8 +44,6 @@ pub struct LaneConfig {
     /// The node's wall clock, which may be wrong.
     pub wall_clock: Timestamp,
     pub tuning: LaneTuning,
-    /// New at every start, and shared by all of its lanes.
-    pub twin_sightings: TwinSightings,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -143,7 +141,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         disk: D,
         now: Now,
     ) -> Result<Self, Corrupt> {
-        let LaneConfig { origin, seed, wall_clock, tuning, twin_sightings } = config;
+        let LaneConfig { origin, seed, wall_clock, tuning } = config;
         let mut random = StdRng::seed_from_u64(seed);
         let sampling = tuning.ledger.sampling;
         let sealing = Sealing::new(disk.clone(), tuning.ledger.seal.max_ids);
@@ -171,7 +169,6 @@ impl<D: Disk + History + 'static> Lane<D> {
             MultiRaft::start(now, start, tuning.replica, random.next_u64(), disk, founding, new_machine)?;
         known.routes().for_each(|route| host.learn_membership(route.group, &route.membership));
         host.set_non_members(known.non_members(origin.node));
-        host.share_twin_sightings(twin_sightings);
         host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());
 
         // If this node once held a replica of the directory, its tombstone may name later members than the saved view
@@ -321,14 +318,9 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.alarms = alarms;
     }
 
-    /// For this long, replicas here trust the disk if they cannot hear from every voter.
-    pub fn vouch(&mut self, now: Now, duration: Duration) {
-        self.host.vouch(now, duration);
-    }
-
-    /// Like [`Lane::vouch`], but for one group alone, if this lane has a replica of it.
-    pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
-        self.host.vouch_for_group(now, group, duration);
+    /// While the vouch lasts, the replicas that it covers trust the disk if they cannot hear from every voter.
+    pub fn vouch(&mut self, now: Now, vouch: Vouch) {
+        self.host.vouch(now, vouch);
     }
 
     /// Gives away every leadership, and takes none from now on.
@@ -405,8 +397,8 @@ impl<D: Disk + History + 'static> Lane<D> {
                     directory.receive(now, from, message);
                 }
                 _ => {
-                    // Checking for a torn write reads the disk, so it is done only when a vouch arrives.
-                    self.agent.has_torn_write = message.is_vouch() && self.host.has_torn_write();
+                    self.agent.is_in_doubt =
+                        message.is_vouch() && self.host.statuses().any(|it| it.is_in_doubt);
                     self.agent.receive(now, from, message);
                 }
             },
@@ -608,7 +600,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 }
                 AgentEvent::Order(order) => self.host.order(now, order),
                 AgentEvent::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
-                AgentEvent::Vouch(duration) => self.host.vouch(now, duration),
+                AgentEvent::Vouch(duration) => self.host.vouch(now, Vouch::whole_disk(duration)),
                 AgentEvent::Route(route) => {
                     self.host.learn_membership(route.group, &route.membership);
                     if route.group != GroupId::DIRECTORY {

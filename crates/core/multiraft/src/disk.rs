@@ -15,7 +15,7 @@ pub use raft::eraftpb::Entry;
 use thiserror::Error;
 use tollgate_payment::{Expiry, PaymentId};
 pub use tollgate_topology::Position;
-use tollgate_topology::{FineRange, GroupId, IdRange, Membership, Timestamp};
+use tollgate_topology::{FineRange, GroupId, IdRange, Incarnation, Membership, Timestamp};
 
 /// One lane's handle on the node's disk. Clones share everything, and stay on that lane's thread.
 pub trait Disk: Clone {
@@ -33,9 +33,14 @@ pub trait Disk: Clone {
     /// queues do not wait for each other.
     fn submit(&self, job: DiskJob);
 
-    /// Whether a write that may have been synced was cut off the end of the log. This stays true, through restarts,
-    /// until every replica of the node [has caught up](crate::ReplicaStatus::has_caught_up).
-    fn has_torn_write(&self) -> bool;
+    /// How often the node has had reason to think that this disk has forgotten something: a write that may have been
+    /// synced was cut off the end of the log, or [`Disk::doubt`] was called. All lanes see one count, which survives
+    /// restarts and never falls.
+    fn doubts(&self) -> u64;
+
+    /// Counts a doubt because the node has run as `other_start` on another disk, and blocks until that is durable.
+    /// Every group reports the same start, so a call that repeats this process's last one changes nothing.
+    fn doubt(&self, other_start: Incarnation);
 }
 
 /// The accepted payments of every shard that this lane hosts.

@@ -57,4 +57,4 @@ pub use message::ReplicaMessage;
 pub use participation::Participation;
 pub use replica::{Phase, ReplicaStatus};
 pub use tuning::ReplicaTuning;
-pub use vouch::TwinSightings;
+pub use vouch::Vouch;

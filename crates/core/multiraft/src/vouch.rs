@@ -1,51 +1,58 @@
 //! A vouch is the operator's statement that this disk has forgotten nothing. It lets a replica rejoin without hearing
 //! from every voter.
+//!
+//! A node may know better than its operator. It has a **doubt** about its disk when a peer reports a start that the
+//! disk does not know, or when it cuts a write off its log that may have been acknowledged. The disk counts these
+//! events ([`crate::disk::Disk::doubts`]). A replica that has rejoined and caught up saves the count at which it
+//! rejoined. Any other replica is **in doubt**, and a vouch does not cover it. That includes a replica that the disk
+//! has forgotten altogether, since it is created again with a count of zero.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use tollgate_topology::{GroupId, Now};
 
-/// Counts how often any lane of a process has heard that its node has run on another disk. The lanes share it, since
-/// that news is about the whole disk, and a message from lane to lane could be late or lost.
-#[derive(Debug, Clone, Default)]
-pub struct TwinSightings(Arc<AtomicU64>);
+/// It ends early if the process exits, or has a new doubt about its disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Vouch {
+    /// `None` stands for every group on the disk. A shard does not include those that are split off from it.
+    ///
+    /// A disk that was once restored is current only in the groups that have caught up since. If a vouch always
+    /// covered the whole disk, two such nodes could each stall the groups that need the other.
+    pub group: Option<GroupId>,
+    pub duration: Duration,
+    /// Covers replicas that are in doubt too. This is the last resort when the missing voter is gone for good.
+    pub accepts_loss: bool,
+}
 
-/// When each vouch ends. The key `None` stands for every group on the disk.
-///
-/// A disk that was once restored is current only in the groups that have caught up since. If a vouch always covered
-/// the whole disk, two such nodes could each stall the groups that need the other.
+impl Vouch {
+    pub fn whole_disk(duration: Duration) -> Self {
+        Self { group: None, duration, accepts_loss: false }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Vouches {
-    ends: BTreeMap<Option<GroupId>, Now>,
-    sightings: TwinSightings,
-    /// The count of sightings when these vouches were given. They are void once it has changed.
-    given_at: u64,
+    /// When each vouch ends, by its group and by whether it accepts a loss.
+    ends: BTreeMap<(Option<GroupId>, bool), Now>,
+    /// The disk's count of doubts when these vouches were given. They are void once it has changed.
+    doubts: u64,
 }
 
 impl Vouches {
-    pub fn new(sightings: TwinSightings) -> Self {
-        Self { sightings, ..Self::default() }
-    }
-
-    pub fn add(&mut self, group: Option<GroupId>, until: Now) {
-        let count = self.sightings.0.load(SeqCst);
-        if std::mem::replace(&mut self.given_at, count) != count {
+    pub fn add(&mut self, now: Now, doubts: u64, Vouch { group, duration, accepts_loss }: Vouch) {
+        if std::mem::replace(&mut self.doubts, doubts) != doubts {
             self.ends.clear();
         }
-        let end = self.ends.entry(group).or_insert(until);
-        *end = until.max(*end);
+        let end = self.ends.entry((group, accepts_loss)).or_insert(now);
+        *end = (now + duration).max(*end);
     }
 
-    /// Voids every vouch that any lane of this process has been given so far.
-    pub fn void(&self) {
-        self.sightings.0.fetch_add(1, SeqCst);
-    }
-
-    pub fn covers(&self, group: GroupId, now: Now) -> bool {
-        self.given_at == self.sightings.0.load(SeqCst)
-            && [None, Some(group)].iter().filter_map(|key| self.ends.get(key)).any(|&until| now < until)
+    pub fn covers(&self, now: Now, doubts: u64, group: GroupId, is_in_doubt: bool) -> bool {
+        self.doubts == doubts
+            && self.ends.iter().any(|(&(named, accepts_loss), &end)| {
+                now < end && named.is_none_or(|named| named == group) && (accepts_loss || !is_in_doubt)
+            })
     }
 }
 
@@ -54,14 +61,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reported_twin_voids_the_vouches_of_every_lane_and_a_later_vouch_revives_none() {
-        let (sightings, shard, end) = (TwinSightings::default(), GroupId::shard(0, 0), Now::from_secs(9));
-        let [hearing, mut other] = [(); 2].map(|()| Vouches::new(sightings.clone()));
-        other.add(None, end);
-        assert!(other.covers(shard, Now::ZERO));
-        hearing.void();
-        assert!(!other.covers(shard, Now::ZERO));
-        other.add(Some(GroupId::DIRECTORY), end);
-        assert!(other.covers(GroupId::DIRECTORY, Now::ZERO) && !other.covers(shard, Now::ZERO));
+    fn a_new_doubt_voids_even_a_last_resort_and_a_later_vouch_revives_none() {
+        let (mut vouches, shard, now) = (Vouches::default(), GroupId::shard(0, 0), Now::ZERO);
+        let plain = Vouch::whole_disk(Duration::from_secs(9));
+        vouches.add(now, 1, plain);
+        assert!(vouches.covers(now, 1, shard, false) && !vouches.covers(now, 1, shard, true));
+        vouches.add(now, 1, Vouch { accepts_loss: true, ..plain });
+        assert!(vouches.covers(now, 1, shard, true) && !vouches.covers(now, 2, shard, true));
+        vouches.add(now, 2, Vouch { group: Some(GroupId::DIRECTORY), ..plain });
+        assert!(vouches.covers(now, 2, GroupId::DIRECTORY, false) && !vouches.covers(now, 2, shard, false));
     }
 }

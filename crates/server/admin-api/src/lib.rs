@@ -124,3 +124,15 @@ mod as_text {
         String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
 }
+
+/// A vouch for the disk of the node that receives it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct VouchHere {
+    /// A name as the status shows it, or `directory`. Without one, the vouch is for the whole disk.
+    #[serde(default)]
+    pub shard: Option<String>,
+    pub seconds: u32,
+    /// Covers even the replicas that the node has reason to think are behind.
+    #[serde(default)]
+    pub accept_loss: bool,
+}

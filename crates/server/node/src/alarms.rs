@@ -17,20 +17,19 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
     let mut waits: BTreeMap<_, Vec<GroupId>> = BTreeMap::new();
     for replica in node.lane_stats().await.replicas {
         if let Some(wait) = wait_of(&replica.status) {
-            waits.entry(wait).or_default().push(replica.status.group);
+            waits.entry((wait, replica.status.is_in_doubt)).or_default().push(replica.status.group);
         }
     }
     let (view, me) = (node.view.borrow().clone(), node.identity.certificate().name);
-    let alarm = |((kind, nodes), groups): ((AlarmKind, BTreeSet<NodeId>), Vec<GroupId>)| {
+    let alarm = |(((kind, nodes), is_in_doubt), groups): ((Wait, bool), Vec<GroupId>)| {
         let awaited = Vec::from_iter(nodes.iter().filter_map(|&id| view.node(id)));
         let (subject, nodes) = (describe(&groups), names(&view, nodes.into_iter()));
         let message = match kind {
             AlarmKind::RejoinStalled => {
-                let is_torn = node.storage.has_torn_write();
-                let cause = if is_torn { " after a torn write" } else { "" };
+                let cause = if is_in_doubt { " on a disk that may be old" } else { "" };
                 format!(
                     "{me} has restarted{cause}, and cannot rejoin {subject} until it hears from {nodes}. {}",
-                    rejoin_advice(&me, &awaited, is_torn)
+                    rejoin_advice(&me, &awaited, is_in_doubt)
                 )
             }
             _ => format!(
@@ -43,7 +42,9 @@ pub async fn own_alarms(node: &Node) -> Vec<Alarm> {
 }
 
 /// Why a replica cannot serve, and which nodes it is waiting for.
-fn wait_of(status: &ReplicaStatus) -> Option<(AlarmKind, BTreeSet<NodeId>)> {
+type Wait = (AlarmKind, BTreeSet<NodeId>);
+
+fn wait_of(status: &ReplicaStatus) -> Option<Wait> {
     match (&status.phase, &status.route) {
         (Phase::Rejoining { waiting_for }, _) if !waiting_for.is_empty() => {
             Some((AlarmKind::RejoinStalled, waiting_for.iter().copied().collect()))

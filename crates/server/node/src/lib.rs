@@ -41,7 +41,6 @@ mod routes;
 mod signatures;
 mod spent;
 mod starting;
-mod torn_write;
 mod traces;
 mod upkeep;
 

@@ -22,7 +22,7 @@ use crate::config::NodeConfig;
 use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
-use crate::{lanes, lanes::Lanes, process, routes, signatures, torn_write, traces, upkeep};
+use crate::{lanes, lanes::Lanes, process, routes, signatures, traces, upkeep};
 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
@@ -139,7 +139,6 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone()),
         spent: RwLock::default(),
         spans: Default::default(),
-        twin_sightings: Default::default(),
         backpressure: RwLock::default(),
         mesh: Mesh::start(mesh, peer_listener, identity.clone(), handler.clone())?,
         identity,
@@ -164,7 +163,6 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
     }
     archive::start(&node, genesis);
-    tokio::spawn(torn_write::watch(node.clone()));
     Ok((node, api_listener))
 }
 

@@ -13,7 +13,7 @@ use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_archive::Probe;
 use tollgate_directory::{NodeProfile, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
-use tollgate_lane::{LaneStats, TwinSightings};
+use tollgate_lane::LaneStats;
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
 use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
 use tollgate_pki::Identity;
@@ -53,7 +53,6 @@ pub struct Node {
     pub feed: NodeFeed,
     pub meters: Arc<Meters>,
     pub spans: RecentSpans,
-    pub twin_sightings: TwinSightings,
 }
 
 /// The stage of a node's life cycle. It only moves forward.

@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
-use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch};
+use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch, VouchHere};
 use tollgate_api::{ApiError, Scope, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
@@ -43,8 +43,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
         .route("/v1/node/spans", post(spans))
-        .route("/v1/node/vouch/{seconds}", put(vouch_here))
-        .route("/v1/node/vouch/{seconds}/{shard}", put(vouch_for_shard));
+        .route("/v1/node/vouch", post(vouch_here));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(may_restart)));
@@ -154,32 +153,27 @@ async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<Strin
     Ok(Json(ids.into_iter().filter_map(|id| Some(view.node(id)?.profile.name.clone())).collect()))
 }
 
-async fn vouch_here(node: ThisNode, seconds: Param<u32>) -> Result {
-    let seconds = param(seconds)?;
-    refuse_if_torn(&node)?;
-    tracing::warn!(seconds, "an admin vouches for this node's disk");
-    node.lanes.vouch(Duration::from_secs(seconds.into()));
-    Ok(StatusCode::NO_CONTENT)
-}
-
-async fn vouch_for_shard(node: ThisNode, path: Param<(u32, String)>) -> Result {
-    let (seconds, shard) = param(path)?;
-    refuse_if_torn(&node)?;
+async fn vouch_here(node: ThisNode, vouch: JsonParam<VouchHere>) -> Result {
+    let VouchHere { shard, seconds, accept_loss } = read(vouch)?;
     // The node's own replicas are searched, since its map may be out of date while the directory is stalled.
-    let mut groups = node.lane_stats().await.replicas.into_iter().map(|replica| replica.status.group);
-    let group = groups.find(|group| group.to_string() == shard).ok_or_else(|| {
-        ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("this node has no replica of {shard}"))
-    })?;
-    tracing::warn!(%group, seconds, "an admin vouches for one replica on this node's disk");
-    node.lanes.vouch_for_group(group, Duration::from_secs(seconds.into()));
-    Ok(StatusCode::NO_CONTENT)
-}
-
-fn refuse_if_torn(node: &Node) -> Result<()> {
-    if node.storage.has_torn_write() {
-        return Err(ApiError::new(StatusCode::CONFLICT, "torn_write", crate::torn_write::WARNING));
+    let mut replicas = Vec::from_iter(node.lanes.stats().await.replicas.into_iter().map(|it| it.status));
+    let mut group = None;
+    if let Some(shard) = &shard {
+        replicas.retain(|it| it.group.to_string() == *shard);
+        let unknown = format!("this node has no replica of {shard}");
+        let replica = replicas.first().ok_or(ApiError::new(StatusCode::NOT_FOUND, "not_found", unknown))?;
+        group = Some(replica.group);
     }
-    Ok(())
+    tracing::warn!(?shard, seconds, accept_loss, "an admin vouches for this node's disk");
+    let duration = Duration::from_secs(seconds.into());
+    node.lanes.vouch(tollgate_lane::Vouch { group, duration, accepts_loss: accept_loss });
+
+    let in_doubt = Vec::from_iter(replicas.iter().filter(|it| it.is_in_doubt).map(|it| it.group.to_string()));
+    if !accept_loss && !in_doubt.is_empty() {
+        let message = format!("{}. They are: {}", CommandError::InDoubt, in_doubt.join(","));
+        return Err(ApiError::new(StatusCode::CONFLICT, "disk_in_doubt", message));
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {

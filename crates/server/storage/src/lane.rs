@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskJob, Entry, History, HistoryRecord, Piece, StoredGroup};
 use tollgate_payment::PaymentId;
-use tollgate_topology::GroupId;
+use tollgate_topology::{GroupId, Incarnation};
 
 use crate::{
     OnDone, SharedStorage, Storage,
@@ -99,8 +99,13 @@ impl Disk for LaneDisk {
         self.queue(FileTask::Job(job, on_done));
     }
 
-    fn has_torn_write(&self) -> bool {
-        self.0.storage.has_torn_write()
+    fn doubts(&self) -> u64 {
+        self.0.storage.doubts()
+    }
+
+    fn doubt(&self, other_start: Incarnation) {
+        let shared = &self.0.storage.0.shared;
+        shared.reporter.unwrap(shared.log.doubts.add(Some(other_start)));
     }
 }
 

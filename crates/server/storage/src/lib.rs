@@ -5,7 +5,8 @@
 //! format         the version of all that follows
 //! log/           the Raft logs of all groups, in one `raft-engine`
 //! synced         the number of the log's last synced write
-//! torn/          what was cut off the end of the log, until the node has caught up again
+//! torn/          what was cut off the end of the log, until recovery has judged it
+//! doubts         how often the node has had reason to think that this disk has forgotten something
 //! checkpoints/   a file for each group
 //! checkpointed   the groups that have such a file
 //! spool/         for each shard, the payments that wait for the archive and do not fit in memory
@@ -17,12 +18,12 @@
 //! for all waiting jobs (group commit). Another thread writes checkpoints and history, in steps small enough not to
 //! delay those syncs.
 //!
-//! Nothing is repaired here and nothing is retried. A write that a power cut may have torn is dropped, and
-//! [`Storage::has_torn_write`] then says so. Damage, a full disk or a failed sync stops the node, and the other
-//! replicas carry on.
+//! Nothing is repaired here and nothing is retried. A torn write is dropped, and counts as a doubt if it might have
+//! been synced. Damage, a full disk or a failed sync stops the node, and the other replicas carry on.
 
 mod checkpoints;
 mod dir;
+mod doubts;
 mod failure;
 mod files;
 mod history;
@@ -71,6 +72,7 @@ const PENDING_FORMAT: &str = "format-pending";
 const LOG: &str = "log";
 const SYNCED: &str = "synced";
 const TORN: &str = "torn";
+const DOUBTS: &str = "doubts";
 const CHECKPOINTS: &str = "checkpoints";
 const CHECKPOINTED: &str = "checkpointed";
 const SPOOL: &str = "spool";
@@ -176,20 +178,9 @@ impl Storage {
         let _ = self.0.log_release.try_send(());
     }
 
-    /// Whether this start or an earlier one cut a write off the end of the log, without proof that it was never
-    /// synced. A power cut tears the write that is under way, but damage to the last synced one can look the same.
-    pub fn has_torn_write(&self) -> bool {
-        self.0.shared.log.torn.exist()
-    }
-
-    /// Blocks until the log jobs submitted so far are synced, and then clears [`Self::has_torn_write`].
-    pub fn dismiss_torn_write(&self) {
-        let (done, is_done) = crossbeam_channel::bounded(1);
-        let on_done = Arc::new(move |_| _ = done.send(()));
-        let _ = self.0.log_jobs.send(LogJob { sequence: 0, writes: Vec::new(), on_done });
-        if is_done.recv().is_ok() {
-            self.0.shared.reporter.unwrap(self.0.shared.log.torn.delete());
-        }
+    /// See [`Disk::doubts`](tollgate_multiraft::disk::Disk::doubts).
+    pub fn doubts(&self) -> u64 {
+        self.0.shared.log.doubts.count()
     }
 
     /// Reads a page of a shard's spool, after the jobs submitted so far. `on_read` gets `None` if the page has been

@@ -72,7 +72,8 @@ impl Log {
         bytes
     }
 
-    /// A copy in which the log holds `bytes`, and `synced` has recorded only so many entries.
+    /// A copy in which the log holds `bytes`, and `synced` has recorded only so many entries. To storage, a copy is
+    /// like a disk after a reboot.
     fn copy(&self, bytes: &[u8], recorded: usize) -> TempDir {
         let copy = tempdir().unwrap();
         copy_dir(self.dir.path(), copy.path());
@@ -93,7 +94,7 @@ impl Log {
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
             Ok(StartOutcome::Entries {
                 count: count.expect("it was never so"),
-                is_torn: node.storage.has_torn_write(),
+                is_torn: node.storage.doubts() > 0,
             })
         };
         on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
@@ -204,16 +205,29 @@ fn a_power_cut_that_drops_any_blocks_of_the_last_write_is_not_damage() {
 }
 
 #[test]
-fn a_torn_write_is_remembered_until_it_is_dismissed() {
+fn a_torn_write_counts_as_one_doubt_for_good() {
     let log = Log::write(&[10, 10]);
     assert_eq!(log.start_on(&log.bytes, 0), StartOutcome::Entries { count: 2, is_torn: false });
 
     let copy = log.copy(&log.bytes[..log.place(2).end - 10], 1);
     for _start in 0..3 {
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 1, is_torn: true });
+        assert_eq!(on_new_thread(|| open(copy.path()).unwrap().storage.doubts()), 1);
     }
-    on_new_thread(|| open(copy.path()).unwrap().storage.dismiss_torn_write());
-    assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 1, is_torn: false });
+}
+
+#[test]
+fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
+    let log = Log::write(&[10, 10]);
+    let copy = log.copy(&log.bytes, 2);
+    for _kill in 0..2 {
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false });
+        let mut bytes = fs::read(copy.path().join(FILE)).unwrap();
+        // A write may itself end in zeros.
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 8);
+        bytes.extend_from_slice(&log.bytes[log.place(2)][..40]);
+        fs::write(copy.path().join(FILE), bytes).unwrap();
+    }
+    assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false });
 }
 
 #[test]

@@ -12,7 +12,7 @@ impl World {
         let was_current = self.raft_checker.is_current(node);
         if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
             reached("fault: an unsynced write torn");
-            drive.borrow_mut().set_torn_write(true);
+            drive.borrow_mut().tear();
         } else if self.rng.chance(0.2) {
             reached("fault: a log proved damaged");
             self.lose_disk(server, false);
@@ -26,21 +26,7 @@ impl World {
         reached("fault: a synced write taken for torn");
         let drive = &mut *self.servers[server].drive.borrow_mut();
         drive.lose_last_write();
-        drive.set_torn_write(true);
+        drive.tear();
         drive.seems_current |= was_current;
-    }
-
-    /// Clears the mark of a torn write once all the server's replicas have caught up, as a real node does.
-    pub fn dismiss_torn_write(&mut self, server: usize) {
-        let machine = &self.servers[server];
-        let is_in_doubt = machine.drive.borrow().has_torn_write();
-        if is_in_doubt
-            && machine.is_awake()
-            && machine.drive.borrow().is_log_synced()
-            && machine.lanes().flat_map(|lane| lane.statuses()).all(|status| status.has_caught_up)
-        {
-            reached("fault: caught up after a torn write");
-            machine.drive.borrow_mut().set_torn_write(false);
-        }
     }
 }

@@ -15,7 +15,7 @@ use tollgate_multiraft::disk::{
     LogWrite, Piece, Position, StoredGroup,
 };
 use tollgate_payment::PaymentId;
-use tollgate_topology::{FineRange, GroupId, Timestamp};
+use tollgate_topology::{FineRange, GroupId, Incarnation, Timestamp};
 
 use crate::rng::SimRng;
 
@@ -30,7 +30,7 @@ pub struct DiskImage {
     /// Rows that were freed as expired. No replica may look for one, unless a snapshot has since set it back.
     freed: BTreeSet<PaymentId>,
     pages: BTreeMap<(GroupId, u64), Bytes>,
-    has_torn_write: bool,
+    doubts: u64,
 }
 
 impl DiskImage {
@@ -96,6 +96,8 @@ pub struct Drive {
     undo: Vec<LogUndo>,
     /// True if damage has cost this disk a synced write, but the operator has no reason to think that it is stale.
     pub seems_current: bool,
+    /// The other start that caused the running process's last doubt.
+    last_doubt: Option<Incarnation>,
     pub observations: Vec<DiskObservation>,
 }
 
@@ -143,6 +145,7 @@ impl Drive {
     /// Deletes the checkpoints of groups that have no saved state, as storage does when it is opened. A torn write can
     /// take a group's first state after its first checkpoint is in place.
     pub fn open(&mut self) {
+        self.last_doubt = None;
         let DiskImage { logs, checkpoints, .. } = &mut self.image;
         checkpoints.retain(|group, _| logs.get(group).is_some_and(|log| log.state.is_some()));
         self.image.drop_unnamed_pages();
@@ -162,17 +165,9 @@ impl Drive {
         self.image.drop_unnamed_pages();
     }
 
-    /// Sets whether the next start finds an unreadable write at the end of the log.
-    pub fn set_torn_write(&mut self, is_torn: bool) {
-        self.image.has_torn_write = is_torn;
-    }
-
-    pub fn has_torn_write(&self) -> bool {
-        self.image.has_torn_write
-    }
-
-    pub fn is_log_synced(&self) -> bool {
-        self.queues.iter().all(|((_, queue), jobs)| *queue != DiskQueue::Log || jobs.is_empty())
+    /// Makes the next start find an unreadable write at the end of the log, after a power cut.
+    pub fn tear(&mut self) {
+        self.image.doubts += 1;
     }
 
     /// Undoes the last log job, although it was synced.
@@ -391,8 +386,13 @@ impl Disk for SimDisk {
         drive.queues.entry((self.lane, queue)).or_default().push_back(job);
     }
 
-    fn has_torn_write(&self) -> bool {
-        self.drive.borrow().has_torn_write()
+    fn doubts(&self) -> u64 {
+        self.drive.borrow().image.doubts
+    }
+
+    fn doubt(&self, other_start: Incarnation) {
+        let drive = &mut *self.drive.borrow_mut();
+        drive.image.doubts += u64::from(drive.last_doubt.replace(other_start) != Some(other_start));
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tollgate_directory::{CommandOutcome, CommandReply, DirectoryCommand, NodeProfile, NodeRole};
-use tollgate_lane::Phase;
+use tollgate_lane::{Phase, Vouch};
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
@@ -188,28 +188,17 @@ impl World {
         groups.retain(|group| !revivable.contains(group));
         let is_current = is_current && revivable.is_empty();
         groups.iter().for_each(|&group| self.raft_checker.vouched(node, group, &drive.borrow()));
-        if is_current {
-            // Clearing the mark of a torn write is the runbook's last resort. It is harmless here, since nothing was
-            // lost.
-            drive.borrow_mut().set_torn_write(false);
-        }
+        // Accepting a loss is the runbook's last resort. It is harmless where nothing was lost.
+        let vouch = Vouch { group: None, duration: FOR, accepts_loss: is_current };
         // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
         if is_current || drive.borrow().seems_current {
             tracing::info!(%node, "vouching");
-            self.feed_all(server, || SimInput::Vouch(FOR));
+            self.feed_all(server, || SimInput::Vouch(vouch));
         }
-        if is_current {
-            return;
-        }
-        // The same last resort, but the mark is put back, since other groups on the disk are still behind.
-        let is_torn = drive.borrow().has_torn_write();
-        drive.borrow_mut().set_torn_write(false);
-        for group in groups {
+        for group in groups.into_iter().filter(|_| !is_current) {
             tracing::info!(%node, %group, "vouching");
-            self.feed(server, group.lane_key(), SimInput::VouchForGroup(group, FOR));
-        }
-        if is_torn {
-            drive.borrow_mut().set_torn_write(true);
+            let vouch = Vouch { group: Some(group), accepts_loss: true, ..vouch };
+            self.feed(server, group.lane_key(), SimInput::Vouch(vouch));
         }
     }
 

@@ -13,7 +13,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::SkipNewcomer => Some("hidden-swap"),
         Bug::ReuseRead => Some("replayed-read"),
         Bug::NoOutsideQuery => Some("revival"),
-        Bug::VouchForTorn => Some("damaged-log"),
+        Bug::VouchInDoubt => Some("damaged-log"),
         Bug::TrustTwins => Some("twin"),
         Bug::ForgetHeardRemoval => Some("twin-after-removal"),
         Bug::TrustUnsplit => Some("twin-after-split"),

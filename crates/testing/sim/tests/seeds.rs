@@ -30,7 +30,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "fault: a disk lost",
     "fault: a disk rolled back",
     "fault: a synced write taken for torn",
-    "fault: caught up after a torn write",
+    "rejoin: a doubt cleared",
     "fault: a zone lost after a promotion",
     "fault: a zone lost during a copy",
     "fault: a wall clock jumped",

@@ -1,8 +1,8 @@
-//! A payment is on two nodes only. One stays down, and the other's log is damaged.
+//! A payment is on two nodes only. One stays down, and the other's log is damaged or old.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, process::Command};
 
-use tollgate_admin::{Error, Vouch};
+use tollgate_admin::{Error, Vouch, VouchHere};
 use tollgate_payment::Input;
 
 use crate::support::{TestCluster, eventually};
@@ -11,16 +11,19 @@ const ABSENT: usize = 0;
 const HARMED: usize = 1;
 const BEHIND: usize = 2;
 
+const VOUCH: VouchHere = VouchHere { shard: None, seconds: 600, accept_loss: false };
+
 #[tokio::test]
 async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
-    let (mut cluster, coins) = spend_and_damage(|log, before_payment| log[before_payment - 1] ^= 1).await;
+    let (mut cluster, coins) =
+        spend_and_damage(false, |log, before_payment| log[before_payment - 1] ^= 1).await;
 
     await_words(&cluster, "had been synced. Setting it aside").await;
 
     // The damaged disk is gone, so there is nothing false to vouch for.
     cluster.local.node_mut(ABSENT).start().unwrap();
     for node in [ABSENT, BEHIND] {
-        eventually("a vouch", async || cluster.admin(node).vouch_here(600).await.ok()).await;
+        eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
     }
     cluster.local.wait_until_ready().await.unwrap();
     cluster.assert_spent(&coins).await;
@@ -28,23 +31,49 @@ async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
 
 #[tokio::test]
 async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
-    let (mut cluster, coins) = spend_and_damage(|log, _| {
-        // The last write may itself end in zeros.
-        let end = used_bytes(log) + 8;
-        log.resize(log.len().max(end + 40), 0);
-        log[end..end + 40].fill(0x5a);
-    })
-    .await;
+    let (cluster, coins) = spend_and_damage(true, tear).await;
+    await_words(&cluster, "takes no vouch").await;
+    expect_refusals_until_caught_up(cluster, &coins).await;
+}
 
-    // The second start finds nothing more to cut off, and must remember.
+#[tokio::test]
+async fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
+    let (cluster, coins) = spend_and_damage(false, tear).await;
+    await_words(&cluster, "cutting off the unreadable end").await;
+    for node in [HARMED, BEHIND] {
+        eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
+    }
+    cluster.assert_spent(&coins).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_told_that_its_disk_is_old_takes_no_vouch_until_it_has_caught_up() {
+    let (cluster, coins) = spend_and_roll_back().await;
+    expect_refusals_until_caught_up(cluster, &coins).await;
+}
+
+#[tokio::test]
+async fn an_operator_who_accepts_the_loss_can_vouch_for_an_old_disk() {
+    let (cluster, _) = spend_and_roll_back().await;
+    let last_resort = VouchHere { accept_loss: true, ..VOUCH };
+    // Each shard's peer reports the unknown start, but only the first report is a new doubt that voids a vouch.
+    for node in [HARMED, BEHIND] {
+        eventually("a vouch", async || cluster.admin(node).vouch_here(&last_resort).await.ok()).await;
+    }
+    let is_ready = async || cluster.admin(HARMED).is_ready().await.then_some(());
+    eventually("the node to rejoin", is_ready).await;
+}
+
+async fn expect_refusals_until_caught_up(mut cluster: TestCluster, coins: &[Input]) {
+    // The second start finds nothing wrong, and must remember.
     for _start in 0..2 {
-        await_words(&cluster, "takes no vouch").await;
-        let refusal = eventually("an answer", async || match cluster.admin(HARMED).vouch_here(600).await {
-            Ok(()) => panic!("the vouch was taken"),
-            Err(Error::Refused { code, .. }) => Some(code),
-            Err(_) => None,
-        });
-        assert_eq!(refusal.await, "torn_write");
+        let refusal =
+            eventually("an answer", async || match cluster.admin(HARMED).vouch_here(&VOUCH).await {
+                Ok(()) => panic!("the vouch was taken"),
+                Err(Error::Refused { code, .. }) => Some(code),
+                Err(_) => None,
+            });
+        assert_eq!(refusal.await, "disk_in_doubt");
         let by_name = Vouch { node: Some(cluster.local.node(HARMED).name.clone()), seconds: 600 };
         let is_told = async || {
             let refusal = cluster.admin(BEHIND).vouch(&by_name).await.expect_err("the vouch was taken");
@@ -55,13 +84,44 @@ async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
     }
 
     cluster.local.start().await.unwrap();
-    await_words(&cluster, "nothing is missing").await;
-    cluster.admin(HARMED).vouch_here(1).await.unwrap();
-    cluster.assert_spent(&coins).await;
+    cluster.admin(HARMED).vouch_here(&VOUCH).await.unwrap();
+    cluster.assert_spent(coins).await;
+}
+
+/// Restores a copy from before a start that the lagging node knows of. All nodes but the absent one then start again.
+async fn spend_and_roll_back() -> (TestCluster, Vec<Input>) {
+    let mut cluster = TestCluster::start().await;
+    let (data, backups) =
+        (cluster.local.node(HARMED).data_dir(), tempfile::tempdir_in(cluster.local.dir()).unwrap());
+    cluster.local.node_mut(HARMED).kill();
+    assert!(
+        Command::new("cp").arg("-R").arg(&data).arg(backups.path().join("data")).status().unwrap().success()
+    );
+    cluster.local.start().await.unwrap();
+    let coins = cluster.coins(3).await;
+    cluster.local.node_mut(BEHIND).kill();
+    cluster.via(ABSENT).submit(&cluster.spend(&coins)).await.unwrap();
+    cluster.local.kill_all();
+
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(backups.path().join("data"), &data).unwrap();
+    [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    await_words(&cluster, "this disk is old").await;
+    (cluster, coins)
+}
+
+fn tear(log: &mut Vec<u8>, _: usize) {
+    // The last write may itself end in zeros.
+    let end = used_bytes(log) + 8;
+    log.resize(log.len().max(end + 40), 0);
+    log[end..end + 40].fill(0x5a);
 }
 
 /// `damage` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
-async fn spend_and_damage(damage: impl FnOnce(&mut Vec<u8>, usize)) -> (TestCluster, Vec<Input>) {
+async fn spend_and_damage(
+    reboots: bool,
+    damage: impl FnOnce(&mut Vec<u8>, usize),
+) -> (TestCluster, Vec<Input>) {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(3).await;
     cluster.local.node_mut(BEHIND).kill();
@@ -73,6 +133,12 @@ async fn spend_and_damage(damage: impl FnOnce(&mut Vec<u8>, usize)) -> (TestClus
     let mut log = fs::read(&path).unwrap();
     damage(&mut log, before_payment);
     fs::write(&path, log).unwrap();
+    if reboots {
+        // A copy of this file has another place in the page cache, as the file itself has after a reboot.
+        let synced = cluster.local.node(HARMED).data_dir().join("synced");
+        fs::copy(&synced, synced.with_extension("copy")).unwrap();
+        fs::rename(synced.with_extension("copy"), synced).unwrap();
+    }
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
     (cluster, coins)
 }

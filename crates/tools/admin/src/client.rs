@@ -9,7 +9,7 @@ use tollgate_client::Endpoint;
 use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
-use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch};
+use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch, VouchHere};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_millis(250);
@@ -124,13 +124,8 @@ impl Admin {
     }
 
     /// Vouches for this node's own disk. The vouch ends with the node's process.
-    pub async fn vouch_here(&self, seconds: u32) -> Result<(), Error> {
-        act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}"))).await
-    }
-
-    /// Like [`Admin::vouch_here`], for one replica alone. `shard` is a name as the status shows it, or `directory`.
-    pub async fn vouch_for_shard(&self, shard: &str, seconds: u32) -> Result<(), Error> {
-        act(self.request(Method::PUT, &format!("/v1/node/vouch/{seconds}/{shard}"))).await
+    pub async fn vouch_here(&self, vouch: &VouchHere) -> Result<(), Error> {
+        act(self.request(Method::POST, "/v1/node/vouch").json(vouch)).await
     }
 
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {

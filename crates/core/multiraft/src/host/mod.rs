@@ -8,7 +8,6 @@ mod history;
 mod recover;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route};
@@ -18,8 +17,7 @@ use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
 use crate::io::{HostContext, encode};
 use crate::message::{Envelope, Payload};
 use crate::replica::{NewGroup, Replica, SavedGroup, Tombstone};
-use crate::vouch::{TwinSightings, Vouches};
-use crate::{ReplicaMessage, ReplicaStatus, StateMachine};
+use crate::{ReplicaMessage, ReplicaStatus, StateMachine, Vouch};
 
 /// The replicas of one lane.
 ///
@@ -106,11 +104,6 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Called once, at the start, with the same value in every lane of the process.
-    pub fn share_twin_sightings(&mut self, sightings: TwinSightings) {
-        self.io.vouches = Vouches::new(sightings);
-    }
-
     /// Names the nodes that a starting replica asks whether its group has moved on.
     pub fn set_non_members(&mut self, nodes: Vec<NodeId>) {
         self.io.non_members = nodes;
@@ -133,31 +126,13 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// For this long, a rejoining replica does not wait for voters that stay silent. If this disk is in fact an old
-    /// one, that can lose acknowledged payments. The vouch is refused after a torn write, since no operator can know
-    /// whether that write was acknowledged. It ends early if the process exits, or learns of a later start of this
-    /// node.
-    pub fn vouch(&mut self, now: Now, duration: Duration) {
-        self.take_vouch(None, now + duration);
-    }
-
-    /// Like [`MultiRaft::vouch`], but for one replica that is here now. It does not cover shards split off from it.
-    pub fn vouch_for_group(&mut self, now: Now, group: GroupId, duration: Duration) {
-        if self.replicas.contains_key(&group) {
-            self.take_vouch(Some(group), now + duration);
+    /// While the vouch lasts, a rejoining replica that it covers does not wait for voters that stay silent. If this
+    /// disk is in fact an old one, that can lose acknowledged payments. A vouch for a group that has no replica here
+    /// is ignored.
+    pub fn vouch(&mut self, now: Now, vouch: Vouch) {
+        if vouch.group.is_none_or(|group| self.replicas.contains_key(&group)) {
+            self.io.vouches.add(now, self.io.disk.doubts(), vouch);
         }
-    }
-
-    fn take_vouch(&mut self, group: Option<GroupId>, until: Now) {
-        if self.io.disk.has_torn_write() && !planted(Bug::VouchForTorn) {
-            reached("rejoin: a vouch refused after a torn write");
-            return tracing::warn!("refusing a vouch, since the log may have lost a synced write");
-        }
-        self.io.vouches.add(group, until);
-    }
-
-    pub fn has_torn_write(&self) -> bool {
-        self.io.disk.has_torn_write()
     }
 
     /// If this returns `Some`, the process must exit. Safety does not depend on that, since replicas that know of the
@@ -227,7 +202,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = ReplicaStatus> {
-        self.replicas.values().filter(|replica| !replica.is_removed()).map(Replica::status)
+        self.replicas.values().filter(|replica| !replica.is_removed()).map(|it| it.status(&self.io))
     }
 
     pub fn leads(&self, group: GroupId) -> bool {

@@ -22,12 +22,14 @@ pub(crate) struct SavedReplica {
     /// The entry before the log's first.
     pub base: Position,
     pub starts: ReplicaStarts,
+    /// The replica is in doubt unless this is the disk's count of doubts.
+    pub doubts_cleared: u64,
 }
 
 impl SavedReplica {
     /// The record of a replica whose log is empty and starts after `base`.
     pub fn at(id: ReplicaId, base: Position, starts: ReplicaStarts) -> Self {
-        Self { id, term: base.term, vote: 0, commit: base.index, base, starts }
+        Self { id, term: base.term, vote: 0, commit: base.index, base, starts, doubts_cleared: 0 }
     }
 }
 

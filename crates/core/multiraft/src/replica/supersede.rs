@@ -89,17 +89,20 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         if self.recovery.has_joined() {
             if start > own {
+                // Replicas here may have cleared an earlier doubt about that same start, so this one must be new.
+                io.disk.doubt(io.incarnation);
                 io.superseded
                     .get_or_insert(crate::Superseded { group: self.group, reported_by: reported_by.node });
             }
             return false;
         }
         reached("starts: a generation raised");
-        // The node has run on another disk, which the operator who vouched for this one cannot have known.
-        if io.vouches.covers(self.group, io.now) {
-            tracing::warn!(group = %self.group, "the vouch is void: this node has since run on another disk");
-        }
-        io.vouches.void();
+        // Once the higher generation is saved, nothing else shows that this disk was behind.
+        tracing::warn!(
+            group = %self.group, reported_by = %reported_by.node,
+            "this disk is old: the node has since run on another. No vouch covers this replica until it has caught up"
+        );
+        io.disk.doubt(start.incarnation);
         self.claim_start(io, Some(start));
         self.restart_recovery_round(io);
         true

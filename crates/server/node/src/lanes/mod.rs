@@ -5,7 +5,7 @@ mod open_requests;
 mod thread;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::future::join_all;
 use tokio::sync::oneshot;
@@ -13,7 +13,7 @@ use tollgate_api::Tag;
 use tollgate_directory::{Alarm, CommandError, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_lane::{
     ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, SealOutcome, SpoolTail,
-    UploadOutcome, WitnessRequest,
+    UploadOutcome, Vouch, WitnessRequest,
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
@@ -65,8 +65,7 @@ enum LaneInput {
     ArchiveAnswer(u64, ArchiveAnswer),
     DiskFull(bool),
     Alarms(Vec<Alarm>),
-    Vouch(Duration),
-    VouchForGroup(GroupId, Duration),
+    Vouch(Vouch),
     HandOver,
 }
 
@@ -175,12 +174,8 @@ impl Lanes {
         self.tell_all(|| LaneInput::Alarms(alarms.clone()));
     }
 
-    pub fn vouch(&self, duration: Duration) {
-        self.tell_all(|| LaneInput::Vouch(duration));
-    }
-
-    pub fn vouch_for_group(&self, group: GroupId, duration: Duration) {
-        self.tell_all(|| LaneInput::VouchForGroup(group, duration));
+    pub fn vouch(&self, vouch: Vouch) {
+        self.tell_all(|| LaneInput::Vouch(vouch));
     }
 
     pub fn hand_over(&self) {

@@ -77,7 +77,6 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
         _ => lanes.0[index].post([LaneInput::Disk(done)]),
     });
     let config = LaneConfig {
-        twin_sightings: node.twin_sightings.clone(),
         origin: Origin {
             node: node.id,
             incarnation: node.incarnation,
@@ -141,8 +140,7 @@ impl LaneThread<'_> {
             LaneInput::ArchiveAnswer(tag, answer) => self.lane.take_archive_answer(now, tag, answer),
             LaneInput::DiskFull(is_disk_full) => self.lane.set_disk_full(is_disk_full),
             LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
-            LaneInput::Vouch(duration) => self.lane.vouch(now, duration),
-            LaneInput::VouchForGroup(group, duration) => self.lane.vouch_for_group(now, group, duration),
+            LaneInput::Vouch(vouch) => self.lane.vouch(now, vouch),
             LaneInput::HandOver => self.lane.hand_over(),
         }
     }

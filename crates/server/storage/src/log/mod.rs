@@ -39,11 +39,12 @@ use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
 
 use self::{
-    synced::SyncedFile,
+    synced::{LastSynced, SyncedFile},
     torn::{TornWrites, WriteStamp},
 };
 use crate::{
     LOG, SYNCED, TORN, dir,
+    doubts::Doubts,
     failure::{At, Failure, FailureKind, Result},
     reporter::catch_panic,
 };
@@ -127,13 +128,15 @@ pub struct LogReader {
     /// The region table as of the last finished write.
     region_table: RwLock<RegionTable>,
     synced: SyncedFile,
-    pub torn: TornWrites,
+    torn: TornWrites,
+    pub doubts: Doubts,
 }
 
 impl LogReader {
     pub fn open(data_dir: &Path, file_bytes: u64, is_new: bool) -> Result<(Self, LogWriter)> {
         let (dir, torn) = (&data_dir.join(LOG), TornWrites(data_dir.join(TORN)));
         let (synced, last_synced) = SyncedFile::open(&data_dir.join(SYNCED), is_new)?;
+        let doubts = Doubts::open(data_dir, is_new)?;
         let config = Config {
             dir: dir
                 .to_str()
@@ -155,7 +158,7 @@ impl LogReader {
             // The engine does not sync the names of the first files that it makes.
             dir::sync(dir)?;
             let region_table = load(&engine, HEAD, REGION_TABLE)?.unwrap_or_default();
-            let log = Self { engine, region_table: RwLock::new(region_table), synced, torn };
+            let log = Self { engine, region_table: RwLock::new(region_table), synced, torn, doubts };
             let writer = LogWriter::recover(&log, is_new, last_synced)?;
             Ok((log, writer))
         })

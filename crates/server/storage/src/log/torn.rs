@@ -2,8 +2,8 @@
 //!
 //! The engine silently truncates the newest file at the first write that does not parse. A power cut leaves
 //! such a write, but so does damage. So we give the engine a file system that copies those bytes into a
-//! folder before it truncates. The copies may prove that synced writes were lost. Even if they do not, their
-//! presence records that the log might have lost one.
+//! folder before it truncates. The copies may prove that synced writes were lost. They stay until recovery has
+//! judged them, so that a crash in between hides nothing.
 
 use std::{
     fs::{self, File},
@@ -66,9 +66,7 @@ impl TornWrites {
     }
 
     pub fn delete(&self) -> Result<()> {
-        if self.exist() {
-            fs::remove_dir_all(&self.0).at(&self.0)?;
-        }
+        fs::remove_dir_all(&self.0).at(&self.0)?;
         dir::sync_parent(&self.0)
     }
 

@@ -13,8 +13,8 @@ use tollgate_multiraft::disk::{DiskDone, Entry, LogWrite};
 use tollgate_topology::GroupId;
 
 use super::{
-    DIGEST, HEAD, LogReader, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, WriteStamp,
-    digest_of, load, purge::Purge, usage::LogUsage,
+    DIGEST, HEAD, LastSynced, LogReader, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY,
+    WriteStamp, digest_of, load, purge::Purge, usage::LogUsage,
 };
 use crate::{
     OnDone, SharedStorage,
@@ -62,15 +62,26 @@ pub struct LogWriter {
 
 impl LogWriter {
     /// Checks that the engine has every synced write and all that the summaries name, and drops whatever else it has.
-    pub(super) fn recover(log: &LogReader, is_new: bool, last_synced: u64) -> Result<Self> {
+    pub(super) fn recover(log: &LogReader, is_new: bool, recorded: LastSynced) -> Result<Self> {
         let (engine, region_table) = (&log.engine, log.region_table.read().clone());
         let (first_file, active_file) = engine.file_span(LogQueue::Append);
         let stamp = load(engine, HEAD, STAMP)?.unwrap_or_else(WriteStamp::of_new_log);
-        let last_synced = last_synced.max(log.torn.last_synced(&stamp)?);
+        let last_synced = recorded.number.max(log.torn.last_synced(&stamp)?);
         if stamp.number < last_synced {
             let message =
                 format!("it ends at write {}, but write {last_synced} had been synced", stamp.number);
             return Err(Failure::corrupt(message));
+        }
+        if log.torn.exist() {
+            // A write is acknowledged only after it is recorded as synced, so an exact record rules that out.
+            if !recorded.is_exact {
+                tracing::warn!(
+                    "an unreadable write was cut off the end of the log, and it may have been acknowledged. The node \
+                     takes no vouch for a replica until it has caught up: see \"A disk in doubt\" in the runbook"
+                );
+                log.doubts.add(None)?;
+            }
+            log.torn.delete()?;
         }
         let mut writer = Self {
             stamp,

@@ -1,9 +1,7 @@
 //! A whole zone dies. Later, while it is still gone, another node restarts and an operator vouches for it.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
-use tollgate_admin::Error;
+use tollgate_admin::VouchHere;
 
 use super::Scenario;
 use crate::harness::Harness;
@@ -69,38 +67,15 @@ async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
     harness.kill(&[node]);
     harness.bring_back(&[node])?;
     harness.wait(2.0).await;
-    let torn = harness.cluster.node(node).data_dir().join("torn");
-    let vouch = async |harness: &Harness| harness.operator.nodes[node].vouch_here(60).await;
-    let refusal = async |harness: &Harness| Some(vouch(harness).await.err()?.to_string());
-    let other_refusal = async |harness: &Harness| {
-        Some(vouch(harness).await.err().filter(|it| !blames_torn_write(it))?.to_string())
+    // The kill may have torn a write, but the machine has not rebooted, so an ordinary vouch must be enough.
+    let vouch = VouchHere { seconds: 60, ..VouchHere::default() };
+    let refusal = async |harness: &Harness| {
+        Some(harness.operator.nodes[node].vouch_here(&vouch).await.err()?.to_string())
     };
-    harness.wait_until(other_refusal).await?;
-    if torn.exists() {
-        let answer = vouch(harness).await;
-        ensure!(answer.as_ref().is_err_and(blames_torn_write), "after a torn write, a vouch got {answer:?}");
-        demand_one_torn_write(&torn)?;
-        // The runbook's last resort is safe here, since the write that the kill cut short was never acknowledged.
-        harness.note("discard a torn write");
-        std::fs::remove_dir_all(&torn)?;
-        harness.wait_until(refusal).await?;
-    }
+    harness.wait_until(refusal).await?;
     harness.note(format_args!("vouch for {}", harness.names(&[node])));
     let seconds = harness.wait_until_ready(&[node]).await?;
     harness.report.worst("ready_after_vouch_s", seconds);
     harness.possible_outage(stalled..harness.now(), &ranges_on(&status, &[node], 1));
     demand_service(harness).await
-}
-
-fn blames_torn_write(error: &Error) -> bool {
-    matches!(error, Error::Refused { code, .. } if code == "torn_write")
-}
-
-/// One kill can cut short only one write, whose remains the node must have kept.
-fn demand_one_torn_write(folder: &Path) -> Result<()> {
-    let copies: Vec<_> = std::fs::read_dir(folder)?.collect::<Result<_, _>>()?;
-    ensure!(copies.len() == 1, "one kill left these torn writes: {copies:?}");
-    let remains = std::fs::read(copies[0].path())?;
-    ensure!(remains.iter().any(|&byte| byte != 0), "the node took unused space for a torn write");
-    Ok(())
 }

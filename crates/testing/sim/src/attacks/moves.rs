@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tollgate_directory::DirectoryCommand;
 use tollgate_lane::Phase;
+use tollgate_lane::Vouch;
 use tollgate_topology::timeouts::UNREACHABLE_AFTER;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
@@ -145,7 +146,7 @@ fn server_of(script: &AttackScript, node: NodeId) -> usize {
 /// Vouches for all remaining disks, since none is stale, and checks that the shard elects a leader.
 fn expect_a_leader(script: &mut AttackScript, loss: &str) {
     for server in 0..script.world.servers.len() {
-        script.world.feed_all(server, || SimInput::Vouch(Duration::from_secs(600)));
+        script.world.feed_all(server, || SimInput::Vouch(Vouch::whole_disk(Duration::from_secs(600))));
     }
     script.wait(Duration::from_secs(120));
     let is_led =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_lane::Phase;
+use tollgate_lane::{Phase, Vouch};
 use tollgate_multiraft::ReplicaStatus;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
@@ -270,6 +270,10 @@ impl<'a> AttackScript<'a> {
         let server = self.server(node);
         self.world.crash(server);
         self.world.start(server);
-        self.world.feed_all(server, || SimInput::Vouch(WAIT_LIMIT));
+        self.vouch_for(node);
+    }
+
+    pub fn vouch_for(&mut self, node: NodeId) {
+        self.world.feed_all(self.server(node), || SimInput::Vouch(Vouch::whole_disk(WAIT_LIMIT)));
     }
 }

@@ -122,7 +122,9 @@ impl Cluster {
 
     pub fn vouch(&mut self, node: NodeId) {
         let process = self.machines.get_mut(&node).and_then(|machine| machine.process.as_mut());
-        process.expect("the node is running").vouch(self.now, SETTLE_TIME);
+        process
+            .expect("the node is running")
+            .vouch(self.now, tollgate_multiraft::Vouch::whole_disk(SETTLE_TIME));
     }
 
     pub fn order(&mut self, step: ChangeKind) {

@@ -1,0 +1,47 @@
+//! The count of [doubts](tollgate_multiraft::disk::Disk::doubts) about this disk, in a small file of its own.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use tollgate_topology::Incarnation;
+
+use crate::failure::{At, Failure, Result};
+use crate::{DOUBTS, FORMAT_VERSION, small_file};
+
+pub struct Doubts {
+    path: PathBuf,
+    count: AtomicU64,
+    /// The other start that caused the last doubt of this process. The lock also orders writes of the file.
+    last_cause: Mutex<Option<Incarnation>>,
+}
+
+impl Doubts {
+    pub fn open(data_dir: &Path, is_new: bool) -> Result<Self> {
+        let path = data_dir.join(DOUBTS);
+        if is_new {
+            small_file::save(&path, FORMAT_VERSION, &0u64.to_le_bytes())?;
+        }
+        let bytes = small_file::load(&path, FORMAT_VERSION)?;
+        let bytes = bytes.ok_or_else(|| Failure::corrupt("this file is missing")).at(&path)?;
+        let count = AtomicU64::new(borsh::from_slice(&bytes).at(&path)?);
+        Ok(Self { path, count, last_cause: Mutex::new(None) })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count.load(SeqCst)
+    }
+
+    /// Counts a doubt durably, unless the last one was caused by the same other start.
+    pub fn add(&self, other_start: Option<Incarnation>) -> Result<()> {
+        let mut last_cause = self.last_cause.lock();
+        if other_start.is_none() || *last_cause != other_start {
+            *last_cause = other_start;
+            // No replica may save a count that a power cut could take back.
+            let count = self.count() + 1;
+            small_file::save(&self.path, FORMAT_VERSION, &count.to_le_bytes())?;
+            self.count.store(count, SeqCst);
+        }
+        Ok(())
+    }
+}
