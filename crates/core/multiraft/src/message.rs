@@ -78,6 +78,8 @@ pub(crate) enum Payload {
     },
     RecoveryResponse {
         round: u64,
+        /// Another start that took the recipient's generation and lost the tie, so that the table no longer shows it.
+        tied_with: Option<Incarnation>,
         recovery_state: RecoveryState,
     },
     /// Tells the recipient that the table in this envelope has a higher start for it.

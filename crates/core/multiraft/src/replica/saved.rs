@@ -22,6 +22,7 @@ pub(crate) struct SavedReplica {
     /// The entry before the log's first.
     pub base: Position,
     pub starts: ReplicaStarts,
+    pub tie_losers: ReplicaStarts,
     /// The replica is in doubt unless this is the disk's count of doubts.
     pub doubts_cleared: u64,
 }
@@ -29,7 +30,16 @@ pub(crate) struct SavedReplica {
 impl SavedReplica {
     /// The record of a replica whose log is empty and starts after `base`.
     pub fn at(id: ReplicaId, base: Position, starts: ReplicaStarts) -> Self {
-        Self { id, term: base.term, vote: 0, commit: base.index, base, starts, doubts_cleared: 0 }
+        Self {
+            id,
+            term: base.term,
+            vote: 0,
+            commit: base.index,
+            base,
+            starts,
+            tie_losers: ReplicaStarts::default(),
+            doubts_cleared: 0,
+        }
     }
 }
 

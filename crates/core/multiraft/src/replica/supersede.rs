@@ -1,7 +1,7 @@
 //! Keeping a replica's table of starts, and refusing envelopes from superseded ones. [`crate::starts`] gives the rules.
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::ReplicaId;
+use tollgate_topology::{Incarnation, ReplicaId};
 
 use super::{Replica, Unsynced};
 use crate::disk::Disk;
@@ -97,15 +97,32 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return false;
         }
         reached("starts: a generation raised");
-        // Once the higher generation is saved, nothing else shows that this disk was behind.
-        tracing::warn!(
-            group = %self.group, reported_by = %reported_by.node,
-            "this disk is old: the node has since run on another. No vouch covers this replica until it has caught up"
-        );
-        io.disk.doubt(start.incarnation);
+        // This must come first: once the higher generation is saved, nothing else shows that the disk was behind.
+        self.doubt_disk(io, start.incarnation, reported_by);
         self.claim_start(io, Some(start));
         self.restart_recovery_round(io);
         true
+    }
+
+    /// Handles the news that this node has run as a start which its disk does not know.
+    pub fn doubt_disk(&self, io: &HostContext<D>, other_start: Incarnation, reported_by: ReplicaId) {
+        if self.recovery.has_joined() {
+            return;
+        }
+        let doubts = io.disk.doubts();
+        io.disk.doubt(other_start);
+        if doubts != io.disk.doubts() {
+            tracing::warn!(
+                reported_by = %reported_by.node,
+                "this disk is old: the node has since run on another. No vouch covers a replica until it has caught up"
+            );
+        }
+    }
+
+    /// The start that the member's present one displaced within one generation. A restored disk often takes the same
+    /// generation as the start that it has forgotten, and could not otherwise learn of that start if it wins the tie.
+    pub fn tied_with(&self, id: ReplicaId) -> Option<Incarnation> {
+        Some(self.tie_losers.of(id)?.incarnation)
     }
 
     fn learn_start(&mut self, io: &HostContext<D>, id: ReplicaId, start: Start) -> bool {
@@ -120,6 +137,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.starts.retain(|id| id == self.id || !self.heard.has_removed(id));
         }
         self.starts.set(id, start);
+        self.tie_losers.retain(|other| other != id && !applied.has_removed(other));
+        if let Some(loser) = known.filter(|known| known.generation == start.generation) {
+            self.tie_losers.set(id, loser);
+        }
         if known.is_some_and(|known| known.incarnation != start.incarnation) {
             self.forget(io, id.node);
             self.forget_answer(id);
