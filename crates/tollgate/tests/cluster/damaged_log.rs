@@ -38,11 +38,12 @@ async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
 
 #[tokio::test]
 async fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
-    let (cluster, coins) = spend_and_damage(false, tear).await;
+    let (mut cluster, coins) = spend_and_damage(false, tear).await;
     await_words(&cluster, "cutting off the unreadable end").await;
     for node in [HARMED, BEHIND] {
         eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
     }
+    cluster.clients.remove(ABSENT);
     cluster.assert_spent(&coins).await;
 }
 
