@@ -75,7 +75,7 @@ pub struct LaneOutput {
     /// The other voters did not find a file that this node has written.
     pub lacked_witnesses: bool,
     /// Payments below the horizon, with tags. Each must be answered by one call of [`Lane::take_archive_answer`].
-    pub archive_queries: Vec<(u64, PaymentId)>,
+    pub archive_queries: Vec<(u64, ClientId, PaymentId)>,
     /// Reads of a spool, to be done on another thread. Each should be answered by a call of
     /// [`Lane::finish_spool_read`].
     pub spool_reads: Vec<SpoolRead>,

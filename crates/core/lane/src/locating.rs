@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, ShardState, SpoolSlice, SpoolStart};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{PaymentId, PaymentRecord};
-use tollgate_topology::GroupId;
+use tollgate_topology::{GroupId, NodeId};
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum RecordPlace {
@@ -25,6 +25,12 @@ pub enum RecordPlace {
 pub struct LocateCaller {
     pub(crate) asker: Requester,
     pub(crate) tag: u64,
+}
+
+impl LocateCaller {
+    pub fn node(&self) -> NodeId {
+        self.asker.node
+    }
 }
 
 /// A part of a spool that may have a wanted payment, and is to be decoded on another thread.

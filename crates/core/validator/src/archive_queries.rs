@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use tollgate_payment::{ClientResponse, PaymentId, PaymentStatus, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted};
+use tollgate_topology::ClientId;
 
 use crate::attempt::retry_later;
 
 /// The most queries that may be with the archive. Any more are refused at once, so that a slow archive cannot fill
-/// the validator with waiting tasks.
-const MAX_QUERIES: usize = 512;
+/// the validator with waiting tasks. A client may have only as many as are still free, which leaves room for others.
+const MAX_QUERIES: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ArchiveAnswer {
@@ -37,23 +38,48 @@ impl ArchiveAnswer {
 /// The queries that are with the archive. A query's tag is the number of its task.
 #[derive(Default)]
 pub(crate) struct ArchiveQueries {
-    /// The slab index of each task. An entry stays until the archive answers, even if its task has given up.
-    places: BTreeMap<u64, usize>,
-    pub unsent: Vec<(u64, PaymentId)>,
+    /// The slab index and the client of each task. An entry stays until the archive answers, even if its task has
+    /// given up.
+    places: BTreeMap<u64, (usize, ClientId)>,
+    by_client: BTreeMap<ClientId, usize>,
+    pub unsent: Vec<(u64, ClientId, PaymentId)>,
 }
 
 impl ArchiveQueries {
     /// Returns whether there was room.
-    pub fn ask(&mut self, (place, number): (usize, u64), payment: PaymentId) -> bool {
-        let has_room = self.places.len() < MAX_QUERIES;
+    pub fn ask(&mut self, (place, number): (usize, u64), client: ClientId, payment: PaymentId) -> bool {
+        let has_room = self.by_client.get(&client).unwrap_or(&0) + self.places.len() < MAX_QUERIES;
         if has_room {
-            self.places.insert(number, place);
-            self.unsent.push((number, payment));
+            self.places.insert(number, (place, client));
+            *self.by_client.entry(client).or_default() += 1;
+            self.unsent.push((number, client, payment));
         }
         has_room
     }
 
     pub fn finish(&mut self, number: u64) -> Option<usize> {
-        self.places.remove(&number)
+        let (place, client) = self.places.remove(&number)?;
+        let others = self.by_client.remove(&client).expect("every query is counted") - 1;
+        self.by_client.extend((others > 0).then_some((client, others)));
+        Some(place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_asks_without_end_leaves_room_for_another() {
+        let (mut queries, mut numbers) = (ArchiveQueries::default(), 0..);
+        let mut fill = |client| {
+            numbers
+                .by_ref()
+                .take_while(|&it| queries.ask((0, it), ClientId(client), PaymentId([0; 32])))
+                .count()
+        };
+        assert_eq!([fill(1), fill(2), fill(1)], [512, 256, 0]);
+        (0..1000).for_each(|number| _ = queries.finish(number));
+        assert!(queries.by_client.is_empty());
     }
 }

@@ -268,7 +268,7 @@ impl Validator {
     }
 
     /// The payments to look up in the archive, each with a tag. Each must end in one [`Self::take_archive_answer`].
-    pub fn take_archive_queries(&mut self) -> Vec<(u64, PaymentId)> {
+    pub fn take_archive_queries(&mut self) -> Vec<(u64, ClientId, PaymentId)> {
         std::mem::take(&mut self.archive_queries.unsent)
     }
 
@@ -423,7 +423,7 @@ impl TaskKind {
             world.commit_order.step_aside(payment, |it| world.shard_client.ask(world.now, it));
         }
         *self = Self::Archive { is_submission };
-        if !queries.ask(world.task, payment) {
+        if !queries.ask(world.task, world.client, payment) {
             self.give_up(RetryReason::ArchiveUnavailable, world);
         }
     }

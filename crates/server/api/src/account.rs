@@ -5,13 +5,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
+use axum::http::{Request, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tollgate_topology::ClientId;
 
-use crate::quota::{Quota, Share, keep_until_sent};
+use crate::meter::{Meter, MeteredResponse, READING_TOO_LITTLE};
+use crate::quota::{Quota, Share};
 use crate::{ApiError, Limits, Service, anonymous::Allowance};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -20,6 +22,7 @@ const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct ClientQuotas {
     connections: Quota<ClientId>,
     requests: Quota<ClientId>,
+    request_bytes: Quota<ClientId>,
     response_bytes: Quota<ClientId>,
 }
 
@@ -38,11 +41,11 @@ struct ConnectionOwner {
     _connection: Share<ClientId>,
 }
 
+/// A request's shares of the quotas of its client, which is the caller, or else the connection's owner.
 pub(crate) struct Admitted {
-    /// The caller, or else the connection's owner.
-    client: Option<ClientId>,
-    response_bytes: Quota<ClientId>,
     request: Option<Share<ClientId>>,
+    request_bytes: Meter,
+    response_bytes: Option<Share<ClientId>>,
 }
 
 pub(crate) enum Refused {
@@ -57,6 +60,7 @@ impl ClientQuotas {
         Self {
             connections: Quota::new(limits.connections_per_client),
             requests: Quota::new(limits.requests_per_client),
+            request_bytes: Quota::new(limits.body_bytes_per_client),
             response_bytes: Quota::new(limits.response_bytes_per_client),
         }
     }
@@ -93,7 +97,14 @@ impl<'a> Account<'a> {
             None => None,
         };
         let client = caller.map(|caller| caller.client).or(owner.as_ref().map(|owner| owner.client));
-        Ok(Admitted { client, response_bytes: self.quotas.response_bytes.clone(), request })
+        let ClientQuotas { request_bytes, response_bytes, .. } = self.quotas;
+        Ok(Admitted {
+            request,
+            request_bytes: client
+                .map(|client| Meter::new(request_bytes.nothing_for(client)))
+                .unwrap_or_default(),
+            response_bytes: client.map(|client| response_bytes.nothing_for(client)),
+        })
     }
 
     /// Returns once the owner's token is no longer valid. The connection must then close, since it is exempt
@@ -108,17 +119,22 @@ impl<'a> Account<'a> {
 }
 
 impl Admitted {
-    /// Counts the response against the client's quota until it is sent. A small request can have a large
-    /// response, which stays in our memory while the client does not read it.
-    pub fn hold_until_sent(self, response: Response) -> Response {
-        let Some(client) = self.client else { return response };
-        // A gRPC response has no length, and is produced only as fast as it is read.
-        let bytes = response.body().size_hint().exact().unwrap_or(0);
-        let share = self.response_bytes.take(client, bytes as usize);
-        let response = match share {
-            Some(_) => response,
-            None => ApiError::rate_limited("this client has too many responses left to read").into_response(),
-        };
-        response.map(|body| keep_until_sent(body, (self.request, share)))
+    /// Lets the routes answer the request, and [meters](crate::meter) both bodies.
+    pub async fn serve(
+        self,
+        mut request: Request<Body>,
+        routes: impl AsyncFnOnce(Request<Body>) -> Response,
+    ) -> Response {
+        request.extensions_mut().insert(self.request_bytes.clone());
+        let mut response = routes(request.map(|body| self.request_bytes.count(body))).await;
+        let Some(mut unsent) = self.response_bytes else { return response };
+        if !unsent.grow(response.body().size_hint().exact().unwrap_or(0) as usize) {
+            response = ApiError::rate_limited(READING_TOO_LITTLE).into_response();
+            // The refusal is small, and the limit on requests bounds how many there are.
+            unsent.overdraw(response.body().size_hint().lower() as usize);
+        }
+        let is_grpc = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/grpc");
+        let (request, _request_bytes) = (Arc::new(self.request), self.request_bytes);
+        response.map(|body| Body::new(MeteredResponse { body, unsent, is_grpc, request, _request_bytes }))
     }
 }

@@ -32,6 +32,8 @@ pub enum Denied {
     Revoked,
     #[error("this call needs a credential with the `{0}` scope")]
     ScopeMissing(Scope),
+    #[error("the credential may see only the payments of some owners, and this is none of them")]
+    OtherOwner,
 }
 
 impl From<Denied> for ApiError {
@@ -42,6 +44,7 @@ impl From<Denied> for ApiError {
             Denied::Expired => "credential_expired",
             Denied::Revoked => "credential_revoked",
             Denied::ScopeMissing(_) => return Self::new(StatusCode::FORBIDDEN, "scope_missing", denied),
+            Denied::OtherOwner => return Self::new(StatusCode::FORBIDDEN, "other_owner", denied),
         };
         Self::new(StatusCode::UNAUTHORIZED, code, denied)
     }
@@ -50,7 +53,7 @@ impl From<Denied> for ApiError {
 impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
         match denied {
-            Denied::ScopeMissing(_) => Self::permission_denied(denied.to_string()),
+            Denied::ScopeMissing(_) | Denied::OtherOwner => Self::permission_denied(denied.to_string()),
             _ => Self::unauthenticated(denied.to_string()),
         }
     }

@@ -11,10 +11,12 @@ use tollgate_proto::v1::{self, feed_server::Feed};
 use tollgate_topology::{ClientId, Scope};
 use tonic::{Request, Response, Status};
 
-use crate::{Limits, Service, auth::bearer_token, quota::Quota};
+use crate::{Limits, Service, auth::bearer_token, grpc::meter, quota::Quota};
 
 /// A keepalive is sent after this much silence, so that a reader can tell an idle ledger from a node that hangs.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(1);
+/// About what a node needs to follow one place of a cursor, which takes only 14 bytes to ask for.
+const BYTES_PER_PLACE: usize = 2 << 10;
 
 pub(crate) struct FeedService {
     service: Arc<dyn Service>,
@@ -37,6 +39,8 @@ impl Feed for FeedService {
     async fn read(&self, request: Request<v1::FeedRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let token = bearer_token(request.metadata().as_ref()).map(String::from);
         let caller = self.service.authorize(token.as_deref(), Scope::Feed)?;
+        let places = request.get_ref().cursor.as_ref().map_or(0, |cursor| cursor.places.len());
+        meter(&request).charge(places * BYTES_PER_PLACE)?;
         let mut request = FeedRequest::try_from(request.into_inner())?;
         request.owners.limit_to(self.service.visible_owners(token.as_deref())?)?;
         let shares = self.calls.take((), 1).zip(self.calls_of_client.take(caller.client, 1));
@@ -44,7 +48,7 @@ impl Feed for FeedService {
             shares.ok_or_else(|| Status::resource_exhausted("this node has too many readers of the feed"))?;
 
         let (service, stopping) = (self.service.clone(), self.stopping.clone());
-        let call = (service.clone().feed(request), service, stopping, token, shares);
+        let call = (service.clone().feed(caller.client, request), service, stopping, token, shares);
         let batches = futures::stream::try_unfold(call, |mut call| async {
             let (batches, service, stopping, token, _) = &mut call;
             let next = stopping.run_until_cancelled(timeout(SIGN_OF_LIFE_EVERY, batches.next())).await;

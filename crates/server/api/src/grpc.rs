@@ -3,9 +3,8 @@
 use std::{net::IpAddr, sync::Arc};
 
 use axum::middleware::{Next, from_fn_with_state};
-use axum::{Extension, Router, body::Body, extract, extract::State};
-use futures::{StreamExt, stream::BoxStream};
-use parking_lot::Mutex;
+use axum::{Extension, Router, extract, extract::State};
+use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
 use tollgate_proto::v1::feed_server::FeedServer;
@@ -17,6 +16,7 @@ use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
 
 use crate::feed::FeedService;
+use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
@@ -55,8 +55,6 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let feed = FeedServer::new(FeedService::new(service.clone(), limits, stopping.clone()));
     let streams = Quota::new(limits.streams_per_client);
     let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
-    let counted =
-        from_fn_with_state((service.clone(), Quota::new(limits.body_bytes_per_client)), count_bytes);
     // This is an interceptor, so that a caller without a credential is refused before any message is read.
     let authenticate = |scope, or_else| {
         let service = service.clone();
@@ -91,7 +89,6 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_service(&method("GetLedger"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&method("GetLeaders"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&path(&feed), feed)
-        .route_layer(counted)
         .route_service(&method("Ask"), taking(MAX_BATCH_BYTES))
         .merge(health)
         .merge(reflection)
@@ -110,35 +107,20 @@ async fn limit_open_calls(
     }
 }
 
-/// Bounds the bytes of one client's unary calls. A call states no length, so they count as they arrive, and then until
-/// it is answered.
-async fn count_bytes(
-    State((service, quota)): State<(Arc<dyn Service>, Quota<ClientId>)>,
-    request: extract::Request,
-    next: Next,
-) -> axum::response::Response {
-    let caller = service.authenticate(bearer_token(request.headers()));
-    let Some(share) = caller.ok().and_then(|caller| quota.take(caller.client, 0)) else {
-        // The interceptor will refuse this call without reading it.
-        return next.run(request).await;
-    };
-    let share = Arc::new(Mutex::new(share));
-    let _until_answered = share.clone();
-    let count = move |chunk: Result<bytes::Bytes, axum::Error>| match chunk {
-        Ok(chunk) if !share.lock().grow(chunk.len()) => {
-            Err(axum::Error::new(Status::resource_exhausted("this client is sending too much at once")))
-        }
-        chunk => chunk,
-    };
-    next.run(request.map(|body| Body::from_stream(body.into_data_stream().map(count)))).await
-}
-
 fn path<S: NamedService>(_: &S) -> String {
     format!("/{}/{{method}}", S::NAME)
 }
 
 fn caller<T>(request: &Request<T>) -> Caller {
     *request.extensions().get().expect("the interceptor added it")
+}
+
+fn token<T>(request: &Request<T>) -> Option<&str> {
+    bearer_token(request.metadata().as_ref())
+}
+
+pub(crate) fn meter<T>(request: &Request<T>) -> Meter {
+    request.extensions().get().cloned().expect("the server adds it to every request")
 }
 
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -176,7 +158,7 @@ impl Tollgate for Grpc {
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
         let (caller, bytes) = (caller(&request), &request.get_ref().coin);
         let status = match coin_id(bytes) {
-            Some(id) => self.service.look_up_coin(caller, id).await,
+            Some(id) => self.service.look_up_coin(token(&request), id).await?,
             None => self.service.ask_coin(caller, coin(bytes)?).await,
         };
         Ok(Response::new(status.into()))
@@ -184,7 +166,7 @@ impl Tollgate for Grpc {
 
     async fn get_payment(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentLookup> {
         let id = payment_id(&request.get_ref().payment_id)?;
-        Ok(Response::new(self.service.look_up_payment(caller(&request), id).await.into()))
+        Ok(Response::new(self.service.look_up_payment(token(&request), id).await?.into()))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;
@@ -198,7 +180,8 @@ impl Tollgate for Grpc {
             limits: self.limits,
             stopping: self.stopping.clone(),
             caller,
-            token: bearer_token(request.metadata().as_ref()).map(String::from),
+            token: token(&request).map(String::from),
+            meter: meter(&request),
             requests: request.into_inner(),
         };
         Ok(Response::new(opening.into_answers()))

@@ -13,6 +13,7 @@ mod grpc;
 mod http;
 mod linger;
 mod lookup;
+mod meter;
 mod quota;
 mod server;
 mod service;

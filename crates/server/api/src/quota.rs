@@ -1,11 +1,9 @@
 //! A limit on how much of something each party may hold at once.
 
-use std::task::{Context, Poll};
-use std::{collections::HashMap, hash::Hash, mem, pin::Pin, sync::Arc};
+use std::{collections::HashMap, hash::Hash, mem, sync::Arc};
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, Bytes};
 use http_body_util::BodyExt;
-use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 
 #[derive(Clone)]
@@ -27,20 +25,50 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 
     pub fn take(&self, party: K, amount: usize) -> Option<Share<K>> {
-        let mut held = self.held.lock();
-        let total = held.get(&party).unwrap_or(&0) + amount;
-        (total <= self.limit).then(|| {
-            held.insert(party, total);
-            Share { quota: self.clone(), party, amount }
-        })
+        let mut share = self.nothing_for(party);
+        share.grow(amount).then_some(share)
+    }
+
+    pub fn held_by(&self, party: K) -> usize {
+        self.held.lock().get(&party).copied().unwrap_or(0)
+    }
+
+    pub fn nothing_for(&self, party: K) -> Share<K> {
+        Share { quota: self.clone(), party, amount: 0 }
     }
 }
 
 impl<K: Copy + Eq + Hash> Share<K> {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// Returns whether there was room for so much more.
     pub fn grow(&mut self, amount: usize) -> bool {
-        let more = self.quota.take(self.party, amount);
-        more.map(|mut more| self.amount += mem::take(&mut more.amount)).is_some()
+        amount == 0 || self.grow_within(amount, self.quota.limit)
+    }
+
+    /// Grows even beyond the limit.
+    pub fn overdraw(&mut self, amount: usize) {
+        self.grow_within(amount, usize::MAX);
+    }
+
+    fn grow_within(&mut self, amount: usize, limit: usize) -> bool {
+        let mut held = self.quota.held.lock();
+        let total = held.get(&self.party).unwrap_or(&0).checked_add(amount);
+        let Some(total) = total.filter(|&total| total <= limit) else { return false };
+        held.insert(self.party, total);
+        self.amount += amount;
+        true
+    }
+
+    /// Moves all of this share into a new one.
+    pub fn split_off(&mut self) -> Self {
+        mem::replace(self, self.quota.nothing_for(self.party))
+    }
+
+    pub fn is_quota_half_full(&self) -> bool {
+        self.quota.held_by(self.party) > self.quota.limit / 2
     }
 }
 
@@ -63,42 +91,13 @@ pub(crate) fn keep_until_end_of(body: Body, held: impl Send + 'static) -> Body {
     }))
 }
 
-/// Keeps `held` alive until the body's bytes are sent. HTTP/2 drops a body before it has sent the last bytes,
-/// so `held` is attached to the bytes themselves.
-pub(crate) fn keep_until_sent(body: Body, held: impl Send + Sync + 'static) -> Body {
-    Body::new(WithShare { inner: body, held: Arc::new(held) })
-}
-
-struct WithShare<T> {
-    inner: T,
-    held: Arc<dyn Send + Sync>,
-}
-
-impl AsRef<[u8]> for WithShare<Bytes> {
-    fn as_ref(&self) -> &[u8] {
-        &self.inner
+/// Keeps `held` alive until the bytes, and every slice of them, have been dropped.
+pub(crate) fn keep_with(bytes: Bytes, held: impl Send + 'static) -> Bytes {
+    struct Kept<T>(Bytes, T);
+    impl<T> AsRef<[u8]> for Kept<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
     }
-}
-
-impl HttpBody for WithShare<Body> {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = Pin::new(&mut self.inner).poll_frame(cx);
-        frame.map_ok(|frame| {
-            frame.map_data(|inner| Bytes::from_owner(WithShare { inner, held: self.held.clone() }))
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.inner.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.inner.size_hint()
-    }
+    Bytes::from_owner(Kept(bytes, held))
 }

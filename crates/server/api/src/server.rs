@@ -26,9 +26,10 @@ use crate::{ApiError, Service, auth::bearer_token, grpc, http};
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
 const FRAME_BYTES: u32 = 256 << 10;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// A stream that is not being read holds this much, which no quota counts.
+const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The windows of several streams, so that one stalled stream does not block the others on its connection.
-const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const PING_PERIOD: Duration = Duration::from_secs(20);
 /// Accepting fails when file descriptors run out, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -59,9 +60,9 @@ pub struct Limits {
     pub stream_requests: usize,
     /// A stream is also not read while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
-    /// For the HTTP bodies of one client that are being read, and again for its unary gRPC calls.
+    /// For the requests of one client that are being read or answered, on every route.
     pub body_bytes_per_client: usize,
-    /// For the HTTP responses that one client has yet to read.
+    /// For the responses that one client has yet to read, on every route.
     pub response_bytes_per_client: usize,
     /// A connection is closed after this long with no request in progress. Incomplete headers do not count as
     /// a request.
@@ -88,7 +89,7 @@ impl Default for Limits {
             feeds_per_client: 32,
             stream_requests: 1 << 17,
             stream_bytes: 64 << 20,
-            body_bytes_per_client: 64 << 20,
+            body_bytes_per_client: 256 << 20,
             response_bytes_per_client: 64 << 20,
             idle_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(20),
@@ -138,7 +139,7 @@ impl ApiServer {
         let _stop_if_dropped = stopping.drop_guard_ref();
         let with_payments = |routes: Router| {
             routes
-                .merge(http::routes(service.clone(), limits))
+                .merge(http::routes(service.clone()))
                 .method_not_allowed_fallback(http::wrong_method)
                 .merge(grpc::routes(service.clone(), limits, stopping.clone()))
                 .fallback(http::no_such_route)
@@ -230,12 +231,15 @@ impl ConnectionContext {
             let request =
                 request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });
             let (unread, spent) = (unread.clone(), allowance.spent.clone());
-            let (answer, limit) = (self.routes.clone().oneshot(request), self.limits.request_timeout);
+            let (routes, limit) = (self.routes.clone(), self.limits.request_timeout);
+            let answer = async move |request| {
+                timeout(limit, routes.oneshot(request))
+                    .await
+                    .map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok)
+            };
             async move {
                 let mut response = match admitted {
-                    Ok(admitted) => admitted.hold_until_sent(
-                        timeout(limit, answer).await.map_or_else(|_| too_slow().into_response(), |Ok(ok)| ok),
-                    ),
+                    Ok(admitted) => admitted.serve(request, answer).await,
                     Err(Refused::Answer(error)) => error.into_response(),
                     Err(Refused::Reset) => return Err(io::Error::from(io::ErrorKind::QuotaExceeded)),
                 };

@@ -15,6 +15,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
 };
 use tollgate_proto::Tag;
+use tollgate_topology::ClientId;
 
 use crate::{Caller, Denied};
 
@@ -30,13 +31,17 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
-    /// The owners whose payments the feed may show to this token. An empty set means all owners.
+    /// The owners whose payments this token may see, in the feed or by a look-up. An empty set means all owners.
     fn visible_owners(&self, _bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
         Ok(BTreeSet::new())
     }
 
     /// The batches that follow the request's cursor. They must be made no faster than they are taken.
-    fn feed(self: Arc<Self>, _request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+    fn feed(
+        self: Arc<Self>,
+        _client: ClientId,
+        _request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
         Box::pin(futures::stream::iter([Err(FeedError::Unavailable("this server has no feed".into()))]))
     }
 
@@ -45,7 +50,11 @@ pub trait Service: Send + Sync + 'static {
     fn ask(&self, caller: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
 
     /// Finds a payment that is known to be accepted, within seconds. `None` means only that it cannot be read now.
-    fn record(self: Arc<Self>, _payment: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
+    fn record(
+        self: Arc<Self>,
+        _client: ClientId,
+        _payment: PaymentId,
+    ) -> BoxFuture<'static, Option<PaymentRecord>> {
         Box::pin(async { None })
     }
 }

@@ -5,10 +5,8 @@
 //! reading when too much is unanswered. HTTP/2 flow control then holds back that client and no other.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{mem, time::Duration};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -18,7 +16,8 @@ use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
 use tonic::{Status, Streaming};
 
-use crate::quota::Share;
+use crate::meter::Meter;
+use crate::quota::{Quota, Share, keep_with};
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
@@ -30,6 +29,7 @@ pub(crate) struct StreamSetup {
     pub stopping: CancellationToken,
     pub caller: Caller,
     pub token: Option<String>,
+    pub meter: Meter,
     pub requests: Streaming<v1::Questions>,
     pub _share: Share<ClientId>,
 }
@@ -40,7 +40,7 @@ struct RequestStream {
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     credential_check: Interval,
     unanswered: usize,
-    held_bytes: Arc<AtomicUsize>,
+    held_bytes: Quota<()>,
     /// Once set, nothing more is read, and the stream ends in this way when all is answered.
     ending: Option<Result<(), Status>>,
 }
@@ -50,7 +50,7 @@ impl StreamSetup {
         let (replier, replies) = Replier::channel();
         let mut credential_check = interval(CREDENTIAL_CHECK_PERIOD);
         credential_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let held_bytes = Arc::default();
+        let held_bytes = Quota::new(self.limits.stream_bytes);
         let stream = RequestStream {
             opening: self,
             replier,
@@ -97,11 +97,16 @@ impl RequestStream {
 
     fn has_room(&self) -> bool {
         let limits = &self.opening.limits;
-        self.unanswered < limits.stream_requests && self.held_bytes.load(Relaxed) < limits.stream_bytes
+        self.unanswered < limits.stream_requests
+            && self.held_bytes.held_by(()) < limits.stream_bytes
+            && !self.opening.meter.is_half_full()
     }
 
     fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
-        batch.payments = BatchMemory::count(mem::take(&mut batch.payments), &self.held_bytes);
+        // One parked payment keeps its whole batch in memory, so the batch counts until the last is dropped.
+        let mut own = self.held_bytes.nothing_for(());
+        own.overdraw(batch.payments.len());
+        batch.payments = keep_with(mem::take(&mut batch.payments), (own, self.opening.meter.split_off()));
         let requests = batch.unpack()?;
         if !requests.is_empty() {
             self.unanswered += requests.len();
@@ -119,30 +124,5 @@ impl RequestStream {
         }
         self.unanswered -= answers.len();
         v1::Answers::pack(answers)
-    }
-}
-
-/// A batch's payments. One parked payment keeps them all in memory, so they count until the last is dropped.
-struct BatchMemory {
-    payments: Bytes,
-    total: Arc<AtomicUsize>,
-}
-
-impl BatchMemory {
-    fn count(payments: Bytes, total: &Arc<AtomicUsize>) -> Bytes {
-        total.fetch_add(payments.len(), Relaxed);
-        Bytes::from_owner(Self { payments, total: total.clone() })
-    }
-}
-
-impl AsRef<[u8]> for BatchMemory {
-    fn as_ref(&self) -> &[u8] {
-        &self.payments
-    }
-}
-
-impl Drop for BatchMemory {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.payments.len(), Relaxed);
     }
 }

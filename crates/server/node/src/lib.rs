@@ -34,6 +34,7 @@ mod life;
 mod meters;
 mod metrics;
 mod node;
+mod party_queues;
 mod process;
 mod rate_limit;
 mod restartable;

@@ -182,6 +182,8 @@ fn server(node: &Arc<Node>) -> ApiServer {
         requests_per_client: usize::MAX,
         streams_per_client: usual.connections,
         feeds_per_client: usual.feeds,
+        body_bytes_per_client: usize::MAX,
+        response_bytes_per_client: usize::MAX,
         ..usual
     })
 }

@@ -18,7 +18,7 @@ use tollgate_mesh::{Handler, Mesh, MeshMessage};
 use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
 use tollgate_pki::Identity;
 use tollgate_storage::Storage;
-use tollgate_topology::{Incarnation, NodeId};
+use tollgate_topology::{ClientId, Incarnation, NodeId};
 
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
@@ -126,8 +126,12 @@ impl Service for Node {
         }
     }
 
-    fn record(self: Arc<Self>, payment: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
-        Box::pin(crate::archive::find_record(self, payment))
+    fn record(
+        self: Arc<Self>,
+        client: ClientId,
+        payment: PaymentId,
+    ) -> BoxFuture<'static, Option<PaymentRecord>> {
+        Box::pin(crate::archive::find_record(self, client, payment))
     }
 
     fn visible_owners(&self, bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
@@ -137,8 +141,12 @@ impl Service for Node {
         }
     }
 
-    fn feed(self: Arc<Self>, request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
-        feed::start_call(self, request)
+    fn feed(
+        self: Arc<Self>,
+        client: ClientId,
+        request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        feed::start_call(self, client, request)
     }
 
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {

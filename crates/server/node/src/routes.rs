@@ -193,10 +193,11 @@ async fn issue(node: ThisNode, wanted: JsonParam<CredentialInfo>) -> Result<Json
     if scopes.is_empty() {
         return Err(ApiError::bad_request("a credential needs at least one scope").at_field("scopes"));
     }
-    if !owners.is_empty() && (scopes.contains(&Scope::Admin) || !scopes.contains(&Scope::Feed)) {
-        return Err(
-            ApiError::bad_request("owners limit only the `feed` scope, and no admin").at_field("owners")
-        );
+    if !owners.is_empty()
+        && (scopes.contains(&Scope::Admin) || !scopes.iter().any(|it| matches!(it, Scope::Pay | Scope::Feed)))
+    {
+        let message = "owners limit only the `pay` and `feed` scopes, and no admin";
+        return Err(ApiError::bad_request(message).at_field("owners"));
     }
     if owners.len() > MAX_OWNERS {
         return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));

@@ -12,6 +12,8 @@ mod feed;
 mod guide;
 mod late_clients;
 mod node_life;
+#[cfg(target_os = "linux")]
+mod one_token;
 mod payments;
 #[path = "../../../server/archive/tests/archive/programs.rs"]
 mod programs;

@@ -11,7 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_payment::{Amount, CoinId, PublicKey};
 use tollgate_proto::MAX_BATCH_BYTES;
 
-use super::HttpState;
+use crate::meter::{Meter, SENDING_TOO_MUCH, is_over_quota};
 use crate::{ApiError, Caller, anonymous::AllowanceSpent, auth::Payer, linger::MOST_DISCARDED_BYTES};
 
 /// The `{id}` of a route.
@@ -56,49 +56,52 @@ fn parameter<T: FromStr<Err: Display>>(
 /// A JSON body, and who sent it. The content type is not checked, so that a bare `curl -d` works.
 pub struct JsonBody<T>(pub Caller, pub T);
 
-impl<T: DeserializeOwned> FromRequest<HttpState> for JsonBody<T> {
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(mut request: Request, shared: &HttpState) -> Result<Self, ApiError> {
+    async fn from_request(mut request: Request, _: &S) -> Result<Self, ApiError> {
         let caller = request.extract_parts::<Payer>().await;
         let AllowanceSpent(spent) =
             request.extensions_mut().remove().expect("the server adds it to every request");
+        let meter = request.extensions_mut().remove().expect("the server adds it to every request");
         let is_http2 = request.version() == Version::HTTP_2;
         let mut body = request.into_body();
         let sent = match caller {
-            Ok(Payer(caller)) => read(&mut body, caller, shared).await.map(|json| (caller, json)),
+            Ok(Payer(caller)) => read(&mut body).await.map(|json| (caller, json)),
             Err(denied) => Err(denied),
         };
         if sent.is_err() && is_http2 {
             // An anonymous connection stops being read when its allowance is used up, so the body may never
             // end.
-            spent.run_until_cancelled(discard(body)).await;
+            spent.run_until_cancelled(discard(body, meter)).await;
         }
         let (caller, json) = sent?;
         Ok(Self(caller, parse(&json)?))
     }
 }
 
-async fn read(body: &mut RawBody, caller: Caller, shared: &HttpState) -> Result<Bytes, ApiError> {
+async fn read(body: &mut RawBody) -> Result<Bytes, ApiError> {
     let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
     let size = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     if size > MAX_BATCH_BYTES {
         return Err(too_large());
     }
-    let too_much = || ApiError::rate_limited("this client is sending too much at once");
-    let _share = shared.body_bytes.take(caller.client, size).ok_or_else(too_much)?;
     match Limited::new(body, size).collect().await {
         Ok(body) => Ok(body.to_bytes()),
         Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
+        Err(error) if is_over_quota(&*error) => Err(ApiError::rate_limited(SENDING_TOO_MUCH)),
         Err(error) => Err(ApiError::bad_request(error)),
     }
 }
 
 /// Reads and discards the body. Responding before it has ended would reset the HTTP/2 stream, and curl then
 /// drops the response.
-async fn discard(body: RawBody) {
+async fn discard(body: RawBody, meter: Meter) {
     let mut rest = Limited::new(body, MOST_DISCARDED_BYTES);
-    while let Some(Ok(_)) = rest.frame().await {}
+    loop {
+        drop(meter.split_off());
+        let Some(Ok(_)) = rest.frame().await else { return };
+    }
 }
 
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {

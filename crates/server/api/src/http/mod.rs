@@ -7,14 +7,13 @@ mod text;
 
 use std::sync::Arc;
 
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
 };
 use tollgate_proto::MAX_BATCH_REQUESTS;
-use tollgate_topology::ClientId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -22,13 +21,10 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::extract::{JsonBody, PathId, StatedCoin};
 use self::replies::{BatchReply, CoinReply, LeadersReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
-use crate::{ApiError, Limits, Service, auth::Payer, quota::Quota};
+use crate::auth::{Payer, bearer_token};
+use crate::{ApiError, Service};
 
-#[derive(Clone)]
-struct HttpState {
-    service: Arc<dyn Service>,
-    body_bytes: Quota<ClientId>,
-}
+type Node = State<Arc<dyn Service>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -39,7 +35,7 @@ struct HttpState {
 )]
 struct Description;
 
-pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
+pub(crate) fn routes(service: Arc<dyn Service>) -> Router {
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_ledger))
         .routes(routes!(get_leaders))
@@ -48,7 +44,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits) -> Router {
         .routes(routes!(get_payment))
         .routes(routes!(get_record))
         .routes(routes!(get_coin))
-        .with_state(HttpState { service, body_bytes: Quota::new(limits.body_bytes_per_client) })
+        .with_state(service)
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -75,7 +71,7 @@ enum Failures {
     /// The credential is missing, unknown, expired or revoked.
     #[response(status = 401)]
     Denied(ApiError),
-    /// The credential lacks the `pay` scope.
+    /// The credential lacks the `pay` scope, or may see only the payments of other owners.
     #[response(status = 403)]
     Forbidden(ApiError),
     /// The request took too long. Send it again.
@@ -95,8 +91,8 @@ enum Failures {
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]
-async fn get_ledger(_: Payer, State(shared): State<HttpState>) -> Json<LedgerReply> {
-    Json(shared.service.ledger().into())
+async fn get_ledger(_: Payer, State(service): Node) -> Json<LedgerReply> {
+    Json(service.ledger().into())
 }
 
 /// Which node leads each range of IDs
@@ -107,8 +103,8 @@ async fn get_ledger(_: Payer, State(shared): State<HttpState>) -> Json<LedgerRep
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]
-async fn get_leaders(_: Payer, State(shared): State<HttpState>) -> Json<LeadersReply> {
-    Json(shared.service.leaders().into())
+async fn get_leaders(_: Payer, State(service): Node) -> Json<LeadersReply> {
+    Json(service.leaders().into())
 }
 
 /// Submit a payment, and wait for the verdict
@@ -121,11 +117,11 @@ async fn get_leaders(_: Payer, State(shared): State<HttpState>) -> Json<LeadersR
     Failures,
 ))]
 async fn submit(
-    State(shared): State<HttpState>,
+    State(service): Node,
     JsonBody(caller, submission): JsonBody<Submission>,
 ) -> Result<Json<PaymentReply>, ApiError> {
     let payment = submission.into_payment()?;
-    let answer = shared.service.ask_one(caller, ClientRequest::Submit(payment.bytes().clone())).await;
+    let answer = service.ask_one(caller, ClientRequest::Submit(payment.bytes().clone())).await;
     replies::accepted(answer)?;
     Ok(Json(PaymentReply::accepted(payment.id())))
 }
@@ -139,7 +135,7 @@ async fn submit(
     Failures,
 ))]
 async fn submit_batch(
-    State(shared): State<HttpState>,
+    State(service): Node,
     JsonBody(caller, batch): JsonBody<Batch>,
 ) -> Result<Json<BatchReply>, ApiError> {
     if batch.payments.len() > MAX_BATCH_REQUESTS {
@@ -147,7 +143,7 @@ async fn submit_batch(
     }
     let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
     let requests = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));
-    let mut answers = shared.service.ask_all(caller, requests.collect()).await.into_iter();
+    let mut answers = service.ask_all(caller, requests.collect()).await.into_iter();
     let outcomes = payments.into_iter().map(|payment| match payment {
         Ok(payment) => {
             let answer = answers.next().expect("each request has an answer");
@@ -165,10 +161,10 @@ async fn submit_batch(
 ))]
 async fn get_payment(
     Payer(caller): Payer,
-    State(shared): State<HttpState>,
+    State(service): Node,
     PathId(id): PathId<PaymentId>,
 ) -> Result<Json<PaymentReply>, ApiError> {
-    match shared.service.ask_one(caller, ClientRequest::Status(id)).await {
+    match service.ask_one(caller, ClientRequest::Status(id)).await {
         ClientResponse::Status(PaymentStatus::Accepted) => Ok(Json(PaymentReply::accepted(id))),
         ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
         ClientResponse::Status(PaymentStatus::Expired) => Ok(Json(PaymentReply::expired(id))),
@@ -185,11 +181,12 @@ async fn get_payment(
     Failures,
 ))]
 async fn get_record(
-    Payer(caller): Payer,
-    State(shared): State<HttpState>,
+    _: Payer,
+    headers: HeaderMap,
+    State(service): Node,
     PathId(id): PathId<PaymentId>,
 ) -> Result<Json<RecordReply>, ApiError> {
-    Ok(Json(match shared.service.look_up_payment(caller, id).await {
+    Ok(Json(match service.look_up_payment(bearer_token(&headers), id).await? {
         PaymentLookup::Accepted(record) => RecordReply::Accepted {
             id,
             encoded: hex::encode(record.signed),
@@ -214,12 +211,13 @@ async fn get_record(
 ))]
 async fn get_coin(
     Payer(caller): Payer,
-    State(shared): State<HttpState>,
+    headers: HeaderMap,
+    State(service): Node,
     StatedCoin(id, owner, amount): StatedCoin,
 ) -> Result<Json<CoinReply>, ApiError> {
     let status = match owner.zip(amount) {
-        Some((owner, amount)) => shared.service.ask_coin(caller, Input { coin: id, owner, amount }).await,
-        None => shared.service.look_up_coin(caller, id).await,
+        Some((owner, amount)) => service.ask_coin(caller, Input { coin: id, owner, amount }).await,
+        None => service.look_up_coin(bearer_token(&headers), id).await?,
     };
     let is_misstated = |it: Output| {
         owner.is_some_and(|owner| owner != it.owner) || amount.is_some_and(|amount| amount != it.amount)

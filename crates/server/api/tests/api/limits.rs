@@ -130,7 +130,7 @@ async fn a_body_that_never_comes_times_out() {
 
 #[tokio::test]
 async fn oversized_requests_are_refused() {
-    let api = TestServer::with_limits(Limits { body_bytes_per_client: 4 << 20, ..Limits::default() }).await;
+    let api = TestServer::open().await;
     let announced = exchange(api.address, &format!("{POST}Content-Length: 5000000\r\n\r\n")).await;
     assert_eq!(RawResponse::parse(&announced).error(), (413, "too_large"));
 

@@ -1,6 +1,7 @@
 //! Tests of the server on real sockets. Each test plays the part of the node behind it.
 
 mod anonymous;
+mod every_route;
 mod grpc;
 mod http;
 mod limits;

@@ -24,6 +24,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Archive, ArchiveLimits, Error, Store};
 use tollgate_directory::Genesis;
+use tollgate_topology::{ClientId, NodeId};
 
 pub use self::health::ArchiveHealth;
 pub use self::location::ArchiveLocation;
@@ -56,9 +57,9 @@ pub struct NodeArchive {
     shared: OnceLock<Arc<Archive>>,
     uploads: Semaphore,
     witnessing: Semaphore,
-    reads: ReadRation,
+    reads: ReadRation<ClientId>,
     /// For other nodes too, whose own rations would add up.
-    spool_reads: ReadRation,
+    spool_reads: ReadRation<NodeId>,
     pub health: ArchiveHealth,
 }
 

@@ -1,8 +1,10 @@
 //! Reading the archive for clients.
 //!
 //! Anybody with a credential can invent old IDs, and each costs a read and a checksum of some 100 kB. So reads are
-//! rationed, and take a bounded share of one core however many are asked for.
+//! rationed, and take a bounded share of one core however many are asked for. Clients take turns, so one that asks for
+//! too many delays only its own.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +13,10 @@ use tokio::time::{sleep, timeout};
 use tollgate_archive::Lookup;
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
+use tollgate_topology::ClientId;
 use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 
-use crate::node::Node;
+use crate::{node::Node, party_queues::PartyQueues};
 
 /// The longest that a read may take, with its wait for a turn.
 const READ_WITHIN: Duration = Duration::from_secs(2);
@@ -23,26 +26,30 @@ const _: () = assert!(READ_WITHIN.as_millis() + TIME_FOR_REPLY.as_millis() <= RE
 const TURN_WITHIN: Duration = Duration::from_millis(500);
 /// A read keeps its turn for at least this long.
 const SHORTEST_TURN: Duration = Duration::from_millis(8);
-const MAX_WAITING_READS: usize = 4096;
+/// For each party. It is more than can have a turn within [`TURN_WITHIN`].
+const MAX_WAITING_READS: usize = 2048;
 
-/// Runs a few reads at a time, in the order of their arrival.
-pub struct ReadRation {
+/// Runs a few reads at a time. The parties that want some take turns.
+pub struct ReadRation<P> {
     turns: Arc<Semaphore>,
-    waiting: Semaphore,
+    queues: PartyQueues<P>,
 }
 
-impl ReadRation {
+impl<P: Eq + Hash> ReadRation<P> {
     /// Allows 125 reads a second for each one `at_once`.
     pub fn new(at_once: usize) -> Self {
-        Self { turns: Arc::new(Semaphore::new(at_once)), waiting: Semaphore::new(MAX_WAITING_READS) }
+        Self { turns: Arc::new(Semaphore::new(at_once)), queues: PartyQueues::new() }
     }
 
     /// `None` if there is no room, or the read fails or takes too long.
-    pub async fn run<T>(&self, read: impl Future<Output = Option<T>>) -> Option<T> {
-        let _place = self.waiting.try_acquire().ok()?;
+    pub async fn run<T>(&self, party: P, read: impl Future<Output = Option<T>>) -> Option<T> {
+        let queue = Some(self.queues.of(party)).filter(|it| Arc::strong_count(it) <= MAX_WAITING_READS)?;
+        let wait_for_turn = async {
+            let _first = queue.lock().await;
+            self.turns.clone().acquire_owned().await.expect("it is never closed")
+        };
         let in_turn = async {
-            let turn = timeout(TURN_WITHIN, self.turns.clone().acquire_owned()).await.ok()?;
-            let turn = Arc::new(turn.expect("it is never closed"));
+            let turn = Arc::new(timeout(TURN_WITHIN, wait_for_turn).await.ok()?);
             let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
             tokio::spawn(async move {
                 shortest.await;
@@ -55,11 +62,11 @@ impl ReadRation {
 }
 
 /// Returns at once. The lane is told the answer, whatever it is.
-pub fn start_query(node: &Arc<Node>, lane: usize, (tag, payment): (u64, PaymentId)) {
+pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, ClientId, PaymentId)) {
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let answer = match node.archive.reads.run(look_up(&node, payment)).await {
+        let answer = match node.archive.reads.run(client, look_up(&node, payment)).await {
             Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
             Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
             Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
@@ -97,10 +104,19 @@ mod tests {
         };
         let ask = async |number: u32| {
             sleep(number * Duration::from_millis(20)).await;
-            ration.run(read()).await
+            ration.run((), read()).await
         };
         let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
         assert!(finished > 0);
         assert_eq!(finished, begun.get());
+    }
+
+    #[tokio::test]
+    async fn a_read_does_not_wait_behind_the_backlog_of_another_party() {
+        let (ration, begun) = (ReadRation::new(1), Cell::new(0));
+        let read = async || Some(begun.replace(begun.get() + 1));
+        let flood = futures::future::join_all((0..1000).map(|_| ration.run("flood", read())));
+        let (_, place) = tokio::join!(biased; flood, ration.run("modest", read()));
+        assert!(place.is_some_and(|place| place <= 3), "{place:?}");
     }
 }

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use tollgate_archive::{Accepted, Lookup, Record};
 use tollgate_lane::{RecordPlace, SpoolRead};
 use tollgate_payment::{PaymentId, PaymentRecord};
+use tollgate_topology::ClientId;
 
 use super::upload::load_records;
 use crate::node::Node;
@@ -16,9 +17,9 @@ use crate::node::Node;
 /// A message to the home may be lost, and the client's next try is the remedy.
 const LOCATE_WITHIN: Duration = Duration::from_millis(500);
 
-pub async fn find_record(node: Arc<Node>, payment: PaymentId) -> Option<PaymentRecord> {
+pub async fn find_record(node: Arc<Node>, client: ClientId, payment: PaymentId) -> Option<PaymentRecord> {
     let task_node = node.clone();
-    let task = async move { task_node.archive.reads.run(find(&task_node, payment)).await };
+    let task = async move { task_node.archive.reads.run(client, find(&task_node, payment)).await };
     node.archive.spawn(task).await.ok()?
 }
 
@@ -43,7 +44,7 @@ pub fn start_spool_read(
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let records = node.archive.spool_reads.run(load_records(&node, group, slice)).await;
+        let records = node.archive.spool_reads.run(caller.node(), load_records(&node, group, slice)).await;
         let place = records.into_iter().flatten().find_map(|record| match record {
             Record::Payment(payment) if payment.id == id => Some(RecordPlace::Spool(record_of(payment))),
             _ => None,

@@ -4,22 +4,21 @@
 //! picks some pages of a spool when it is asked, and keeps nothing for any reader. So a slow reader merely falls behind,
 //! and is then served from the archive.
 
+mod pace;
 mod peers;
 mod spool;
 mod stream;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until};
 use tollgate_archive::{Archive, Epoch, EpochCut, Record};
 use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedFilter, FeedRequest};
+use tollgate_topology::ClientId;
 
+use self::pace::ReadPace;
 use self::peers::PeerSessions;
 pub use self::spool::{SpoolQuery, answer_peer};
 use self::stream::StreamReader;
@@ -33,54 +32,17 @@ const READS_AT_ONCE: usize = 8;
 /// What all calls share.
 pub struct NodeFeed {
     epoch: u32,
-    bytes_per_s: u64,
-    /// When the bytes that have been read so far are paid for.
-    paid_at: Mutex<Instant>,
+    pace: ReadPace,
     peers: PeerSessions,
-    /// For the metrics: the bytes that were read from each source.
-    read_bytes: [AtomicU64; 3],
-}
-
-#[derive(Clone, Copy)]
-enum RecordSource {
-    Spool,
-    Peer,
-    Archive,
 }
 
 impl NodeFeed {
     pub fn new(epoch: u32, bytes_per_s: u64) -> Self {
-        Self {
-            epoch,
-            bytes_per_s,
-            paid_at: Mutex::new(Instant::now()),
-            peers: PeerSessions::default(),
-            read_bytes: Default::default(),
-        }
+        Self { epoch, pace: ReadPace::new(bytes_per_s), peers: PeerSessions::default() }
     }
 
     pub fn read_bytes(&self) -> [(&'static str, u64); 3] {
-        let sources = [
-            ("spool", RecordSource::Spool),
-            ("peer", RecordSource::Peer),
-            ("archive", RecordSource::Archive),
-        ];
-        sources.map(|(label, source)| (label, self.read_bytes[source as usize].load(Relaxed)))
-    }
-
-    /// Holds all readers together to the node's rate, so that one which catches up leaves the processors to payments.
-    async fn pace(&self, source: RecordSource, bytes: usize) {
-        self.read_bytes[source as usize].fetch_add(bytes as u64, Relaxed);
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(1) as f64);
-        let turn = {
-            let mut paid_at = self.paid_at.lock();
-            let turn = Instant::now().max(*paid_at);
-            *paid_at = turn + cost;
-            turn
-        };
-        if bytes > 0 && turn > Instant::now() {
-            sleep_until(turn).await;
-        }
+        self.pace.read_bytes()
     }
 }
 
@@ -94,6 +56,7 @@ fn size_of_records(records: &[Record]) -> usize {
 /// What the streams of one call share, in one epoch.
 struct ServedFeedCall<'a> {
     node: &'a Node,
+    client: ClientId,
     filter: &'a FeedFilter,
     /// Set if the epoch is over, and so is all in the archive.
     cut: Option<&'a EpochCut>,
@@ -101,12 +64,16 @@ struct ServedFeedCall<'a> {
 }
 
 /// The task ends when the stream is dropped.
-pub fn start_call(node: Arc<Node>, request: FeedRequest) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+pub fn start_call(
+    node: Arc<Node>,
+    client: ClientId,
+    request: FeedRequest,
+) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
     let (sender, mut receiver) = mpsc::channel(1);
     node.archive.clone().spawn(async move {
         tokio::select! {
             () = sender.closed() => {}
-            ending = serve(&node, request, &sender) => if let Err(error) = ending {
+            ending = serve(&node, client, request, &sender) => if let Err(error) = ending {
                 _ = sender.send(Err(error)).await;
             }
         }
@@ -117,6 +84,7 @@ pub fn start_call(node: Arc<Node>, request: FeedRequest) -> BoxStream<'static, R
 /// Returns `Ok` only if the cursor is a part of the reader's, and has reached the end of a past epoch.
 async fn serve(
     node: &Node,
+    client: ClientId,
     request: FeedRequest,
     sender: &mpsc::Sender<Result<FeedBatch, FeedError>>,
 ) -> Result<(), FeedError> {
@@ -130,7 +98,8 @@ async fn serve(
         if let Some(cut) = cut {
             cursor.places().try_for_each(|place| place.check_kept(cut))?;
         }
-        let call = ServedFeedCall { node, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
+        let call =
+            ServedFeedCall { node, client, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();

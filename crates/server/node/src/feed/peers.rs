@@ -10,11 +10,11 @@ use tokio::time::{Instant, timeout};
 use tollgate_mesh::CallSession;
 use tollgate_topology::NodeId;
 
-use super::RecordSource;
+use super::pace::{PacedRead, RecordSource};
 use super::spool::{SpoolAnswer, SpoolQuery};
 use crate::node::{Node, PeerCall};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const MAX_IDLE_SESSIONS: usize = 1024;
 
 /// Connections that are not in use, each with the time of its last answer, oldest first.
@@ -39,7 +39,12 @@ impl PeerSessions {
 }
 
 /// `None` if the peer does not answer in time.
-pub(super) async fn read_at(node: &Node, peer: NodeId, query: SpoolQuery) -> Option<SpoolAnswer> {
+pub(super) async fn read_at(
+    node: &Node,
+    peer: NodeId,
+    query: SpoolQuery,
+    read: &mut PacedRead<'_>,
+) -> Option<SpoolAnswer> {
     let request = borsh::to_vec(&PeerCall::ReadSpool(query)).expect("a vector takes any bytes");
     let call = async {
         let mut session = match node.feed.peers.take(peer) {
@@ -54,6 +59,6 @@ pub(super) async fn read_at(node: &Node, peer: NodeId, query: SpoolQuery) -> Opt
         Some(answer)
     };
     let answer = timeout(ANSWER_WITHIN, call).await.ok()??;
-    node.feed.pace(RecordSource::Peer, answer.len()).await;
+    read.count(RecordSource::Peer, answer.len());
     borsh::from_slice(&answer).ok()
 }

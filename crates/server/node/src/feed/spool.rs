@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::timeout;
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
+use tollgate_topology::ClientId;
 
-use super::{READ_BYTES, RecordSource, size_of_records};
+use super::pace::{PacedRead, RecordSource};
+use super::{READ_BYTES, peers::ANSWER_WITHIN, size_of_records};
 use crate::archive::load_records;
 use crate::node::{Node, NodeStage};
 
 /// What one node asks of another that has a replica.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct SpoolQuery {
+    pub(super) client: ClientId,
     pub(super) place: FeedPlace,
     pub(super) filter: FeedFilter,
 }
@@ -34,7 +38,12 @@ pub(super) enum SpoolAnswer {
 }
 
 /// Any replica will do, however far behind, since what it has applied is committed.
-pub(super) async fn read_here(node: &Node, place: FeedPlace, filter: &FeedFilter) -> SpoolAnswer {
+pub(super) async fn read_here(
+    node: &Node,
+    place: FeedPlace,
+    filter: &FeedFilter,
+    read: &mut PacedRead<'_>,
+) -> SpoolAnswer {
     if node.stage() == NodeStage::Loading || place.epoch != node.feed.epoch {
         return SpoolAnswer::NoReplica;
     }
@@ -53,7 +62,7 @@ pub(super) async fn read_here(node: &Node, place: FeedPlace, filter: &FeedFilter
     };
     // A page that is gone from the disk has just been trimmed, or its replica removed. The next read will say which.
     let Some(records) = records else { return SpoolAnswer::NoReplica };
-    node.feed.pace(RecordSource::Spool, size_of_records(&records)).await;
+    read.count(RecordSource::Spool, size_of_records(&records));
     let has_records = !records.is_empty();
     match place.advance(records, watermark, None, filter) {
         Ok(batch) => SpoolAnswer::Read { batch, has_records, has_more, is_leader },
@@ -63,7 +72,12 @@ pub(super) async fn read_here(node: &Node, place: FeedPlace, filter: &FeedFilter
 
 pub async fn answer_peer(node: Arc<Node>, query: SpoolQuery) -> Vec<u8> {
     let answering = node.archive.clone().spawn(async move {
-        borsh::to_vec(&read_here(&node, query.place, &query.filter).await).expect("a vector takes any bytes")
+        let Ok(mut read) = timeout(ANSWER_WITHIN, node.feed.pace.begin(query.client)).await else {
+            return Vec::new();
+        };
+        let answer = read_here(&node, query.place, &query.filter, &mut read).await;
+        read.finish();
+        borsh::to_vec(&answer).expect("a vector takes any bytes")
     });
     answering.await.unwrap_or_default()
 }

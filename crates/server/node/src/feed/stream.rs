@@ -9,8 +9,9 @@ use tollgate_archive::{EpochCut, OpenSegment, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedError, FeedPlace};
 use tollgate_topology::NodeId;
 
+use super::pace::{PacedRead, RecordSource};
 use super::spool::{SpoolAnswer, SpoolQuery, read_here};
-use super::{READ_BYTES, RecordSource, ServedFeedCall, archive, peers, size_of_records};
+use super::{READ_BYTES, ServedFeedCall, archive, peers, size_of_records};
 
 /// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -70,7 +71,11 @@ impl<'a> StreamReader<'a> {
                 sleep(POLL_EVERY - Duration::from_micros(into_period as u64)).await;
             }
             let _permit = self.call.reads.acquire().await.expect("it is never closed");
-            match self.read().await {
+            let mut read = self.call.node.feed.pace.begin(self.call.client).await;
+            // Boxed, since a call may have thousands of places, of which only a few are being read.
+            let outcome = Box::pin(self.read(&mut read)).await;
+            read.finish();
+            match outcome {
                 Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
                 Ok(_) => failing = None,
                 Err(FeedError::Unavailable(why)) => {
@@ -88,15 +93,15 @@ impl<'a> StreamReader<'a> {
         }
     }
 
-    async fn read(&mut self) -> Result<FeedBatch, FeedError> {
-        if let Some(batch) = self.skip_unwanted().await {
+    async fn read(&mut self, read: &mut PacedRead<'_>) -> Result<FeedBatch, FeedError> {
+        if let Some(batch) = self.skip_unwanted(read).await {
             self.is_at_end = false;
             return Ok(batch);
         }
         self.segment.take_if(|segment| !segment.holds(self.place.position));
         let mut why_not = "the archive lacks its next record";
         if self.call.cut.is_none() && self.segment.is_none() {
-            match self.read_spools().await {
+            match self.read_spools(read).await {
                 SpoolAnswer::Read { batch, has_more, .. } => {
                     self.is_at_end = !has_more;
                     return Ok(batch);
@@ -106,15 +111,15 @@ impl<'a> StreamReader<'a> {
                 SpoolAnswer::Trimmed => {}
             }
         }
-        let batch = self.read_archive().await?.ok_or_else(|| FeedError::Unavailable(why_not.into()))?;
+        let batch = self.read_archive(read).await?.ok_or_else(|| FeedError::Unavailable(why_not.into()))?;
         self.is_at_end = false;
         Ok(batch)
     }
 
     /// An answer with no records counts only from a leader, or from a follower that is still trusted.
-    async fn read_spools(&mut self) -> SpoolAnswer {
-        let ServedFeedCall { node, filter, .. } = *self.call;
-        let here = read_here(node, self.place, filter).await;
+    async fn read_spools(&mut self, read: &mut PacedRead<'_>) -> SpoolAnswer {
+        let ServedFeedCall { node, client, filter, .. } = *self.call;
+        let here = read_here(node, self.place, filter, read).await;
         match here {
             SpoolAnswer::Read { has_records: false, is_leader: false, .. } => {
                 if Instant::now() < self.trust_follower_until {
@@ -128,7 +133,8 @@ impl<'a> StreamReader<'a> {
             }
         }
         let Some(peer) = self.peer() else { return SpoolAnswer::NoReplica };
-        match peers::read_at(node, peer, SpoolQuery { place: self.place, filter: filter.clone() }).await {
+        let query = SpoolQuery { client, place: self.place, filter: filter.clone() };
+        match peers::read_at(node, peer, query, read).await {
             None
             | Some(SpoolAnswer::NoReplica | SpoolAnswer::Read { has_records: false, is_leader: false, .. }) =>
             {
@@ -154,11 +160,12 @@ impl<'a> StreamReader<'a> {
     }
 
     /// `None` if the archive does not have the next record.
-    async fn read_archive(&mut self) -> Result<Option<FeedBatch>, FeedError> {
+    async fn read_archive(&mut self, read: &mut PacedRead<'_>) -> Result<Option<FeedBatch>, FeedError> {
         let ServedFeedCall { node, filter, cut, .. } = *self.call;
         let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (archive(node)?, self.place);
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
         if self.segment.is_none() {
+            read.count_search();
             self.segment =
                 archive.segment_holding(epoch, place.shard(), position, serial).await.map_err(unavailable)?;
         }
@@ -172,12 +179,12 @@ impl<'a> StreamReader<'a> {
         };
         let (records, watermark) =
             archive.read_records(segment, position, READ_BYTES).await.map_err(unavailable)?;
-        node.feed.pace(RecordSource::Archive, size_of_records(&records)).await;
+        read.count(RecordSource::Archive, size_of_records(&records));
         place.advance(records, watermark, cut, filter).map(Some)
     }
 
     /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer.
-    async fn skip_unwanted(&mut self) -> Option<FeedBatch> {
+    async fn skip_unwanted(&mut self, read: &mut PacedRead<'_>) -> Option<FeedBatch> {
         let ServedFeedCall { node, filter, cut, .. } = *self.call;
         let time = match cut {
             None => filter.since(),
@@ -189,6 +196,7 @@ impl<'a> StreamReader<'a> {
         {
             return None;
         }
+        read.count_search();
         let from = StreamCursor { position, ..StreamCursor::origin(node.ledger.id, epoch, range, serial) };
         Some(self.place.skip_to(&archive(node).ok()?.skip_until(&from, time).await.ok()??, filter))
     }
