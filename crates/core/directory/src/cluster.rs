@@ -55,9 +55,6 @@ pub(crate) struct ShardHost<'a> {
     pub lost: bool,
     /// True if the node may be given leaderships.
     pub steady: bool,
-    /// True if the node has lately been much slower than the others. If it led shards, it would delay most of the
-    /// payments that touch many shards.
-    pub slow: bool,
     /// The node's last report, or `None` if the node is not up.
     pub heard: Option<&'a LastReport>,
 }
@@ -81,7 +78,6 @@ impl<'a> ClusterModel<'a> {
         for host in &mut hosts.all.0 {
             host.heard = monitor.heard(now, host.id);
             host.steady = monitor.is_steady(now, host.id);
-            host.slow = monitor.is_slow(now, host.id);
             host.lost = match host.node.lifecycle {
                 NodeLifecycle::Active => false,
                 NodeLifecycle::Draining => monitor.is_overdue(now, host.id, view),
@@ -136,14 +132,14 @@ impl<'a> ClusterModel<'a> {
     }
 
     /// Whether the node's replica is far enough along to be made leader. A new leader answers nothing until it has
-    /// applied its whole log, so it must not be far behind.
+    /// applied its whole log, so it must not be far behind. Nor may it be slow, or it would hand the leadership on.
     pub fn may_lead(&self, group: &GroupInfo, node: NodeId) -> bool {
         const CLOSE_BEHIND: u64 = 64;
         let is_close = matches!(
             self.state(group, node),
             Some(ReplicaState::Leading | ReplicaState::Following { lag: ..CLOSE_BEHIND })
         );
-        is_close && self.hosts[node].steady
+        is_close && self.hosts[node].steady && !group.slow_voters().contains(&node)
     }
 }
 
@@ -155,16 +151,7 @@ impl<'a> ShardHosts<'a> {
             let unused = zones.len();
             let zone = *zones.entry(&node.profile.zone).or_insert(unused);
             let wanted = node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards();
-            ShardHost {
-                id: node.id,
-                node,
-                zone,
-                wanted,
-                lost: false,
-                steady: false,
-                slow: false,
-                heard: None,
-            }
+            ShardHost { id: node.id, node, zone, wanted, lost: false, steady: false, heard: None }
         };
         let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };
         let counts =
@@ -242,6 +229,10 @@ impl GroupInfo<'_> {
     /// Its members once the move under way is over.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         self.route.membership.new_voters().map(|replica| replica.node)
+    }
+
+    pub fn slow_voters(&self) -> &[NodeId] {
+        self.report.map_or(&[], |report| &report.slow_voters)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -128,6 +128,7 @@ mod tests {
             horizon: Expiry::ZERO,
             split_by_coins: None,
             split_by_load: None,
+            slow_voters: Vec::new(),
         }
     }
 

@@ -13,12 +13,6 @@ use crate::{
 
 /// A node that has been up for this long may be given leaderships.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
-/// A node is slow if its syncs take more than this percentage of the median node's time, plus `SLOW_SYNC_EXTRA_US`.
-/// Syncs reveal a starved processor as well as a poor disk, and hardly depend on what the node leads.
-const SLOW_SYNC_PERCENT: u64 = 150;
-const SLOW_SYNC_EXTRA_US: u64 = 1_000;
-/// A node counts as slow for at least this long, since every leadership transfer pauses its shard briefly.
-const SLOW_FOR: Duration = Duration::from_secs(15);
 /// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
 const HEAT_SAMPLES: usize = 9;
 /// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
@@ -34,7 +28,6 @@ pub(crate) struct ClusterMonitor {
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
     last_in_outage: BTreeMap<NodeId, Now>,
-    slow_until: BTreeMap<NodeId, Now>,
     groups: BTreeMap<GroupId, GroupFigures>,
     sample_at: Now,
 }
@@ -95,8 +88,8 @@ impl GroupFigures {
 
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, last_in_outage, slow_until, groups) = Default::default();
-        Self { began: now, nodes, joined, last_in_outage, slow_until, groups, sample_at: now + SAMPLE_EVERY }
+        let (nodes, joined, last_in_outage, groups) = Default::default();
+        Self { began: now, nodes, joined, last_in_outage, groups, sample_at: now + SAMPLE_EVERY }
     }
 
     pub fn record_report(&mut self, now: Now, origin: Origin, lane_report: LaneReport) {
@@ -145,7 +138,6 @@ impl ClusterMonitor {
 
     pub fn tick(&mut self, now: Now, view: &View) {
         self.postpone_repairs_in_outages(now, view);
-        self.find_slow_nodes(now);
         if now >= self.sample_at {
             self.sample_at = now + SAMPLE_EVERY;
             self.sample_heat();
@@ -170,20 +162,6 @@ impl ClusterMonitor {
                 reached("directory: outage holds repairs back");
                 self.last_in_outage.extend(down.into_iter().map(|node| (node, now)));
             }
-        }
-    }
-
-    fn find_slow_nodes(&mut self, now: Now) {
-        let timed = |&node: &NodeId| Some((self.heard(now, node)?.traffic.sync_us()?, node));
-        let mut syncs: Vec<(u64, NodeId)> = self.nodes.keys().filter_map(timed).collect();
-        syncs.sort_unstable();
-        let Some(&(usual_us, _)) = syncs.get(syncs.len() / 2) else { return };
-        let limit_us = usual_us * SLOW_SYNC_PERCENT / 100 + SLOW_SYNC_EXTRA_US;
-        for (sync_us, node) in syncs.into_iter().filter(|&(sync_us, _)| sync_us > limit_us) {
-            if !self.is_slow(now, node) {
-                tracing::info!(%node, sync_us, usual_us, "a slow node gives up its leaderships");
-            }
-            self.slow_until.insert(node, now + SLOW_FOR);
         }
     }
 
@@ -221,10 +199,6 @@ impl ClusterMonitor {
 
     pub fn is_steady(&self, now: Now, node: NodeId) -> bool {
         self.heard(now, node).is_some_and(|heard| !heard.stopping && now >= heard.up_since + STEADY_AFTER)
-    }
-
-    pub fn is_slow(&self, now: Now, node: NodeId) -> bool {
-        self.slow_until.get(&node).is_some_and(|&until| now < until)
     }
 
     /// A node that has only just joined, or not yet found this leader, is neither up nor down.

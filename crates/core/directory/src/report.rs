@@ -72,6 +72,8 @@ pub struct ReplicaReport {
     pub split_by_coins: Option<u32>,
     /// The slot boundary that best halves its load; none unless each side gets at least a quarter.
     pub split_by_load: Option<u32>,
+    /// The voters that a leader finds too slow to lead. One that was given the leadership would hand it on.
+    pub slow_voters: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -12,11 +12,9 @@ pub const BUCKETS_US: [u64; 19] = [
     150_000, 250_000, 500_000, 1_000_000, 2_500_000,
 ];
 
-const MIN_SYNCS: u64 = 10;
-
 pub type Buckets = [u64; BUCKETS_US.len() + 1];
 
-/// One second's responses to clients, and the syncs of the log in that second.
+/// One second's responses to clients.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
     /// Accepted payments, in buckets by the time from arrival to response.
@@ -25,9 +23,6 @@ pub struct Traffic {
     /// Payments that were told to retry.
     pub deferred: u64,
     pub look_ups: u64,
-    pub syncs: u64,
-    /// The total time that the syncs took.
-    pub syncing_us: u64,
 }
 
 /// Answers a second, and how long accepted payments spent inside the cluster.
@@ -50,14 +45,7 @@ impl Traffic {
             rejected: join(self.rejected, other.rejected),
             deferred: join(self.deferred, other.deferred),
             look_ups: join(self.look_ups, other.look_ups),
-            syncs: join(self.syncs, other.syncs),
-            syncing_us: join(self.syncing_us, other.syncing_us),
         }
-    }
-
-    /// The mean time of a sync, if there were enough syncs to judge by.
-    pub(crate) fn sync_us(&self) -> Option<u64> {
-        (self.syncs >= MIN_SYNCS).then(|| self.syncing_us / self.syncs)
     }
 
     pub(crate) fn status(&self) -> TrafficStatus {

@@ -18,13 +18,16 @@ use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, Vouch};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClientId, GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
+use tollgate_topology::{
+    ClientId, GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Slowness, Timestamp,
+};
 use tollgate_trace::Span;
 use tollgate_validator::{ArchiveAnswer, Dispatch, Validator};
 
 use crate::clocks::WallClocks;
 use crate::group::GroupMachine;
 use crate::locating::{LocateCaller, RecordPlace, SpoolRead, locate};
+use crate::redirects::Redirects;
 use crate::report::{Reporter, replica_stats};
 use crate::sealing::{SealOutcome, Sealing};
 use crate::tracer::Tracer;
@@ -106,6 +109,7 @@ pub struct Lane<D: Disk + History> {
     witnesses: Witnesses,
     clocks: WallClocks,
     tracer: Tracer,
+    redirects: Redirects,
     /// The routes that this lane's replicas knew at the last tick.
     routes: Vec<Route>,
     /// How many of those replicas were serving as leaders. Serving begins a little after the route names a
@@ -120,6 +124,8 @@ pub struct Lane<D: Disk + History> {
     disk_full_elsewhere: BTreeMap<GroupId, Now>,
     alarms: Vec<Alarm>,
     has_backpressure: bool,
+    slowness: Option<Slowness>,
+    is_unfit_to_lead: bool,
     stopping: bool,
     tick: Duration,
     next_tick: Now,
@@ -190,6 +196,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             witnesses: Witnesses::default(),
             clocks: WallClocks::new(origin.node, wall_clock),
             tracer: Tracer::new(me, sampling),
+            redirects: Redirects::default(),
             routes: Vec::new(),
             leading: 0,
             memory: MemoryUsage::default(),
@@ -199,6 +206,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             disk_full_elsewhere: BTreeMap::new(),
             alarms: Vec::new(),
             has_backpressure: false,
+            slowness: None,
+            is_unfit_to_lead: false,
             stopping: false,
             tick,
             next_tick: now,
@@ -330,6 +339,16 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.agent.hurry();
     }
 
+    /// Sets how slow the whole node is. Its leaders hand over to followers on nodes that are clearly quicker.
+    pub fn set_slowness(&mut self, slowness: Slowness) {
+        self.slowness = Some(slowness);
+    }
+
+    /// While this is set, the node's replicas count as slower than any others, and so lead only if no other can.
+    pub fn set_unfit_to_lead(&mut self, is_unfit: bool) {
+        self.is_unfit_to_lead = is_unfit;
+    }
+
     /// Sets the wall clock. Call it before each poll. The clock may be wrong, and may jump either way.
     pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
         self.clocks.own = wall_clock;
@@ -447,6 +466,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         if let Some(leader) = leader.filter(|&leader| from.via == Some(me) && leader != me) {
             return self.outbox.push((leader, LaneMessage::Requests { group, from, requests }));
         }
+        self.redirects.add(group, from);
         let replies =
             requests.iter().filter(|it| it.op.expects_reply()).map(|it| (it.call, ShardReply::Elsewhere));
         self.outbox.push(replies_to(from, group, replies.collect(), self.has_backpressure));
@@ -503,6 +523,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn tick(&mut self, now: Now) {
+        self.host.set_slowness(if self.is_unfit_to_lead { Some(Slowness::WORST) } else { self.slowness });
         self.validator.tick(now);
         self.tracer.tick(now);
         self.search(now);
@@ -639,11 +660,13 @@ impl<D: Disk + History + 'static> Lane<D> {
             match machine {
                 GroupMachine::Shard(shard) => {
                     shard.take_traced_syncs().for_each(|sync| self.tracer.synced(group, sync));
-                    self.outbox.extend(
-                        shard
-                            .take_replies()
-                            .map(|(to, replies)| replies_to(to, group, replies, self.has_backpressure)),
-                    );
+                    for (to, replies) in shard.take_replies() {
+                        // A deposed leader's last word to each validator is `Elsewhere`.
+                        if replies.last().is_some_and(|(_, reply)| *reply == ShardReply::Elsewhere) {
+                            self.redirects.add(group, to);
+                        }
+                        self.outbox.push(replies_to(to, group, replies, self.has_backpressure));
+                    }
                 }
                 GroupMachine::Directory(directory) => {
                     let messages = directory.take_messages().into_iter();
@@ -655,6 +678,8 @@ impl<D: Disk + History + 'static> Lane<D> {
                 }
             }
         }
+        let local = |group| Some((self.host.route(group)?, self.host.leads(group)));
+        self.redirects.announce(self.me.node, local, &mut self.outbox);
     }
 
     /// Takes in what this lane sent to itself, and passes the rest on. Returns whether it took any.
@@ -707,6 +732,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         LaneStats {
             tasks: self.validator.tasks(),
             refusals: self.validator.refusals(),
+            slow_handovers: self.host.slow_handovers(),
             replicas: replica_stats(&self.host),
         }
     }

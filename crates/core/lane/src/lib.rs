@@ -9,6 +9,7 @@ mod group;
 mod lane;
 mod locating;
 mod message;
+mod redirects;
 mod report;
 mod sealing;
 mod tracer;

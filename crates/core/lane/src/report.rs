@@ -24,6 +24,8 @@ pub struct LaneStats {
     pub tasks: usize,
     /// Why the validator has told requests `overloaded`, since the lane started.
     pub refusals: Refusals,
+    /// The handovers that leaders have begun because this node was slow, since the lane started.
+    pub slow_handovers: u64,
     pub replicas: Vec<ReplicaStats>,
 }
 
@@ -88,7 +90,11 @@ impl Reporter {
         host: &MultiRaft<GroupMachine<D>, D>,
     ) -> Vec<ReplicaReport> {
         self.0.retain(|&group, _| host.leads(group));
-        host.statuses().map(|status| self.report(now, host.machine(status.group), status)).collect()
+        let report = |status: ReplicaStatus| ReplicaReport {
+            slow_voters: host.slow_voters(status.group),
+            ..self.report(now, host.machine(status.group), status)
+        };
+        host.statuses().map(report).collect()
     }
 
     fn report<H: History>(
@@ -118,6 +124,7 @@ impl Reporter {
             horizon: Expiry::ZERO,
             split_by_coins: None,
             split_by_load: None,
+            slow_voters: Vec::new(),
         };
         let Some(GroupMachine::Shard(shard)) = machine else { return report };
         report.coins = shard.state().coin_count();

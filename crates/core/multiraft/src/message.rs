@@ -5,7 +5,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
-use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 
 use crate::disk::{Cursor, Piece, Position};
 use crate::starts::ReplicaStarts;
@@ -65,6 +65,8 @@ pub(crate) struct Envelope {
     pub is_new_member: bool,
     /// Every start that the sender knows of, its own included. Empty if the host replies on a replica's behalf.
     pub starts: ReplicaStarts,
+    /// The slowness of the sender's node, or `None` if the sender could not take over as the leader.
+    pub slowness: Option<Slowness>,
     pub payload: Payload,
 }
 

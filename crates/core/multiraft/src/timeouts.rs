@@ -12,6 +12,8 @@ pub const EAGER_FOR: Duration = Duration::from_secs(2);
 
 /// A leader counts a member as alive for this long after hearing from it.
 pub const ALIVE_FOR: Duration = Duration::from_secs(1);
+/// A slow leader whose handover has failed waits this long before the next, since its shard pauses during each.
+pub const HAND_OVER_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A learner that is silent for this long is removed.
 pub const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 

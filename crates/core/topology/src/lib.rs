@@ -8,6 +8,7 @@ mod map;
 mod membership;
 mod order;
 mod scope;
+mod slowness;
 pub mod timeouts;
 mod timestamp;
 
@@ -16,6 +17,7 @@ pub use map::{RangeMap, Route};
 pub use membership::{Member, Membership, Position};
 pub use order::{ChangeKind, GroupChange};
 pub use scope::{Scope, Scopes};
+pub use slowness::{SLOWNESS_TRIAL, Slowness};
 pub use timestamp::Timestamp;
 
 /// A reading of the node's monotonic clock: the time since some moment in this start of the node.

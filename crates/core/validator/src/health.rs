@@ -110,6 +110,11 @@ impl ShardHealth {
         taken
     }
 
+    /// Starts afresh with the leader that the map now names. If it too says that it does not lead, a probe may go at once.
+    pub fn follow_new_route(&mut self) {
+        (self.leaderless, self.detour, self.next_probe) = (false, None, Now::ZERO);
+    }
+
     pub fn end_detour(&mut self) -> bool {
         self.detour.take().is_some()
     }

@@ -190,8 +190,7 @@ impl<T> ShardClient<T> {
         if self.map.learn(route) {
             self.news = true;
             if let Some(health) = self.healths.get_mut(&route.group) {
-                health.leaderless = false;
-                health.end_detour();
+                health.follow_new_route();
             }
         }
     }

@@ -28,6 +28,11 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// How late the node runs, in microseconds. Each batch of answers says so, and clients choose endpoints by it.
+    fn slowness_us(&self) -> u32 {
+        0
+    }
+
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 

@@ -123,6 +123,6 @@ impl RequestStream {
             answers.extend(more);
         }
         self.unanswered -= answers.len();
-        v1::Answers::pack(answers)
+        v1::Answers { slowness_us: self.opening.service.slowness_us(), ..v1::Answers::pack(answers) }
     }
 }

@@ -73,7 +73,7 @@ impl<'a> SendBatch<'a> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
     }
 
-    /// Chooses the better working relay to `to`, if grid routing is in use.
+    /// Chooses a working relay to `to`, if grid routing is in use: the first corner, unless it is clearly the slower.
     fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
         self.hub.chooser.count(self.now, &self.peer(to)?.paths);
         if !self.hub.chooser.using_grid() {
@@ -82,14 +82,10 @@ impl<'a> SendBatch<'a> {
         let mut last_resort = None;
         let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
         let mut corners = [ranked.next(), ranked.next()];
-        if self.peer(to)?.paths.prefers_second() {
-            corners.reverse();
-        }
-        if let [_, Some((rank, spare))] = corners
-            && self.peer(to)?.paths.is_busy(self.now)
-            && self.peer(to)?.paths.spare_wants_probe(self.now, rank, spare)
+        if let [Some((_, first)), Some((_, second))] = corners
+            && self.peer(first)?.slowness().is_clearly_above(self.peer(second)?.slowness())
         {
-            self.signal(FrameKind::Probe, spare, to);
+            corners.reverse();
         }
         for (rank, relay) in corners.into_iter().flatten() {
             let health = self.peer(to)?.paths.check(self.now, rank, relay);

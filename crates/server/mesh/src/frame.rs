@@ -24,7 +24,8 @@ pub enum FrameKind {
     /// Asks for an echo by way of the same relay.
     Probe,
     Echo,
-    /// A keepalive: tells a peer that its writes arrive, when there is nothing else to send.
+    /// Ends every packet, and holds the sender's slowness. Alone it is a keepalive, which tells a peer that its writes
+    /// arrive.
     Heard,
 }
 
@@ -58,7 +59,7 @@ impl FrameKind {
 }
 
 impl FrameHeader {
-    /// For a frame of the mesh's own, which has no lane and no payload.
+    /// For a frame of the mesh's own, which has no lane.
     pub fn signal(kind: FrameKind, from: NodeId, to: NodeId) -> Self {
         Self { kind, lane_key: 0, from, to }
     }

@@ -1,5 +1,6 @@
 //! What the mesh's tasks share, and the flusher: the task that writes the rounds that no lane does.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{net::IpAddr, sync::Arc};
 
 use hashbrown::HashMap;
@@ -17,6 +18,7 @@ use tollgate_topology::{NodeId, Now};
 use crate::{
     Grid, Handler, MeshConfig, MeshStats,
     adaptive_timeout::AdaptiveTimeout,
+    frame::{FrameHeader, FrameKind},
     lifecycle::Dials,
     link::Link,
     pacer::{Class, Pacer, Taken},
@@ -35,6 +37,7 @@ pub struct Hub {
     pub echo_timeout: AdaptiveTimeout,
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
+    pub slowness_us: AtomicU32,
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
@@ -71,6 +74,7 @@ impl Hub {
             echo_timeout: AdaptiveTimeout::new(ECHO_TIMEOUT),
             dials: Dials::new(),
             stats: Mutex::default(),
+            slowness_us: AtomicU32::new(0),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
@@ -168,7 +172,7 @@ impl Hub {
             match peer.flush() {
                 Flush::Write(link, frames) => {
                     link.keepalive.lock().wrote_messages();
-                    self.write(&link, &frames);
+                    self.write(&link, peer.node, frames);
                 }
                 Flush::Dial(address) => _ = self.spawn(self.clone().dial(peer.clone(), address)),
                 Flush::Nothing => {}
@@ -177,8 +181,11 @@ impl Hub {
         self.chooser.review(now, &peer_table.grid);
     }
 
-    pub fn write(&self, link: &Link, frames: &[u8]) {
-        link.write(frames);
+    /// Writes one packet: these frames, and this node's slowness.
+    pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
+        FrameHeader::signal(FrameKind::Heard, self.config.node, to)
+            .append(&mut frames, |bytes| bytes.extend(self.slowness_us.load(Relaxed).to_le_bytes()));
+        link.write(&frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;
         stats.bytes_sent += frames.len() as u64;

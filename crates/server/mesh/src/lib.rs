@@ -30,7 +30,8 @@ mod relay;
 mod round;
 mod stats;
 
-use std::{io, pin::Pin, sync::Arc, vec};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{io, pin::Pin, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
@@ -44,7 +45,7 @@ pub use round::Round;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;
 use tollgate_pki::Identity;
-use tollgate_topology::NodeId;
+use tollgate_topology::{NodeId, Slowness};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MeshMessage {
@@ -103,6 +104,11 @@ impl Mesh {
     /// Has the next round of packets wait for this lane's turn.
     pub fn join_round(&self, lane: usize) -> Round<'_> {
         Round::join(&self.hub, lane)
+    }
+
+    /// Sets what this node's packets say of its slowness. Other nodes avoid a slow one as a relay.
+    pub fn set_slowness(&self, slowness: Slowness) {
+        self.hub.slowness_us.store(slowness.0, Relaxed);
     }
 
     pub fn stats(&self) -> MeshStats {

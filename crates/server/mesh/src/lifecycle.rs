@@ -9,7 +9,6 @@ use tollgate_topology::NodeId;
 use crate::{
     MeshConfig,
     adaptive_timeout::AdaptiveTimeout,
-    frame::{FrameHeader, FrameKind},
     handshake::{Hello, STEP_WITHIN, TlsSession, invalid},
     hub::Hub,
     keepalive::{KeepaliveVerdict, TICK},
@@ -134,10 +133,7 @@ impl Hub {
             match finding {
                 KeepaliveVerdict::Fine => {}
                 KeepaliveVerdict::Answer => {
-                    let mut frame = Vec::new();
-                    FrameHeader::signal(FrameKind::Heard, self.config.node, peer.node)
-                        .append(&mut frame, |_| {});
-                    self.write(link, &frame);
+                    self.write(link, peer.node, Vec::new());
                     // The preferred link has died. The peer may have changed its address, so this link is
                     // used instead of dialling again.
                     if !peer.has_link() {

@@ -1,10 +1,11 @@
 //! Another node: its address, its outbox, and the link that the outbox is flushed to.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{mem, sync::Arc, time::Duration};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use parking_lot::Mutex;
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Slowness};
 
 use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
 
@@ -21,6 +22,8 @@ const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 pub struct Peer {
     pub node: NodeId,
     pub paths: Paths,
+    /// What the peer said of itself in its last packet.
+    slowness_us: AtomicU32,
     state: Mutex<PeerState>,
 }
 
@@ -60,7 +63,15 @@ pub enum Flush {
 
 impl Peer {
     pub fn new(node: NodeId) -> Self {
-        Self { node, paths: Paths::default(), state: Mutex::default() }
+        Self { node, paths: Paths::default(), slowness_us: AtomicU32::new(0), state: Mutex::default() }
+    }
+
+    pub fn slowness(&self) -> Slowness {
+        Slowness(self.slowness_us.load(Relaxed))
+    }
+
+    pub fn set_slowness(&self, slowness: Slowness) {
+        self.slowness_us.store(slowness.0, Relaxed);
     }
 
     pub fn set_address(&self, address: String) {

@@ -120,6 +120,9 @@ fn sort(
                     hub.echo_timeout.note(silence);
                 }
             }
+            (FrameKind::Heard, Some(writer)) if from == peer => {
+                writer.set_slowness(borsh::from_slice(&burst[payload]).unwrap_or_default());
+            }
             // A probe from an unknown node gets no echo, since we could not reply to its requests. It will
             // then dial us directly, and so tell us its address.
             (FrameKind::Probe | FrameKind::Echo, None) | (FrameKind::Heard, _) => {}

@@ -17,10 +17,6 @@ const ECHO_WITHIN: Duration = Duration::from_millis(200);
 /// The bounds of the adaptive timeout after which a destination is dialled directly. It is short only while
 /// other echoes are prompt.
 pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
-/// A corner that is not in use is probed only to learn whether it has become the quicker.
-const PROBE_SPARE_EVERY: Duration = Duration::from_millis(400);
-/// The second corner is taken if the first is a tenth slower, and this much more. Either uses the same links.
-const SLOWER_BY: Duration = Duration::from_micros(1_500);
 /// The two routes are compared by the packets that they would need in rounds of this length.
 const SLOWEST_ROUND: Duration = Duration::from_millis(5);
 /// Direct links may use this share of the packet budget for requests. Replication needs the rest.
@@ -43,8 +39,7 @@ struct RelayPath {
     next_probe: Now,
     /// When the oldest probe since the last echo was sent.
     unanswered: Option<Now>,
-    /// The round trip of its probes, smoothed. `None` until the first echo.
-    delay: Option<Duration>,
+    has_echoed: bool,
 }
 
 pub struct PathHealth {
@@ -62,7 +57,8 @@ impl Paths {
     pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> PathHealth {
         let slot = &mut self.corners.lock()[rank];
         slot.take_if(|corner| corner.relay != relay);
-        let corner = slot.get_or_insert(RelayPath { relay, next_probe: now, unanswered: None, delay: None });
+        let corner =
+            slot.get_or_insert(RelayPath { relay, next_probe: now, unanswered: None, has_echoed: false });
         let wants_probe = corner.next_probe <= now;
         if wants_probe {
             corner.next_probe = now + PROBE_EVERY;
@@ -72,33 +68,9 @@ impl Paths {
         PathHealth {
             works: silence < ECHO_WITHIN,
             silence,
-            is_new: corner.delay.is_none() && silence < STEP_WITHIN,
+            is_new: !corner.has_echoed && silence < STEP_WITHIN,
             wants_probe,
         }
-    }
-
-    /// Whether the second corner is clearly the quicker, as when the first is on an overloaded machine.
-    pub fn prefers_second(&self) -> bool {
-        match self.corners.lock().each_ref().map(|corner| corner.as_ref()?.delay) {
-            [Some(first), Some(second)] => first > second * 11 / 10 + SLOWER_BY,
-            _ => false,
-        }
-    }
-
-    /// Whether a corner that is not in use should be probed now. If so, the caller must send one.
-    pub fn spare_wants_probe(&self, now: Now, rank: usize, relay: NodeId) -> bool {
-        let recent = |corner: &RelayPath| {
-            corner.relay == relay && now + PROBE_EVERY < corner.next_probe + PROBE_SPARE_EVERY
-        };
-        let is_due = !self.corners.lock()[rank].as_ref().is_some_and(recent);
-        is_due && self.check(now, rank, relay).wants_probe
-    }
-
-    /// Whether messages have gone to this destination recently. For occasional messages, probing the spare
-    /// relay costs more than it gains.
-    pub fn is_busy(&self, now: Now) -> bool {
-        let is_recent = |corner: &RelayPath| corner.delay.is_some() && now < corner.next_probe + PROBE_EVERY;
-        self.corners.lock().iter().flatten().any(is_recent)
     }
 
     /// Returns the silence that this ends, if any.
@@ -106,8 +78,7 @@ impl Paths {
         let mut corners = self.corners.lock();
         let corner = corners.iter_mut().flatten().find(|corner| corner.relay == relay)?;
         let silence = now.saturating_sub(corner.unanswered.take()?);
-        let delay = silence.min(ECHO_WITHIN);
-        corner.delay = Some(corner.delay.map_or(delay, |before| (3 * before + delay) / 4));
+        corner.has_echoed = true;
         Some(silence)
     }
 }
@@ -199,21 +170,6 @@ mod tests {
         paths.echoed(Now::ZERO, NodeId(0));
         assert!(!is_new(ECHO_WITHIN, 0) && is_new(ECHO_WITHIN, 1));
         assert!(!is_new(STEP_WITHIN, 1));
-    }
-
-    #[test]
-    fn a_slow_corner_gives_way_to_a_clearly_quicker_one() {
-        let prefers_second = |delays_ms: [u64; 2]| {
-            let paths = Paths::default();
-            for (rank, relay) in [NodeId(1), NodeId(2)].into_iter().enumerate() {
-                assert!(paths.spare_wants_probe(Now::ZERO, rank, relay));
-                assert!(!paths.spare_wants_probe(PROBE_EVERY, rank, relay));
-                paths.echoed(Duration::from_millis(delays_ms[rank]), relay);
-            }
-            paths.prefers_second()
-        };
-        assert!(!prefers_second([23, 20]));
-        assert!(prefers_second([25, 20]));
     }
 
     /// The choice after each second of requests, spread evenly over the nodes.

@@ -40,6 +40,7 @@ mod rate_limit;
 mod restartable;
 mod routes;
 mod signatures;
+mod slowness;
 mod spent;
 mod starting;
 mod traces;

@@ -22,7 +22,7 @@ use crate::config::NodeConfig;
 use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
-use crate::{lanes, lanes::Lanes, process, routes, signatures, traces, upkeep};
+use crate::{lanes, lanes::Lanes, process, routes, signatures, slowness, traces, upkeep};
 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
@@ -162,6 +162,8 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         let node = node.clone();
         process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
     }
+    let measured = node.clone();
+    process::spawn("slowness".into(), move || slowness::measure(&measured));
     archive::start(&node, genesis);
     Ok((node, api_listener))
 }

@@ -1,7 +1,7 @@
 //! Counters of responses, and histograms of the time spent in each stage. Each is locked once for a whole
 //! batch.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::AtomicU32, time::Duration};
 
 use parking_lot::Mutex;
 use tollgate_api::Tag;
@@ -22,6 +22,8 @@ pub struct Meters {
     pub ledger: Mutex<Histogram>,
     /// All three together, for accepted payments only.
     pub accepted: Mutex<Histogram>,
+    /// The latest [measure](crate::slowness) of the node's slowness.
+    pub slowness_us: AtomicU32,
 }
 
 impl Meters {

@@ -1,7 +1,7 @@
 //! A node's figures, gathered only when somebody requests: for Prometheus, and in brief as JSON.
 
 use std::fmt::{self, Debug};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
@@ -109,6 +109,12 @@ impl Snapshot {
         page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
         page.gauge("clock_seconds", "Unix time by the node's wall clock", process::wall_clock().seconds())?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
+        let slowness_s = f64::from(self.node.meters.slowness_us.load(Relaxed)) / 1e6;
+        page.seconds(
+            "slowness_seconds",
+            "How late the node's threads run, plus how long a sync takes",
+            slowness_s,
+        )?;
         page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
         page.gauge(
             "memory_limit_bytes",
@@ -175,6 +181,8 @@ impl Snapshot {
             (phase, ConstGauge::new(self.sum(|it| (phase_label(&it.status.phase) == phase).into())))
         });
         page.family("replicas", "Replicas on this node", "phase", phases)?;
+        let help = "Handovers of leadership that were begun because this node was slow";
+        page.counter("slow_handovers", help, self.lanes.slow_handovers)?;
         let each = |figure: fn(&ReplicaStats) -> u64| {
             self.lanes.replicas.iter().map(move |it| (it.status.group.to_string(), figure(it)))
         };

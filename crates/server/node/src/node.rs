@@ -1,7 +1,7 @@
 //! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -117,6 +117,10 @@ impl Service for Node {
             .iter()
             .map(|route| (route.range.first, route.serving_node().and_then(url)))
             .collect()
+    }
+
+    fn slowness_us(&self) -> u32 {
+        if tollgate_topology::SLOWNESS_TRIAL.for_clients { self.meters.slowness_us.load(Relaxed) } else { 0 }
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {

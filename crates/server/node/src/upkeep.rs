@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tollgate_directory::{MemoryUsage, NodeLifecycle, Traffic, View};
+use tollgate_directory::{MemoryUsage, NodeLifecycle, View};
 use tollgate_pki::{Credentials, Identity};
 
 use crate::{DataDir, footprint::Footprint, node::Node, process};
@@ -130,16 +130,11 @@ async fn sweep(node: Arc<Node>) {
 }
 
 async fn count_traffic(node: Arc<Node>) {
-    let so_far = || {
-        let storage = node.storage.totals();
-        let (syncs, syncing_us) = (storage.log_syncs, storage.log_sync_time.as_micros() as u64);
-        Traffic { syncs, syncing_us, ..node.meters.traffic() }
-    };
-    let mut before = so_far();
+    let mut before = node.meters.traffic();
     loop {
         let began = Instant::now();
         sleep(COUNT_TRAFFIC_EVERY).await;
-        let (after, seconds) = (so_far(), began.elapsed().as_secs_f64());
+        let (after, seconds) = (node.meters.traffic(), began.elapsed().as_secs_f64());
         let per_second = |after, before| ((after - before) as f64 / seconds).round() as u64;
         node.lanes.set_traffic(after.combine(before, per_second));
         before = after;

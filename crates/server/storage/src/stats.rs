@@ -1,6 +1,6 @@
 //! Figures for metrics.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Totals since the node started, and current sizes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -16,6 +16,8 @@ pub struct StorageStats {
     pub log_syncs: u64,
     /// The time that those syncs took, with their writes.
     pub log_sync_time: Duration,
+    /// When the write and sync that are under way began.
+    pub log_sync_began: Option<Instant>,
     pub log_disk_bytes: u64,
     pub checkpoint_disk_bytes: u64,
     pub spool_disk_bytes: u64,

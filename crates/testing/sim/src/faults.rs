@@ -49,6 +49,8 @@ pub enum Fault {
     /// One group's replicas cannot talk to each other. As often as not, it is the directory.
     SilencedGroup,
     StalledDisk,
+    /// The log's syncs are slow and the node knows it, so it hands over its leaderships.
+    SlowDisk,
     /// The node is near its memory limit.
     FullMemory,
     /// Uploads fail, although some are stored.
@@ -85,6 +87,8 @@ impl Fault {
         Self::BrokenLink,
         Self::SilencedGroup,
         Self::StalledDisk,
+        Self::SlowDisk,
+        Self::SlowDisk,
         Self::FullMemory,
         Self::ArchiveOutage,
         Self::FullDisk,
@@ -110,6 +114,7 @@ pub enum FaultStep {
     Resume(usize),
     FreeMemory(usize),
     FreeDisk(usize),
+    QuickenDisk(usize),
     CorrectClock(usize),
     Heal(Cut),
 }
@@ -212,6 +217,11 @@ impl World {
                 for until in process.threads.iter_mut().map(|thread| &mut thread.disk_busy_until[queue]) {
                     *until = (*until).max(self.mix.storm.min(time + outage));
                 }
+            }
+            Fault::SlowDisk => {
+                let delay = self.rng.millis(2.0..=500.0);
+                self.delay_syncs(victim, delay);
+                self.later(Duration::from_secs(1) + outage, FaultStep::QuickenDisk(victim));
             }
             Fault::FullMemory => {
                 self.feed_all(victim, || {
@@ -337,6 +347,7 @@ impl World {
             }
             FaultStep::CorrectClock(server) => self.servers[server].clock_error.jump_s = 0,
             FaultStep::FreeDisk(server) => self.feed_all(server, || SimInput::DiskFull(false)),
+            FaultStep::QuickenDisk(server) => self.delay_syncs(server, Duration::ZERO),
             FaultStep::Heal(healed) => _ = self.cuts.extract_if(.., |cut| *cut == healed).next(),
         }
     }

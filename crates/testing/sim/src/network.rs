@@ -45,6 +45,11 @@ impl NetworkConditions {
         conditions
     }
 
+    /// The longest that a message takes, if it is not lost or late.
+    pub fn longest_hop(&self) -> Duration {
+        self.latency + self.jitter
+    }
+
     pub fn make_reliable(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }

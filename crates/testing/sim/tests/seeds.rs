@@ -62,6 +62,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "restart: a group initialized again",
     "restart: a snapshot was in place, and the old log not yet cleared",
     "script: a coin was spent amid doomed rivals",
+    "slowness: leadership handed over",
     "snapshot: abandoned",
     "snapshot: replaced a state",
     "snapshot: turned to another sender",

@@ -202,7 +202,7 @@ impl<'a> PlanningRound<'a> {
         Some(ChangeKind::Move { from, to })
     }
 
-    /// Hands leaderships from slow or busy nodes and lanes to idle ones, counting every group as already at its goal.
+    /// Hands leaderships from busy nodes and lanes to idle ones, counting every group as already at its goal.
     pub fn move_leaders(&mut self, goals: &Goals) {
         let (cluster, hosts) = (self.cluster, &self.cluster.hosts);
         let mut leader_load = LeaderLoad::new(cluster);
@@ -223,13 +223,13 @@ impl<'a> PlanningRound<'a> {
         for group in at_goal {
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
-            let successors = group.voters().filter(fit).filter(|&node| !hosts[node].slow);
+            let successors = group.voters().filter(fit);
             let Some(successor) = successors.min_by_key(|&node| leader_load.at(node, group)) else {
                 continue;
             };
             let gains = leader_load.at(successor, group) + group.weight + margin.max(group.weight / 4)
                 < leader_load.at(leader, group);
-            if (gains || hosts[leader].slow) && self.order(group, ChangeKind::Lead(successor)) {
+            if gains && self.order(group, ChangeKind::Lead(successor)) {
                 leader_load.remove(leader, group);
                 leader_load.add(successor, group);
             }

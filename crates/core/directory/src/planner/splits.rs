@@ -50,12 +50,16 @@ pub(super) fn for_balance(round: &mut PlanningRound) {
         (*total, *size) = (*total + loads[host.id], *size + 1);
     }
     let mean = cluster.mean_load();
+    // Nodes that share a group with a slow node are meant to be busier for a while.
+    let mut near_slow = hosts.each(false);
+    for group in cluster.groups.iter().filter(|group| !group.slow_voters().is_empty()) {
+        group.voters().for_each(|node| near_slow[node] = true);
+    }
     let mut heaviest: BTreeMap<_, &GroupInfo> = BTreeMap::new();
     for group in
         cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
     {
-        // Nodes that share a group with a slow node are meant to be busier for a while.
-        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !hosts[node].slow) {
+        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !near_slow[node]) {
             continue;
         }
         for node in group.voters() {

@@ -162,29 +162,22 @@ fn a_move_that_waits_for_a_dead_voter_replaces_that_one_instead() {
 }
 
 #[test]
-fn a_slow_node_leads_nothing_until_it_has_recovered() {
-    let mut model = SimulatedCluster::new(48);
-    let led = |model: &SimulatedCluster| {
-        model.shards().filter(|shard| shard.route.leader == Some(NodeId(5))).count()
-    };
+fn what_a_slow_node_has_handed_over_is_left_alone_until_it_has_recovered() {
+    let (mut model, slow) = (SimulatedCluster::new(48), NodeId(5));
+    let led =
+        |model: &SimulatedCluster| model.shards().filter(|shard| shard.route.leader == Some(slow)).count();
     let usual = led(&model);
-    model.sync_ms.insert(NodeId(5), 4);
-    assert_patient(&mut model, 3);
-    assert_eq!(led(&model), 0);
+    model.slow.insert(slow);
+    for shard in model.groups.values_mut().filter(|shard| shard.route.leader == Some(slow)) {
+        shard.elect(shard.voters().into_iter().find(|&node| node != slow));
+    }
     assert_eq!(model.run(120), WorkDone::default());
+    assert_eq!(led(&model), 0);
 
-    model.sync_ms.clear();
-    assert_eq!(model.run(10), WorkDone::default(), "it may only seem to have recovered");
+    model.slow.clear();
     assert_patient(&mut model, 20);
     assert_eq!(led(&model), usual);
     assert_even_and_still(&mut model);
-}
-
-#[test]
-fn nobody_is_slow_when_everybody_is() {
-    let mut model = SimulatedCluster::new(12);
-    model.sync_ms.extend((1..=12).map(|node| (NodeId(node), 20 + u64::from(node))));
-    assert_eq!(model.run(60), WorkDone::default());
 }
 
 #[test]

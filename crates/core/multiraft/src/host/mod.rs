@@ -10,7 +10,7 @@ mod recover;
 use std::collections::{BTreeMap, VecDeque};
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route};
+use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Slowness};
 
 pub use self::recover::FoundingGroup;
 use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
@@ -144,6 +144,21 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Gives away every leadership, and takes none from now on.
     pub fn hand_over(&mut self) {
         self.io.stopping = true;
+    }
+
+    /// Sets how slow this node is, if that is known. A leader here hands over to a follower whose node is clearly quicker.
+    pub fn set_slowness(&mut self, slowness: Option<Slowness>) {
+        self.io.slowness = slowness;
+    }
+
+    /// The voters that are too slow to be given the leadership. Empty unless the group is led here.
+    pub fn slow_voters(&self, group: GroupId) -> Vec<NodeId> {
+        self.replicas.get(&group).map_or_else(Vec::new, |replica| replica.slow_voters(self.io.slowness))
+    }
+
+    /// How many handovers this host has begun because its node was slow.
+    pub fn slow_handovers(&self) -> u64 {
+        self.io.slow_handovers
     }
 
     /// Does all that can be done now: timers, Raft, applying, disk jobs. Returns the messages to send.

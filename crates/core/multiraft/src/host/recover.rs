@@ -67,6 +67,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             checkpoint_awaited: false,
             vouches: Default::default(),
             stopping: false,
+            slow_handovers: 0,
+            slowness: None,
         };
         let mut host = Self {
             io,

@@ -18,7 +18,7 @@ use crate::io::HostContext;
 use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
 
 /// A member this few entries behind the commit index counts as caught up.
-const CAUGHT_UP_ENTRIES: u64 = 64;
+pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
@@ -173,7 +173,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Whether another member is alive, is initialized, has the last membership change, and is close behind.
-    fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
+    pub(super) fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
         let matched = self.raft.matched(member);
         self.is_alive(io, member)
             && self.membership().is_some_and(|membership| matched >= membership.made_by.index.max(1))

@@ -1,6 +1,7 @@
 //! Requests across a grid of four: `a b` above `c d`.
 
 use tollgate_mesh::MeshRouting;
+use tollgate_topology::Slowness;
 
 use crate::cluster::{MeshTestNode, REPLICATION, REQUEST, cluster, until};
 
@@ -43,6 +44,19 @@ async fn a_dead_second_hop_is_avoided_until_it_heals() {
     d.proxy.heal();
     a.cut_from(&d);
     a.cut_from(&c);
+    reach_by(&b, &a, &d).await;
+}
+
+#[tokio::test]
+async fn a_slow_relay_is_avoided_until_it_has_recovered_or_the_other_is_dead() {
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
+    a.cut_from(&d);
+    for (slowness_us, relay) in [(10_000, &c), (1_000, &b), (10_000, &c)] {
+        b.mesh.set_slowness(Slowness(slowness_us));
+        b.reach(&a, REPLICATION).await;
+        reach_by(relay, &a, &d).await;
+    }
+    drop(c);
     reach_by(&b, &a, &d).await;
 }
 

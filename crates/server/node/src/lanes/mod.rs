@@ -17,7 +17,7 @@ use tollgate_lane::{
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, NodeId, Slowness};
 
 use self::mailbox::Mailbox;
 pub use self::thread::serve;
@@ -64,6 +64,8 @@ enum LaneInput {
     Witnessed(WitnessRequest),
     ArchiveAnswer(u64, ArchiveAnswer),
     DiskFull(bool),
+    Slowness(Slowness),
+    UnfitToLead(bool),
     Alarms(Vec<Alarm>),
     Vouch(Vouch),
     HandOver,
@@ -127,6 +129,7 @@ impl Lanes {
             .flatten()
         {
             all.tasks += lane.tasks;
+            all.slow_handovers += lane.slow_handovers;
             all.refusals += lane.refusals;
             all.replicas.extend(lane.replicas);
         }
@@ -168,6 +171,15 @@ impl Lanes {
 
     pub fn set_disk_full(&self, is_disk_full: bool) {
         self.tell_all(|| LaneInput::DiskFull(is_disk_full));
+    }
+
+    pub fn set_slowness(&self, slowness: Slowness) {
+        self.tell_all(|| LaneInput::Slowness(slowness));
+    }
+
+    #[expect(dead_code)]
+    pub fn set_unfit_to_lead(&self, is_unfit: bool) {
+        self.tell_all(|| LaneInput::UnfitToLead(is_unfit));
     }
 
     pub fn set_alarms(&self, alarms: Vec<Alarm>) {

@@ -139,6 +139,8 @@ impl LaneThread<'_> {
             LaneInput::Witnessed(request) => self.lane.bear_witness(request),
             LaneInput::ArchiveAnswer(tag, answer) => self.lane.take_archive_answer(now, tag, answer),
             LaneInput::DiskFull(is_disk_full) => self.lane.set_disk_full(is_disk_full),
+            LaneInput::Slowness(slowness) => self.lane.set_slowness(slowness),
+            LaneInput::UnfitToLead(is_unfit) => self.lane.set_unfit_to_lead(is_unfit),
             LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
             LaneInput::Vouch(vouch) => self.lane.vouch(now, vouch),
             LaneInput::HandOver => self.lane.hand_over(),

@@ -159,6 +159,7 @@ impl LogWriter {
 
             if !self.batch.is_empty() || !self.touched.is_empty() {
                 let start = Instant::now();
+                shared.stats.lock().log_sync_began = Some(start);
                 let bytes = catch_panic(|| self.commit(&shared.log)).at(shared.log.engine.path().as_ref())?;
                 // If the channel is full, a sync is coming anyway.
                 let _ = changed.try_send(());
@@ -166,6 +167,7 @@ impl LogWriter {
                 stats.log_written_bytes += bytes;
                 stats.log_syncs += 1;
                 stats.log_sync_time += start.elapsed();
+                stats.log_sync_began = None;
             }
 
             // Each lane is notified only of its last job, which implies the earlier ones.

@@ -32,8 +32,8 @@ pub struct SimulatedCluster {
     pub noise: f64,
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
-    /// Nodes whose syncs take this many milliseconds, instead of the usual one.
-    pub sync_ms: BTreeMap<NodeId, u64>,
+    /// Nodes that leaders report as slow.
+    pub slow: BTreeSet<NodeId>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
     pub rejoining: BTreeMap<NodeId, NodeId>,
     /// The chance that a message is lost, and also that it is copied.
@@ -88,7 +88,7 @@ impl SimulatedCluster {
             noise: 0.1,
             hot_slots: BTreeMap::new(),
             memory_limits: BTreeMap::new(),
-            sync_ms: BTreeMap::new(),
+            slow: BTreeSet::new(),
             rejoining: BTreeMap::new(),
             unreliability: 0.0,
             work: WorkDone::default(),
@@ -282,13 +282,12 @@ impl SimulatedCluster {
                 horizon: Expiry(self.now.as_secs() as u32),
                 split_by_coins: None,
                 split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
+                slow_voters: shard.voters().into_iter().filter(|it| self.slow.contains(it)).collect(),
                 state,
             }
         };
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
-        let syncing_us = 100_000 * self.sync_ms.get(&node).unwrap_or(&1);
-        let traffic = Box::new(Traffic { syncs: 100, syncing_us, ..Traffic::default() });
-        LaneReport { memory, traffic, replicas, ..LaneReport::default() }
+        LaneReport { memory, replicas, ..LaneReport::default() }
     }
 
     fn handle(&mut self, node: NodeId, event: AgentEvent) {

@@ -134,7 +134,7 @@ impl SimulatedShard {
         ((now - self.copying_since).as_secs_f64() * SNAPSHOT_BYTES_PER_S) as u64
     }
 
-    fn elect(&mut self, leader: Option<NodeId>) {
+    pub fn elect(&mut self, leader: Option<NodeId>) {
         (self.route.term, self.route.leader) = (self.route.term + 1, leader);
     }
 

@@ -1,0 +1,129 @@
+//! A leader on a slow node hands over to a quicker follower, without asking the directory.
+//!
+//! Every envelope carries its sender's [`Slowness`]. A leader that has been clearly slower than a follower for half a
+//! second transfers its leadership. Two rules keep the leadership from moving back and forth:
+//!
+//! 1. For 20 s after a voter has led the group, it counts as no quicker than it was as the leader. So the leadership
+//!    returns within that time only from a leader that is clearly slower still.
+//! 2. If every voter was slow as the leader, and only as the leader, the cause is the shard's own load. Rule 1 then holds
+//!    for as long as that lasts, so a hot shard goes round its voters once and stays.
+//!
+//! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
+//! planner evens out the leaderships again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::seq::IndexedRandom;
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId, SLOWNESS_TRIAL, Slowness};
+
+use super::{Replica, moves::CAUGHT_UP_ENTRIES};
+use crate::timeouts::{ALIVE_FOR, HAND_OVER_AGAIN_AFTER};
+use crate::{StateMachine, disk::Disk, io::HostContext};
+
+/// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
+/// leaderships move only for a difference of this much.
+const GRAVE: Duration = Duration::from_millis(50);
+
+/// What a replica knows of the other members' slowness.
+#[derive(Default)]
+pub(super) struct MemberSlowness {
+    /// What each member that could lead last said, and when.
+    current: BTreeMap<NodeId, (Slowness, Now)>,
+    /// The same, from when it last led this group.
+    as_leader: BTreeMap<NodeId, (Slowness, Now)>,
+    /// Set while this replica leads and has a quicker follower: when to hand over.
+    hand_over_at: Option<Now>,
+}
+
+impl MemberSlowness {
+    fn hear(&mut self, now: Now, from: NodeId, slowness: Option<Slowness>, is_leader: bool) {
+        let Some(slowness) = slowness else {
+            self.current.remove(&from);
+            return;
+        };
+        self.current.insert(from, (slowness, now));
+        if is_leader {
+            self.as_leader.insert(from, (slowness, now));
+        }
+    }
+
+    /// How slow the member would be as the leader, or `None` if it cannot lead just now.
+    fn expected(&self, node: NodeId) -> Option<Slowness> {
+        let current = self.current.get(&node)?.0;
+        Some(self.as_leader.get(&node).map_or(current, |&(then, _)| then.max(current)))
+    }
+
+    /// Forgets what is out of date. `own` is this node's slowness, if it leads.
+    fn expire(&mut self, now: Now, own: Option<Slowness>) {
+        self.current.retain(|_, (_, heard)| now <= *heard + ALIVE_FOR);
+        let was_slow_only_as_leader = |(node, &(current, _)): (&NodeId, &(Slowness, Now))| {
+            let then = self.as_leader.get(node).map(|&(then, _)| then);
+            then.min(own).is_some_and(|leading| leading.is_clearly_above(current))
+        };
+        if !self.current.is_empty() && self.current.iter().all(was_slow_only_as_leader) {
+            reached("slowness: it followed the leadership");
+            self.as_leader.values_mut().for_each(|(_, heard)| *heard = now);
+        }
+        self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOWNESS_TRIAL.memory);
+    }
+}
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// The slowness to state in an envelope. It is `None` if this replica would refuse the leadership, or would first have
+    /// much to apply.
+    pub(super) fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
+        let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
+        let may_lead = self.is_active() && !self.recovery.is_fenced() && !io.stopping && !is_behind;
+        io.slowness.filter(|_| may_lead)
+    }
+
+    pub fn hear_slowness(&mut self, now: Now, from: ReplicaId, slowness: Option<Slowness>) {
+        self.slowness.hear(now, from.node, slowness, self.raft.leader() == Some(from));
+    }
+
+    /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself.
+    pub fn slow_voters(&self, own: Option<Slowness>) -> Vec<NodeId> {
+        let voters = self.membership().filter(|_| self.is_serving()).into_iter().flat_map(Membership::voters);
+        let expected = |id: ReplicaId| if id == self.id { own } else { self.slowness.expected(id.node) };
+        let voters: Vec<_> = voters.filter_map(|id| Some((expected(id)?, id.node))).collect();
+        let Some(&(quickest, _)) = voters.iter().min() else { return Vec::new() };
+        voters.into_iter().filter(|(it, _)| it.is_clearly_above(quickest)).map(|(_, node)| node).collect()
+    }
+
+    pub(super) fn hand_over_if_slow(&mut self, io: &mut HostContext<D>) {
+        self.slowness.expire(io.now, io.slowness.filter(|_| self.is_serving()));
+        let successors = self.quicker_followers(io);
+        if successors.is_empty() {
+            return self.slowness.hand_over_at = None;
+        }
+        let due = *self.slowness.hand_over_at.get_or_insert(io.now + SLOWNESS_TRIAL.patience);
+        if io.now < due || self.raft.is_changing() {
+            return;
+        }
+        // The choice is random, so that a node with many shards does not give them all to one other.
+        let successor = *successors.choose(&mut io.random).expect("there is one");
+        let [own_us, its_us] = [io.slowness, self.slowness.expected(successor.node)].map(|it| Some(it?.0));
+        tracing::info!(group = %self.group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
+        reached("slowness: leadership handed over");
+        self.raft.transfer_leader(successor);
+        self.slowness.hand_over_at = Some(io.now + HAND_OVER_AGAIN_AFTER);
+        io.slow_handovers += 1;
+    }
+
+    fn quicker_followers(&self, io: &HostContext<D>) -> Vec<ReplicaId> {
+        let slow = self.slow_voters(io.slowness);
+        let (Some(own), Some(membership), true) = (io.slowness, self.membership(), slow.contains(&io.node))
+        else {
+            return Vec::new();
+        };
+        let is_costly = self.group == GroupId::DIRECTORY || membership.is_moving();
+        let least_gain = if is_costly { GRAVE } else { Duration::ZERO };
+        let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
+        let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);
+        staying
+            .filter(|&id| !slow.contains(&id.node) && self.is_caught_up(io, id))
+            .filter(|id| self.slowness.expected(id.node).is_some_and(gains))
+            .collect()
+    }
+}
