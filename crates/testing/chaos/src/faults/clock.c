@@ -1,6 +1,6 @@
 // Preloaded into a node, this shifts its wall clock and leaves the machine's alone.
 //
-// CLOCK_OFFSET_FILE names a file of eight bytes: a signed number of seconds, in the machine's byte order. The file is
+// FAULT_SIZE_FILE names a file of eight bytes: a signed number of seconds, in the machine's byte order. The file is
 // mapped, so a change to it takes effect at once.
 
 #define _GNU_SOURCE
@@ -17,7 +17,7 @@ static int (*true_clock_gettime)(clockid_t, struct timespec *);
 static const volatile int64_t *offset_s;
 
 __attribute__((constructor)) static void map_offset(void) {
-    int file = open(getenv("CLOCK_OFFSET_FILE"), O_RDONLY);
+    int file = open(getenv("FAULT_SIZE_FILE"), O_RDONLY);
     void *mapped = mmap(NULL, sizeof *offset_s, PROT_READ, MAP_SHARED, file, 0);
     if (mapped == MAP_FAILED) abort();
     close(file);

@@ -1,5 +1,5 @@
 //! Faults that a local cluster cannot cause by itself: damaged disks and network partitions.
 
-pub mod clock;
 pub mod disk;
 pub mod network;
+pub mod preload;

@@ -11,7 +11,7 @@ use tollgate_payment::{ClientRequest, Draft, Expiry, SignedPayment};
 use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
 
 use super::Scenario;
-use crate::faults::clock::ShiftedClocks;
+use crate::faults::preload::{PreloadedFault, SHIFTED_CLOCK};
 use crate::harness::Harness;
 use crate::operator::numbers;
 use crate::record::RecordedReply;
@@ -36,12 +36,7 @@ const SHORT_LIFETIME: Duration = Duration::from_secs(30);
 const MEASURING_ERROR_S: i64 = 3;
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let clocks = ShiftedClocks::build(harness.cluster.dir())?;
-    for node in harness.running() {
-        harness.cluster.node_mut(node).env.extend(clocks.environment(node)?);
-        harness.kill(&[node]);
-        harness.recover().await?;
-    }
+    let clocks = PreloadedFault::install(harness, SHIFTED_CLOCK, &harness.running()).await?;
     loop {
         for offset_s in [YEAR_S, BACK_S] {
             jump_one(harness, &clocks, offset_s).await?;
@@ -57,7 +52,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-async fn jump_one(harness: &mut Harness, clocks: &ShiftedClocks, offset_s: i64) -> Result<()> {
+async fn jump_one(harness: &mut Harness, clocks: &PreloadedFault, offset_s: i64) -> Result<()> {
     let status = harness.operator.status().await?;
     let leaders = Vec::from_iter(status.shards.iter().filter_map(|shard| shard.leader));
     let leader = harness.any_of(&leaders);
@@ -77,7 +72,7 @@ async fn jump_one(harness: &mut Harness, clocks: &ShiftedClocks, offset_s: i64) 
         .map(drop)
 }
 
-async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
+async fn jump_all(harness: &mut Harness, clocks: &PreloadedFault) -> Result<()> {
     let [accepted, unsent] = [(); 2].map(|()| short_lived_mint(harness));
     let reply = harness.recording_client.ask_until_final(submit(&accepted)).await;
     ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
@@ -108,8 +103,8 @@ async fn jump_all(harness: &mut Harness, clocks: &ShiftedClocks) -> Result<()> {
     Ok(())
 }
 
-fn shift(harness: &mut Harness, clocks: &ShiftedClocks, nodes: &[usize], offset_s: i64) -> Result<()> {
-    nodes.iter().try_for_each(|&node| clocks.set_offset(node, offset_s))?;
+fn shift(harness: &mut Harness, clocks: &PreloadedFault, nodes: &[usize], offset_s: i64) -> Result<()> {
+    nodes.iter().try_for_each(|&node| clocks.set(node, offset_s))?;
     match offset_s {
         0 => harness.note(format_args!("correct the clock of {}", harness.names(nodes))),
         _ => harness.fault(format_args!("shift the clock of {} by {offset_s} s", harness.names(nodes))),

@@ -51,6 +51,7 @@ pub const ALL: &[Scenario] = &[
     lost_disk::EMPTY,
     corrupt_disk::SCENARIO,
     full_disk::SCENARIO,
+    hot::slow_disk::SCENARIO,
     archive_outage::SCENARIO,
     clock_jump::SCENARIO,
     old_ledger::SCENARIO,

@@ -12,6 +12,7 @@ pub mod hostile;
 pub mod overload;
 pub mod rings;
 mod sampler;
+pub mod slow_disk;
 pub mod starvation;
 pub mod storm;
 pub mod sweeps;

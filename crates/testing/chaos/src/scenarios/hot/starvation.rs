@@ -24,7 +24,7 @@ pub const SCENARIO: Scenario =
         Box::pin(play(harness))
     });
 
-const DECIDED_WITHIN: Duration = Duration::from_secs(10);
+pub(super) const DECIDED_WITHIN: Duration = Duration::from_secs(10);
 /// The rivals have the coins to themselves for up to this long.
 const HEAD_START: Duration = Duration::from_secs(3);
 /// Rivals are sent at this fraction of the hot rate, over all contests.
@@ -52,7 +52,7 @@ const CONTESTS: [(&[Flaw], usize, usize); 6] = [
     (&[Flaw::NoParent, Flaw::Spent, Flaw::Misstated], MANY, 5),
 ];
 
-struct ContestedSpend {
+pub(super) struct ContestedSpend {
     valid: SignedPayment,
     rivals: Vec<SignedPayment>,
 }
@@ -102,7 +102,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
 }
 
 /// Every contest has a coin on the hot shard. The other inputs of all payments lie anywhere.
-async fn prepare_round(clients: &HotClients, slot: &mut HotSlot) -> Result<Vec<ContestedSpend>> {
+pub(super) async fn prepare_round(clients: &HotClients, slot: &mut HotSlot) -> Result<Vec<ContestedSpend>> {
     let (recording_client, coins) = (&clients.recording_client, scattered(clients, 2 * MANY).await?);
     let (spent, unspent) = coins.split_at(MANY);
     ensure!(
@@ -151,7 +151,7 @@ fn coin_of_unsent_parent(recording_client: &RecordingClient) -> Input {
 
 impl ContestedSpend {
     /// Returns how long the valid payment took, if it was accepted in time, and all that the rivals heard.
-    async fn play(
+    pub(super) async fn play(
         &self,
         owner: &HotClients,
         attacker: &HotClients,

@@ -1,0 +1,30 @@
+// Preloaded into a node, this makes each of its syncs take longer.
+//
+// FAULT_SIZE_FILE names a file of eight bytes: a number of milliseconds, in the machine's byte order.
+
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static const volatile int64_t *delay_ms;
+
+__attribute__((constructor)) static void map_delay(void) {
+    int file = open(getenv("FAULT_SIZE_FILE"), O_RDONLY);
+    void *mapped = mmap(NULL, sizeof *delay_ms, PROT_READ, MAP_SHARED, file, 0);
+    if (mapped == MAP_FAILED) abort();
+    close(file);
+    delay_ms = mapped;
+}
+
+static int sync_late(long call, int file) {
+    if (*delay_ms > 0) usleep(1000 * *delay_ms);
+    return syscall(call, file);
+}
+
+int fsync(int file) { return sync_late(SYS_fsync, file); }
+
+int fdatasync(int file) { return sync_late(SYS_fdatasync, file); }
