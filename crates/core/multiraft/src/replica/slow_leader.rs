@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IndexedRandom;
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Membership, NodeId, Now, ReplicaId, SLOWNESS_TRIAL, Slowness};
+use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, SLOWNESS_TRIAL, Slowness};
 
 use super::{Replica, moves::CAUGHT_UP_ENTRIES};
 use crate::timeouts::{ALIVE_FOR, HAND_OVER_AGAIN_AFTER};
@@ -82,13 +82,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.slowness.hear(now, from.node, slowness, self.raft.leader() == Some(from));
     }
 
-    /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself.
+    /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
+    /// that has not said counts as slow, or the planner could choose a slow one that a new leader has yet to hear from.
     pub fn slow_voters(&self, own: Option<Slowness>) -> Vec<NodeId> {
-        let voters = self.membership().filter(|_| self.is_serving()).into_iter().flat_map(Membership::voters);
-        let expected = |id: ReplicaId| if id == self.id { own } else { self.slowness.expected(id.node) };
-        let voters: Vec<_> = voters.filter_map(|id| Some((expected(id)?, id.node))).collect();
-        let Some(&(quickest, _)) = voters.iter().min() else { return Vec::new() };
-        voters.into_iter().filter(|(it, _)| it.is_clearly_above(quickest)).map(|(_, node)| node).collect()
+        let (Some(membership), Some(own), true) = (self.membership(), own, self.is_serving()) else {
+            return Vec::new();
+        };
+        let expected =
+            |id: ReplicaId| if id == self.id { Some(own) } else { self.slowness.expected(id.node) };
+        let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
+        let is_slow = |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest));
+        membership.voters().filter(is_slow).map(|id| id.node).collect()
     }
 
     pub(super) fn hand_over_if_slow(&mut self, io: &mut HostContext<D>) {
