@@ -1,7 +1,7 @@
 //! One node's syncs take 100, 200 and 500 ms in turn, while valid and doomed payments compete for coins that it leads.
 //!
-//! The node must stop leading within 3 s, and every contested coin must go to a valid payment within 10 s. When its disk
-//! is quick again, it must be given shards to lead again.
+//! The node must stop leading within 3 s, and every contested coin must go to a valid payment within 10 s. The node must
+//! be given shards to lead again when its disk is quick, and not before.
 
 use std::time::{Duration, Instant};
 
@@ -45,8 +45,14 @@ async fn play(harness: &mut Harness) -> Result<()> {
             owner.submit_in_parallel(&rivals, rivals.len()),
             join_all(contests.iter().map(|it| it.play(&owner, &attacker, 2, HEAD_START))),
         );
-        harness.wait(HANDS_OVER_WITHIN.as_secs_f64()).await;
-        let leads_again = !leads_nothing(&harness.operator, node).await;
+        // The slowest disk lasts longest, since a node could be given its shards back when the handover is forgotten.
+        let is_last = SYNC_DELAYS_MS.last() == Some(&delay_ms);
+        let until = Instant::now() + Duration::from_secs(if is_last { harness.seconds + 1 } else { 1 });
+        let mut leads_again = false;
+        while Instant::now() < until {
+            harness.wait(0.2).await;
+            leads_again |= harness.operator.stats(node).await.is_some_and(|stats| stats.leaders > 0);
+        }
         disk.set(node, 0)?;
         harness.note("the disk is quick again");
 
