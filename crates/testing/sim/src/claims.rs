@@ -85,7 +85,7 @@ impl World {
     fn has_a_majority(&self, id: GroupId, group: &GroupRecord) -> bool {
         let is_gone = |node| self.server_of(node).is_none();
         let waits_for_the_dead = |node| {
-            matches!(self.phase_on(node, id), Some(Phase::Rejoining { waiting_for })
+            matches!(self.status_on(node, id).map(|it| it.phase), Some(Phase::Rejoining { waiting_for })
                 if waiting_for.iter().copied().any(is_gone))
         };
         let is_away =
@@ -94,18 +94,16 @@ impl World {
             || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
     }
 
-    /// Returns the phase of the node's replica of the shard, or else of the source shard that has yet to split it off
+    /// Returns the status of the node's replica of the shard, or else of the source shard that has yet to split it off
     /// there.
-    fn phase_on(&self, node: NodeId, id: GroupId) -> Option<Phase> {
-        let here = || self.replicas().filter(|(on, _)| *on == node).map(|(_, it)| it.status);
+    pub fn status_on(&self, node: NodeId, id: GroupId) -> Option<ReplicaStatus> {
+        let server = self.server_of(node)?;
+        let here = || self.statuses_on(server);
         let is_ancestor = |status: &ReplicaStatus| {
             let covers = status.route.as_ref().is_some_and(|route| route.range.contains_prefix(id.first()));
             covers && status.group != GroupId::DIRECTORY
         };
-        here()
-            .find(|status| status.group == id)
-            .or_else(|| here().find(is_ancestor))
-            .map(|status| status.phase)
+        here().find(|status| status.group == id).or_else(|| here().find(is_ancestor))
     }
 
     pub fn no_claims(&self) -> Condition {

@@ -9,7 +9,6 @@ impl World {
     pub fn damage_log(&mut self, server: usize) {
         let (node, drive) =
             (self.servers[server].node.expect("the server has joined"), self.servers[server].drive.clone());
-        let was_current = self.raft_checker.is_current(node);
         if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
             reached("fault: an unsynced write torn");
             drive.borrow_mut().tear();
@@ -17,16 +16,15 @@ impl World {
             reached("fault: a log proved damaged");
             self.lose_disk(server, false);
         } else {
-            self.lose_synced_write(server, was_current);
+            self.lose_synced_write(server);
         }
     }
 
     /// Loses the last synced write, in a way that the node cannot tell from a torn, unsynced write.
-    pub fn lose_synced_write(&mut self, server: usize, was_current: bool) {
+    pub fn lose_synced_write(&mut self, server: usize) {
         reached("fault: a synced write taken for torn");
         let drive = &mut *self.servers[server].drive.borrow_mut();
         drive.lose_last_write();
         drive.tear();
-        drive.seems_current |= was_current;
     }
 }

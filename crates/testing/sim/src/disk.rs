@@ -31,6 +31,7 @@ pub struct DiskImage {
     freed: BTreeSet<PaymentId>,
     pages: BTreeMap<(GroupId, u64), Bytes>,
     doubts: u64,
+    was_torn: bool,
 }
 
 impl DiskImage {
@@ -94,8 +95,9 @@ pub struct Drive {
     queues: BTreeMap<(usize, DiskQueue), VecDeque<DiskJob>>,
     /// How to undo the last log job that wrote anything.
     undo: Vec<LogUndo>,
-    /// True if damage has cost this disk a synced write, but the operator has no reason to think that it is stale.
-    pub seems_current: bool,
+    /// The operator's notes. `None` if the disk was never restored, and otherwise the groups that have logged
+    /// `this replica is current` since.
+    pub current_since_restore: Option<BTreeSet<GroupId>>,
     /// The other start that caused the running process's last doubt.
     last_doubt: Option<Incarnation>,
     pub observations: Vec<DiskObservation>,
@@ -138,7 +140,7 @@ impl Drive {
     }
 
     pub fn restore(&mut self, image: DiskImage) {
-        *self = Self { image, ..Self::default() };
+        *self = Self { image, current_since_restore: Some(BTreeSet::new()), ..Self::default() };
         self.image.drop_unnamed_pages();
     }
 
@@ -168,6 +170,11 @@ impl Drive {
     /// Makes the next start find an unreadable write at the end of the log, after a power cut.
     pub fn tear(&mut self) {
         self.image.doubts += 1;
+        self.image.was_torn = true;
+    }
+
+    pub fn doubts_a_sound_log(&self) -> bool {
+        self.image.doubts > 0 && !self.image.was_torn
     }
 
     /// Undoes the last log job, although it was synced.

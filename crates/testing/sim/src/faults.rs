@@ -7,7 +7,6 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::clock::SimClock;
-use crate::disk::DiskImage;
 use crate::network::Cut;
 use crate::rollback_fault::RollbackFault;
 use crate::server::SimInput;
@@ -288,7 +287,7 @@ impl World {
         let server = &mut self.servers[victim];
         reached("fault: a disk lost");
         tracing::info!(node = ?server.node, "lost its disk");
-        server.drive.borrow_mut().restore(DiskImage::default());
+        server.drive.take();
         server.backups.clear();
         server.destroyed = server.node.take().filter(|_| for_good);
         if for_good {

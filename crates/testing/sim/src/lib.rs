@@ -43,6 +43,7 @@ mod time_checker;
 mod twin_checker;
 mod twin_fault;
 mod twins;
+mod vouching;
 mod wall_clocks;
 mod workload;
 mod world;

@@ -88,6 +88,10 @@ fn main() -> anyhow::Result<ExitCode> {
         println!(
             "{seeds} seeds, {simulated_s} simulated seconds, {accepted} payments accepted, {faults} faults"
         );
+        let SimReport { waits, waits_in_doubt, .. } = report;
+        println!(
+            "{waits} runs had a group that waited for the last resort, {waits_in_doubt} for a node's own doubt"
+        );
         println!("{lost_majorities} runs lost a majority for good");
         println!("{violations} violations");
     }

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use tollgate_directory::{CommandOutcome, CommandReply, DirectoryCommand, NodeProfile, NodeRole};
-use tollgate_lane::{Phase, Vouch};
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
@@ -30,7 +29,7 @@ pub enum OperatorAction {
     Grow,
     Drain,
     Undrain,
-    /// Vouches for a disk that is current, whether or not that is needed.
+    /// Vouches as far as the runbook allows, whether or not that is needed.
     Vouch,
 }
 
@@ -77,7 +76,7 @@ impl World {
             }
             OperatorAction::Drain => self.command(IGNORED_TAG, DirectoryCommand::Drain(node)),
             OperatorAction::Undrain => self.command(IGNORED_TAG, DirectoryCommand::Undrain(node)),
-            OperatorAction::Vouch => self.vouch_if_current(node),
+            OperatorAction::Vouch => self.vouch_by_the_runbook(node),
             OperatorAction::Drop | OperatorAction::Grow => {}
         }
         Some(())
@@ -122,11 +121,12 @@ impl World {
                 Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
                 &Server { node: Some(node), .. } if self.waits_for_the_dead(server) => {
-                    self.vouch_if_current(node)
+                    self.vouch_by_the_runbook(node)
                 }
                 _ => {}
             }
         }
+        self.referee_waits();
         if let Some(server) = self.any_running().filter(|_| self.is_in_storm) {
             self.back_up(server);
         }
@@ -160,46 +160,6 @@ impl World {
         (self.servers[server].node, self.servers[server].view) = (Some(join_info.node), join_info.view);
         self.back_up(server);
         self.start(server);
-    }
-
-    /// Whether a rejoin on this server waits for a node that is gone. By design, only a vouch ends that wait.
-    fn waits_for_the_dead(&self, server: usize) -> bool {
-        self.servers[server].lanes().flat_map(|lane| lane.statuses()).any(|status| {
-            matches!(status.phase, Phase::Rejoining { waiting_for }
-                if waiting_for.iter().any(|&node| self.server_of(node).is_none()))
-        })
-    }
-
-    /// Vouches for the whole disk if it is current, or else for those of its groups that have caught up since its
-    /// rollback. A disk that has forgotten that its replica was removed is not current in that group.
-    fn vouch_if_current(&mut self, node: NodeId) {
-        const FOR: Duration = Duration::from_secs(3);
-        let Some(server) = self.server_of(node) else { return };
-        let (drive, is_current) = (self.servers[server].drive.clone(), self.raft_checker.is_current(node));
-        let lanes = Vec::from_iter(self.servers[server].lanes());
-        let revivable = self.raft_checker.revivable_groups_of(node, |group, replica| {
-            let number = usize::from(group.lane_key()).checked_rem(lanes.len());
-            number.is_some_and(|number| lanes[number].membership(group).has_removed(replica))
-        });
-        let mut groups = match is_current {
-            true => self.raft_checker.groups.keys().copied().collect(),
-            false => self.raft_checker.current_groups_of(node),
-        };
-        groups.retain(|group| !revivable.contains(group));
-        let is_current = is_current && revivable.is_empty();
-        groups.iter().for_each(|&group| self.raft_checker.vouched(node, group, &drive.borrow()));
-        // Accepting a loss is the runbook's last resort. It is harmless where nothing was lost.
-        let vouch = Vouch { group: None, duration: FOR, accepts_loss: is_current };
-        // Nobody restored a disk that only seems current, so the operator vouches for it in good faith.
-        if is_current || drive.borrow().seems_current {
-            tracing::info!(%node, "vouching");
-            self.feed_all(server, || SimInput::Vouch(vouch));
-        }
-        for group in groups.into_iter().filter(|_| !is_current) {
-            tracing::info!(%node, %group, "vouching");
-            let vouch = Vouch { group: Some(group), accepts_loss: true, ..vouch };
-            self.feed(server, group.lane_key(), SimInput::Vouch(vouch));
-        }
     }
 
     pub fn order(&mut self, group: GroupId, step: ChangeKind) {

@@ -4,6 +4,7 @@
 //! replicas agree. It also knows which disks have forgotten something, so that the faults can stay within
 //! what is promised.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_lane::{Lane, Phase, ShardAudit};
@@ -130,15 +131,24 @@ impl RaftChecker {
     /// entry that the node has ever synced, on any disk. A process cannot know what a twin is doing, so only a node's
     /// latest start is held to that, and only while it runs alone. A waived or hidden entry is excused only if the
     /// other nodes that synced it are a majority by themselves.
-    pub fn check_current(&mut self, node: NodeId, start: Incarnation, lane: &Lane<SimDisk>, drive: &Drive) {
+    pub fn check_current(
+        &mut self,
+        node: NodeId,
+        start: Incarnation,
+        lane: &Lane<SimDisk>,
+        drive: &RefCell<Drive>,
+    ) {
         let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
         let Some(ObservedStart { announced, waived, hidden, .. }) = latest else {
             return;
         };
-        for ReplicaStatus { group: id, route, .. } in lane.statuses().filter(|status| status.is_current) {
+        let current = Vec::from_iter(lane.statuses().filter(|status| status.is_current));
+        for ReplicaStatus { group: id, route, .. } in current {
             if !announced.insert(id) || route.is_none() || self.twinned.contains(&node) {
                 continue;
             }
+            let drive = &mut *drive.borrow_mut();
+            drive.current_since_restore.iter_mut().for_each(|groups| _ = groups.insert(id));
             let (group, durable) = (&self.groups[&id], drive.durable_index(id));
             if group.stale.keys().any(|replica| replica.node == node) {
                 reached("rejoin: an old disk said to be current");

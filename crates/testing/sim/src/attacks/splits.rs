@@ -80,7 +80,7 @@ pub fn torn_creation(script: &mut AttackScript) {
     let server = script.server(voter);
     assert!(script.world.raft_checker.try_to_lose_data(voter), "only one disk is harmed");
     script.world.crash(server);
-    script.world.lose_synced_write(server, true);
+    script.world.lose_synced_write(server);
     script.world.start(server);
     assert!(on(script, voter).is_some(), "a replica that has voted vanished with a torn write");
 }
