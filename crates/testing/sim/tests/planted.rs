@@ -29,6 +29,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::FinishPause => Some("awaited-checkpoint"),
         Bug::FinishOwnCheckpoint => Some("slow-checkpoint"),
         Bug::PaceUrgentSnapshot => Some("urgent-snapshot"),
+        Bug::PacePinningCheckpoint => Some("pinned-snapshot"),
         Bug::CloseOnlyIfApplied => Some("unclosed-split"),
         Bug::InitializeSilently => Some("late-birth"),
         Bug::AskViewOnly => Some("old-tombstone"),

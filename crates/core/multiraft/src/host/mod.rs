@@ -16,7 +16,7 @@ pub use self::recover::FoundingGroup;
 use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
 use crate::io::{HostContext, encode};
 use crate::message::{Envelope, Payload};
-use crate::replica::{NewGroup, Replica, SavedGroup, Tombstone};
+use crate::replica::{AwaitedBy, NewGroup, Replica, SavedGroup, Tombstone};
 use crate::{ReplicaMessage, ReplicaStatus, StateMachine, Vouch};
 
 /// The replicas of one lane.
@@ -274,7 +274,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.log_to_state_ratio =
             self.io.tuning.log_to_state_ratio.min(replay_bytes as f64 / state_bytes as f64);
         let most_urgent = most_urgent.filter(|&(_, urgency)| urgency >= 1.0 || log_bytes > replay_bytes);
-        self.io.checkpoint_awaited = most_urgent.is_some_and(|(_, urgency)| urgency == f64::MAX);
+        let mut stalled = self.replicas.values().filter(|it| it.job.fetch().is_some_and(|it| it.is_urgent));
+        self.io.checkpoint_awaited = match most_urgent {
+            _ if stalled.any(|it| self.is_pinned(it.group)) => AwaitedBy::Payments,
+            Some((_, f64::MAX)) => AwaitedBy::Checkpoint,
+            _ => AwaitedBy::Nobody,
+        };
         if let Some((group, _)) = most_urgent
             && self.replicas.values().all(|replica| replica.job.capture().is_none())
         {

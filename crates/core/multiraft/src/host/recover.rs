@@ -64,7 +64,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             logged: 0,
             last_token: 0,
             recent_log_bytes: 0.0,
-            checkpoint_awaited: false,
+            checkpoint_awaited: Default::default(),
             vouches: Default::default(),
             stopping: false,
             slow_handovers: 0,

@@ -19,6 +19,17 @@ pub(crate) struct Capture {
     soonest: Now,
 }
 
+/// A lane writes one checkpoint at a time, so whoever needs any checkpoint waits for the one being written.
+#[derive(Default, Clone, Copy, PartialEq)]
+pub(crate) enum AwaitedBy {
+    #[default]
+    Nobody,
+    /// Another checkpoint, which is urgent. This one goes at the highest rate.
+    Checkpoint,
+    /// A group that cannot commit until a pinned replica here has installed its snapshot. No limit on the rate applies.
+    Payments,
+}
+
 #[derive(PartialEq)]
 enum CaptureStage {
     /// The next piece is due at this time.
@@ -94,7 +105,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// 1.5 times the rate that it needs to keep up with the logs.
     fn checkpoint_bytes_per_s(&self, io: &HostContext<D>) -> u64 {
         let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
-        if log.checkpoint.is_none() || log.checkpoint_wanted.get() || io.checkpoint_awaited {
+        if log.checkpoint.is_none()
+            || log.checkpoint_wanted.get()
+            || io.checkpoint_awaited != AwaitedBy::Nobody
+        {
             return most;
         }
         ((1.5 * io.recent_log_bytes / io.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
@@ -107,7 +121,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         let most = io.tuning.checkpoint_bytes_per_s;
         let Some(due) = capture.deadline() else { return };
-        if io.now < if bytes_per_s == most && !planted(Bug::FinishPause) { capture.soonest } else { due } {
+        let due = if bytes_per_s == most && !planted(Bug::FinishPause) { capture.soonest } else { due };
+        if io.now < due
+            && (io.checkpoint_awaited != AwaitedBy::Payments || planted(Bug::PacePinningCheckpoint))
+        {
             return;
         }
         let (group, token) = (self.group, capture.token);

@@ -35,7 +35,7 @@ pub(crate) struct Fetch<M> {
     /// When the last piece arrived, or would have at the limited rate. The next is not asked for any sooner.
     last_piece: Now,
     /// True if the last offer said that the group cannot commit until a snapshot is installed.
-    is_urgent: bool,
+    pub is_urgent: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
     next: Option<Cursor>,
     /// The pieces that are on their way, and when to ask for each again.

@@ -89,6 +89,41 @@ pub fn urgent_snapshot(script: &mut AttackScript) {
     expect_payment_after_snapshot(script, leader);
 }
 
+/// Tunes the run so that a few payments truncate the log, and only the script splits the shard.
+pub fn hasten_checkpoints(mix: &mut Mix) {
+    slow_down_checkpoints(mix);
+    mix.settings.split_coins = u64::MAX;
+    let tuning = &mut mix.tuning.replica;
+    (tuning.log_to_state_ratio, tuning.checkpoint_bytes_per_s) = (0.1, 1 << 20);
+}
+
+/// The follower that is needed for a majority cannot install its snapshot, since a new shard pins the replica until its
+/// own first checkpoint is written. At the limited rate, that would take minutes.
+pub fn pinned_snapshot(script: &mut AttackScript) {
+    let [leader, _, laggard] = script.members();
+    script.silence_directory();
+    (0..10).for_each(|_| _ = script.pay(leader));
+    let (server, usual) = (script.server(laggard), script.world.mix.tuning.clone());
+    script.world.mix.tuning.replica.checkpoint_bytes_per_s = 2;
+    script.world.crash(server);
+    script.world.start(server);
+    script.world.mix.tuning = usual;
+    script.wait(Duration::from_secs(3));
+    script.split();
+    script.wait(Duration::from_secs(1));
+
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    script.wait(Duration::from_secs(2));
+    for _ in 0..40 {
+        script.pay(leader);
+        script.wait(MOMENT);
+    }
+    script.link_only(&[(leader, laggard)]);
+    expect_payment_after_snapshot(script, leader);
+
+    script.world.crash(server);
+}
+
 fn expect_payment_after_snapshot(script: &mut AttackScript, leader: NodeId) {
     let began = script.world.event_queue.now();
     script.pay(leader);
