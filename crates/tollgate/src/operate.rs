@@ -158,7 +158,8 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
 /// Check that the ledger's totals add up, while no payments are being made
 ///
 /// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
-/// the shards must cover every ID. Exits with an error if not.
+/// the shards must cover every ID. Exits with an error if not. A majority of each shard is enough, and nodes that
+/// do not report are named.
 #[derive(clap::Args)]
 pub struct AuditArgs {
     /// How long to keep looking while the last payments settle
@@ -173,18 +174,23 @@ pub struct AuditArgs {
 
 pub async fn audit(args: AuditArgs) -> Result<()> {
     let audit = connect(&args.connect).await?.audit_when_quiet(args.wait).await?;
-    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, problems } = &audit;
+    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, absent, problems } = &audit;
     if args.json {
         print_json(&audit)?;
     } else {
         println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
         println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
+        absent.iter().for_each(|node| println!("NOT CHECKED: replicas on {node}, which did not report"));
         if problems.is_empty() {
-            println!("The books balance, no claim is left, and all replicas agree.");
+            let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
+            println!("The books balance, no claim is left, and {which} agree.");
         }
     }
-    ensure!(problems.is_empty(), "the audit failed; it can pass only while no payments are being made");
+    ensure!(
+        problems.is_empty(),
+        "the audit failed; it needs a majority of each shard, and no payments under way"
+    );
     Ok(())
 }
 

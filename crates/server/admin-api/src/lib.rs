@@ -73,6 +73,8 @@ pub struct Audit {
     pub claims: u64,
     pub shards: usize,
     pub replicas: usize,
+    /// The nodes with a replica that did not report its totals. That is a problem only if its shard has no majority.
+    pub absent: std::collections::BTreeSet<String>,
     /// Empty if the audit passed.
     pub problems: Vec<String>,
 }

@@ -121,9 +121,9 @@ async fn spans(node: ThisNode, payments: JsonParam<HashSet<PaymentId>>) -> Resul
     Ok(Json(node.spans.of(&read(payments)?)))
 }
 
-async fn audit(node: ThisNode) -> Result<Json<Audit>> {
-    let Json(status) = status(node.clone()).await?;
-    Ok(Json(audit::audit(&node.lanes, status).await))
+async fn audit(node: ThisNode) -> Json<Audit> {
+    let view = node.view.borrow().clone();
+    Json(audit::audit(&node.lanes, &view, node.replication).await)
 }
 
 async fn configure(node: ThisNode, settings: JsonParam<Settings>) -> Result {

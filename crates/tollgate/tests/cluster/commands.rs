@@ -130,3 +130,20 @@ async fn a_vouch_for_one_shard_lets_only_that_one_rejoin() {
         Vec::from_iter(log[earlier..].lines().filter(|line| line.contains("this replica is current")));
     assert!(matches!(current[..], [line] if line.contains(&shard.group.to_string())), "{current:?}");
 }
+
+#[tokio::test]
+async fn an_audit_needs_only_majorities_and_names_the_nodes_that_are_missing() {
+    let mut cluster = TestCluster::start().await;
+    cluster.coins(6).await;
+    cluster.local.node_mut(2).kill();
+    let audit = cluster.admin(0).audit_when_quiet(crate::support::PATIENCE).await.unwrap();
+    assert_eq!((audit.minted, audit.problems, audit.absent), (60, Vec::new(), ["node-3".to_owned()].into()));
+
+    cluster.local.node_mut(1).kill();
+    let output = cluster.local.command().args(["audit", "--wait", "0s"]).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        !output.status.success() && text.contains("no majority: no totals came from node-2, node-3"),
+        "{text}"
+    );
+}

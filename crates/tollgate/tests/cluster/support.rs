@@ -14,7 +14,6 @@ use tollgate_payment::{
 
 /// The timeout for anything that has no promised time limit. It is long, since the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(90);
-
 /// One expiry for all tests, so that signing a draft twice gives the same payment.
 pub static EXPIRY: LazyLock<Expiry> = LazyLock::new(|| Expiry::after(Duration::from_secs(55 * 60)));
 

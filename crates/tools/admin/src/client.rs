@@ -90,11 +90,20 @@ impl Admin {
 
     /// Repeats the audit until it finds no problem or `patience` runs out.
     pub async fn audit_when_quiet(&self, patience: Duration) -> Result<Audit, Error> {
+        self.audit_until(patience, |audit| audit.problems.is_empty()).await
+    }
+
+    /// Repeats the audit until it `is_good` or `patience` runs out.
+    pub async fn audit_until(
+        &self,
+        patience: Duration,
+        is_good: impl Fn(&Audit) -> bool,
+    ) -> Result<Audit, Error> {
         let deadline = Instant::now() + patience;
         loop {
             let audit = self.audit().await;
             let may_mend = match &audit {
-                Ok(audit) => !audit.problems.is_empty(),
+                Ok(audit) => !is_good(audit),
                 Err(error) => matches!(error, Error::Refused { retry: true, .. }),
             };
             if !may_mend || Instant::now() >= deadline {

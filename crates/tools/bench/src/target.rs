@@ -22,7 +22,11 @@ pub fn endpoints_of(cluster: &LocalCluster) -> Result<Vec<Endpoint>> {
 /// Audits a ledger whose load has just ended: the last claims take a moment to settle, and replicas to
 /// catch up. Problems that outlast that are real.
 pub async fn audit_when_quiet(endpoint: &Endpoint) -> Result<Audit> {
-    Ok(Admin::new(endpoint.clone())?.audit_when_quiet(QUIET_WITHIN).await?)
+    // A test is stricter than an operator: it wants to hear from every replica.
+    let is_good = |audit: &Audit| audit.problems.is_empty() && audit.absent.is_empty();
+    let mut audit = Admin::new(endpoint.clone())?.audit_until(QUIET_WITHIN, is_good).await?;
+    audit.problems.extend(audit.absent.iter().map(|node| format!("{node} did not report its totals")));
+    Ok(audit)
 }
 
 /// Drops `work` at Ctrl-C or SIGTERM, so that it removes its cluster.

@@ -76,6 +76,7 @@ impl Harness {
                 Ok(audit) if audit.claims > 0 || audit.minted != audit.redeemed + audit.unspent => {
                     format!("{audit:?}")
                 }
+                Ok(audit) if !audit.absent.is_empty() => format!("no totals came from {:?}", audit.absent),
                 Ok(audit) if audit.problems.is_empty() => return,
                 Ok(audit) => audit.problems.join("; "),
                 Err(error) => format!("{error:#}"),
