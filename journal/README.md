@@ -44,6 +44,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.
 - [moves-and-repairs.md](moves-and-repairs.md): changing a shard's members without weakening it, and why runs lost their majority.
 - [leadership-transfers.md](leadership-transfers.md): why a transfer could leave a healthy shard without a leader for a second.
+- [doubts.md](doubts.md): a node that was told that its disk was old and still took a vouch, and how often an honest operator must wait.
 - [urgent-snapshots.md](urgent-snapshots.md): why a shard that waited for a snapshot missed the 10 s limit on claims, and what now speeds the copy.
 - [splits.md](splits.md): one design for splits in place of four stacked rules, and two seeds that had been left failing.
 - [overdue-children.md](overdue-children.md): how those four rules came about. Superseded.

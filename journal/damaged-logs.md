@@ -2,7 +2,7 @@
 
 - **Decision:** Record the number of the last synced write outside the log, keep whatever recovery cuts off, and take no
   vouch after a cut that might have held a synced write.
-- **Status:** In use, since storage format 4.
+- **Status:** In use, since storage format 4. [doubts.md](doubts.md) replaces the lasting `torn/`, and adds the boot ID.
 - **Key figure:** After a crash of the process, no flipped bit and no cut at any byte of a small log loses a write
   unreported. After a power cut, only damage to the last write is in doubt, and it is reported.
 - **What lost:** Trusting the engine's recovery, treating every unreadable end as damage, and a second sync for each write.

@@ -56,7 +56,7 @@ fault is that no alarm rose: nodes do not reread what they have archived.
 | 0176ce5 | 300,024 | 0 | 68 (0.023%) |
 | bd1526e | 300,000 | 1, still open | 59 (0.020%) |
 
-In the open one, seed 9214223, a shard had no leader 10 s after it had a majority again. No answer was wrong, and we have not found the cause.
+In the open one, seed 9214223, a shard had no leader 10 s after it had a majority again. No answer was wrong. [The cause was found later](urgent-snapshots.md#a-snapshot-that-was-complete-but-could-not-be-installed).
 The worst of the others was two leaders in one term, because a rejoining replica did not ask a learner that had since become a voter (263ef0a). Joint consensus had
 introduced that hole, and the hostile reading had missed it.
 

@@ -30,3 +30,10 @@ old behaviour. The gain has not been measured on real processes.
 
 A later run of 140,000 seeds at 41a5400 failed three more times in the same way: 4007713, 4084825 and 4103159. With urgency allowed only after the storm, so that their faults stay the same,
 all three pass, and their copies take 2.4 to 3.7 s. In the first, both fetches also began again after 1.8 s, probably because the leader finished a checkpoint that it had already begun. That is not fixed.
+
+## A snapshot that was complete, but could not be installed
+
+In seed 9214223 of 3d41e86, a shard had no leader 10 s after its majority was back. The urgent snapshot had arrived. But a new shard pinned
+the replica until its own first checkpoint was written, that checkpoint kept to the rate limit, and further splits kept abandoning it. We had lifted the
+limit on the copy, and not on what the copy waits for. Now a lane's checkpoints have no limit while one of its pinned replicas fetches an urgent
+snapshot. The attack `pinned-snapshot` failed in 20 seeds of 20 before, and passes 100 of 100.

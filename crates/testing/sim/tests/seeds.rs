@@ -92,6 +92,8 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert!(missed.is_empty(), "never reached: {missed:?}");
     let excused = report.lost_majorities as u64;
     assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
+    // About one storm in seven leaves a group waiting. Far more would mean that doubts are not being cleared.
+    assert!((1..=report.seeds / 4).contains(&(report.waits as u64)), "{} runs waited", report.waits);
 }
 
 #[test]
