@@ -10,10 +10,13 @@
 //! 3. A voter syncs that generation before it answers, and from then on refuses envelopes from any lower start.
 //! 4. A replica that has rejoined never raises its generation. If it hears of a higher one, it is superseded.
 //!
-//! A voter that is rolled back learns the table again as it rejoins, and a new member learns it with the log. A replica
-//! that need not rejoin takes generation zero if it was added during this start, or its source shard's if it was split
-//! off. A new shard's replica gets its table from the source shard, or from the envelope that creates it.
-//! A member stays in the table until the replica has applied its removal.
+//! One start of each replica need not rejoin: the one that is named by the log entry which made the replica a member,
+//! in a move or a split. It takes generation zero, so it is below every start that does rejoin. A generation therefore
+//! belongs to one replica of one group, and is never copied to another.
+//!
+//! A voter that is rolled back learns the table again as it rejoins, and a new member learns it with the log. A member
+//! stays in the table until the replica has applied its removal. `crates/testing/sim/tests/rejoin` is a model of these
+//! rules, and must be changed with them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, ReplicaId};

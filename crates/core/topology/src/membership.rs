@@ -12,8 +12,8 @@ pub struct Member {
     pub id: ReplicaId,
     /// True for a voter, and false for a learner.
     pub voter: bool,
-    /// The incarnation of its node during which it was added. In that incarnation it cannot have lost any
-    /// state.
+    /// The incarnation of its node during which it was added, by a move or by the split that made its shard. That
+    /// incarnation alone need not rejoin.
     pub added_during: Option<Incarnation>,
 }
 

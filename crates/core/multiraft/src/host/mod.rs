@@ -296,7 +296,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 .membership
                 .on(self.io.node)
                 .expect("a new shard has its source shard's members");
-            self.create_uninitialized(group, member.id, false, new_group.starts.clone());
+            self.create_uninitialized(group, member.id, member.added_during == Some(self.io.incarnation));
         }
         // If the new shard has already left this node, nothing else would free its share of the source's history.
         self.unneeded.extend(new_group.source.map(|_| new_group.state.range));

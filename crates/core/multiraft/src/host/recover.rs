@@ -46,7 +46,6 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let io = HostContext {
             node,
             incarnation,
-            generation: 1,
             superseded: None,
             log_to_state_ratio: tuning.log_to_state_ratio,
             tuning,
@@ -56,8 +55,6 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             incarnations: Default::default(),
             non_members: Vec::new(),
             unreachable: Default::default(),
-            unsplit: BTreeMap::new(),
-            other_starts: BTreeMap::new(),
             outbox: Vec::new(),
             writes: Vec::new(),
             sequence: 1,
@@ -90,17 +87,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let mut new_groups: Vec<NewGroup<M>> =
             founding.into_iter().map(|it| it.into_new_group(self.io.node)).collect();
         let mut stateless = BTreeMap::new();
-        let mut groups = Vec::new();
         for stored in self.io.disk.stored()? {
             let saved = borsh::from_slice(&stored.state)
                 .map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
-            // Go above the generations of all groups, since a new shard on another node may have copied its source's.
-            if let SavedGroup::Alive(SavedReplica { id, starts, .. }) = &saved {
-                self.io.generation = self.io.generation.max(starts.of(*id).map_or(0, |it| it.generation + 1));
-            }
-            groups.push((stored, saved));
-        }
-        for (stored, saved) in groups {
             let group = stored.group;
             let leftover = stored.checkpoint.is_some();
             match saved {
@@ -197,6 +186,6 @@ impl<M: StateMachine> FoundingGroup<M> {
     fn into_new_group(self, node: NodeId) -> NewGroup<M> {
         let Route { group, range, membership, leader, .. } = self.route;
         let state = AppliedState::new(self.machine, range, membership, FOUNDED_AT);
-        NewGroup { group, source: None, state, starts: Default::default(), should_lead: leader == Some(node) }
+        NewGroup { group, source: None, state, should_lead: leader == Some(node) }
     }
 }

@@ -9,12 +9,15 @@ use super::Replica;
 use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
 use crate::io::{HostContext, decode, encode};
+use crate::starts::ReplicaStarts;
 
 /// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) enum GroupEntry {
     Split {
         at: u32,
+        /// The leader's table. These are the starts that need not rejoin the new shard.
+        starts: ReplicaStarts,
     },
     /// The new shard of the open split has committed an entry.
     CloseSplit,
@@ -57,9 +60,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 return;
             }
             let change = GroupEntry::of(entry);
-            if let Some(GroupEntry::Split { .. }) = change {
-                self.note_unsplit_range(io);
-            }
             let is_ours = self.is_serving();
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
             assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
@@ -68,7 +68,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             io.recent_log_bytes += entry.data.len() as f64;
             state.machine.note_sync(self.sync_times.apply(entry.index));
             match change {
-                Some(GroupEntry::Split { at }) => self.split(io, at),
+                Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
                 None if entry.data.is_empty() => {}
@@ -98,12 +98,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn change_membership(&mut self, io: &mut HostContext<D>, change: GroupEntry) {
         let state = self.lifecycle.state_mut().expect("it applies entries");
-        let conf_change = changed(&mut state.membership, change, state.applied);
         match change {
             GroupEntry::AddLearner { .. } => reached("move: a learner added"),
             GroupEntry::Promote(_) => reached("move: a learner promoted"),
             _ => {}
         }
+        let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
         self.learn_membership(io, &membership);
         if !self.is_removed() {

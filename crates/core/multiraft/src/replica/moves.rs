@@ -111,7 +111,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 }
             }
             ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
-                self.propose_change(GroupEntry::Split { at })
+                self.propose_change(GroupEntry::Split { at, starts: self.starts.clone() })
             }
             ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) => {}
         }

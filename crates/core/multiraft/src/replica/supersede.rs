@@ -53,11 +53,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         Participation::Counted { group: self.group, by: self.id, from, start: start.incarnation }.record();
     }
 
-    /// Takes a generation above `other`'s. The replicas of a lane share one counter, so that both halves of a split
-    /// agree.
-    pub(super) fn claim_start(&mut self, io: &mut HostContext<D>, other: Option<Start>) {
-        io.generation = io.generation.max(other.map_or(0, |other| other.generation + 1));
-        self.starts.set(self.id, Start { generation: io.generation, incarnation: io.incarnation });
+    /// Takes a generation above `other`'s, and above the zero of a start that need not rejoin.
+    pub(super) fn claim_start(&mut self, io: &HostContext<D>, other: Option<Start>) {
+        let generation = other.map_or(0, |other| other.generation) + 1;
+        self.starts.set(self.id, Start { generation, incarnation: io.incarnation });
     }
 
     /// Makes recovery requests and responses wait for the log job that saves the table, as votes do.
@@ -71,21 +70,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Handles a report of a start of this replica's own node. Returns whether the table has changed.
     fn meet_own_start(&mut self, io: &mut HostContext<D>, start: Start, reported_by: ReplicaId) -> bool {
-        if start.incarnation != io.incarnation {
-            io.note_other_start(self.group, start);
-        }
         let own = self.own_start();
         if start == own || start.generation < own.generation {
             return false;
-        }
-        // This process took that generation in the source shard, and another node copied it to the new shard. A replica
-        // that has rejoined must not take it over, since another start may have rejoined between the two generations.
-        if start.incarnation == io.incarnation
-            && (!self.recovery.has_rejoined() || planted(Bug::AdoptOwnGeneration))
-        {
-            self.starts.set(self.id, start);
-            self.restart_recovery_round(io);
-            return true;
         }
         if self.recovery.has_joined() {
             if start > own {
