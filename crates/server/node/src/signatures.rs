@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tollgate_api::Tag;
 use tollgate_flow::Cause;
 use tollgate_payment::{
-    ClientRequest, ClientResponse, PaymentId, Rejection, SignedPayment, Verdict, Verifier,
+    ClientRequest, ClientResponse, PaymentId, Rejection, Retry, SignedPayment, Verdict, Verifier,
 };
 
 use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
@@ -137,7 +137,7 @@ impl Checking {
         for (tag, cost, client_request) in
             self.passed.extract_if(.., |(_, _, client_request)| must_refuse(client_request))
         {
-            self.refused.push((tag, client_request.deferred(OVERLOADED)));
+            self.refused.push((tag, client_request.deferred(Retry { elsewhere: false, ..OVERLOADED })));
             self.refused_cost += cost;
         }
         self.refused.len() - before

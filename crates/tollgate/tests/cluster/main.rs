@@ -18,7 +18,6 @@ mod payments;
 #[path = "../../../server/archive/tests/archive/programs.rs"]
 mod programs;
 mod races;
-mod routing;
 #[cfg(target_os = "linux")]
 mod scattered_expiries;
 mod setting_up;

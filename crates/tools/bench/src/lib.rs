@@ -29,12 +29,11 @@ mod workload;
 
 pub use indicatif::ProgressBar;
 pub use load::{
-    Latencies, Load, NEVER_MS, Plan, Progress, RunningLoad, SampledPayment, Second, SentMix, Tally,
-    is_premature,
+    Conduct, Exchange, Latencies, Load, NEVER_MS, Observer, Plan, Progress, RunningLoad, SampledPayment,
+    Second, SentMix, Tally, is_premature,
 };
 pub use minting::mint_stock;
 pub use part::LoadPart;
 pub use stock::Stock;
 pub use target::{audit_when_quiet, endpoints_of};
-pub use tollgate_bulk::{Exchange, Observer};
 pub use workload::{Counts, Extra, Workload};

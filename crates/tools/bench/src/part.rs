@@ -21,6 +21,11 @@ impl LoadPart {
         (0..pieces as u64).map(move |piece| Self { index: self.nth(piece), count })
     }
 
+    /// How many parts there are.
+    pub(crate) fn count(self) -> u64 {
+        self.count
+    }
+
     /// This part's item number `n`.
     pub(crate) fn nth(self, n: u64) -> u64 {
         self.index + n * self.count

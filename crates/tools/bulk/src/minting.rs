@@ -11,12 +11,12 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use tollgate_client::Endpoint;
+use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
+use tollgate_client::{Endpoint, Timeouts};
 use tollgate_payment::{
     ClientRequest, ClientResponse, Ledger, Payment, PaymentId, PaymentStatus, SecretKey, Verdict,
 };
 
-use crate::bulk_client::{BulkClient, Purpose};
 use crate::once::MintService;
 
 const MINTS_PER_CHUNK: usize = 256;
@@ -26,6 +26,8 @@ const MINTS_SIGNED_AT_ONCE: usize = 16_384;
 const FEWEST_OPEN_MINTS: usize = 1024;
 const WINDOW: Duration = Duration::from_millis(150);
 const OPEN_MINTS_PER_ENDPOINT: usize = 4096;
+/// One importer can keep many more nodes busy than an ordinary client does.
+const LINKS: usize = 32;
 const TICK: Duration = Duration::from_millis(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
@@ -53,7 +55,7 @@ pub async fn mint_all(
 
 /// The issuer's connection to a cluster.
 pub struct Minter {
-    bulk_client: BulkClient<MintRequest>,
+    dispatcher: Dispatcher<MintRequest>,
     ledger: Ledger,
     issuer: SecretKey,
     most_open: usize,
@@ -71,8 +73,9 @@ impl Minter {
         progress: &ProgressBar,
     ) -> Result<Self> {
         ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
+        let policy = Policy::balanced(endpoints, LINKS);
         Ok(Self {
-            bulk_client: BulkClient::connect(endpoints, None).await,
+            dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
             ledger,
             issuer: issuer.clone(),
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
@@ -110,10 +113,10 @@ impl Minter {
         chunks: Receiver<RequestChunk>,
         mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
     ) -> Result<()> {
-        let Self { bulk_client, recent, most_open, .. } = self;
+        let Self { dispatcher, recent, most_open, .. } = self;
         let mut last_answer = Instant::now();
         loop {
-            for reply in bulk_client.collect() {
+            for reply in dispatcher.collect() {
                 hear(reply.purpose, reply.response)?;
                 last_answer = reply.at;
                 recent.push_back(reply.at);
@@ -121,22 +124,22 @@ impl Minter {
             let now = Instant::now();
             while recent.pop_front_if(|at| now - *at > WINDOW).is_some() {}
             if last_answer.elapsed() > GIVE_UP_AFTER {
-                let commonest = bulk_client.retries.iter().max_by_key(|(_, count)| **count);
+                let commonest = dispatcher.setbacks.retries.iter().max_by_key(|(_, count)| **count);
                 let why =
                     commonest.map_or("no endpoint answers".to_owned(), |(reason, _)| reason.to_string());
                 bail!("no mint was decided for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
             }
 
-            while bulk_client.open() < (FEWEST_OPEN_MINTS + recent.len()).min(*most_open) {
+            while dispatcher.open() < (FEWEST_OPEN_MINTS + recent.len()).min(*most_open) {
                 match chunks.try_recv() {
                     Ok(chunk) => chunk
                         .into_iter()
-                        .for_each(|(request, client_request)| bulk_client.ask(request, client_request)),
-                    Err(TryRecvError::Disconnected) if bulk_client.open() == 0 => return Ok(()),
+                        .for_each(|(request, client_request)| dispatcher.ask(request, client_request)),
+                    Err(TryRecvError::Disconnected) if dispatcher.open() == 0 => return Ok(()),
                     Err(_) => break,
                 }
             }
-            bulk_client.dispatch();
+            dispatcher.dispatch();
             tokio::time::sleep(TICK).await;
         }
     }

@@ -1,29 +1,24 @@
 //! Plain calls that survive the faults of nodes and networks.
 //!
-//! Every request is safe to repeat, since the same bytes are the same payment. So whatever goes wrong,
-//! the client asks again, at the next endpoint if this one is to blame, until the deadline.
+//! Submissions and the cheap look-ups go through a [`Dispatcher`]. The other calls are rare, or need a stream of their
+//! own, so they keep to one endpoint until it fails. Either way the client asks again until the deadline.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, DEFAULT_LIFETIME, Expiry, Input, Ledger, MAX_SIGNED_BYTES,
-    Output, PaymentId, PaymentStatus, RejectReason, Rejection, Retry, SignedPayment, Verdict,
+    Output, PaymentId, PaymentStatus, RejectReason, Rejection, SignedPayment, Verdict,
 };
 
+use crate::calls::{Calls, Trouble};
 use crate::clock::ExpiryClock;
-use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, link::EndpointLink};
-use crate::{Leaders, Router, Routing};
-
-/// The pauses between the tries of one call.
-pub(crate) fn pauses() -> ExponentialBackoff {
-    let (first, longest) = (Duration::from_millis(5), Duration::from_millis(500));
-    ExponentialBuilder::new().with_min_delay(first).with_max_delay(longest).without_max_times().build()
-}
+use crate::dispatch::{Dispatcher, Policy, USUAL_LINKS, backoff, spread_order};
+use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, TryError};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timeouts {
@@ -31,7 +26,7 @@ pub struct Timeouts {
     pub deadline: Duration,
     /// The time limit for one response from one endpoint. Keep it above the two seconds for which a node parks a
     /// payment whose parent has not arrived. The client leaves an endpoint that has died silently sooner, after about a
-    /// second.
+    /// quarter of a second.
     pub patience: Duration,
 }
 
@@ -70,63 +65,44 @@ pub struct Client {
 
 #[derive(Debug)]
 struct ClientState {
-    links: Vec<EndpointLink>,
-    router: Mutex<Router>,
+    calls: Calls,
+    /// In the order of preference, each with its connection for unary calls, which reconnects by itself.
+    endpoints: Vec<(Endpoint, OnceCell<Connection>)>,
+    /// The position of the endpoint for calls that bypass the dispatcher.
+    in_use: AtomicUsize,
     ledger: OnceLock<Ledger>,
     clock: ExpiryClock,
 }
 
-/// Why one try failed.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum TryError {
-    #[error("{}", .0.reason)]
-    Retry(Retry),
-    #[error(transparent)]
-    Connection(#[from] ConnectionError),
-}
-
 impl Client {
-    /// Uses one endpoint until it fails, and then another. It draws their order at random, so that many clients
-    /// with one list spread over all its nodes. Call it inside a Tokio runtime.
+    /// Balances over a few of the endpoints. It draws them at random, so that many clients with one list spread over
+    /// all its nodes. Call it inside a Tokio runtime.
     pub fn new(endpoints: impl IntoIterator<Item = Endpoint>) -> Result<Self, ConfigError> {
-        Self::routed(endpoints, Routing::default())
+        let given = Vec::from_iter(endpoints);
+        let order = spread_order(&given, &mut rand::rng());
+        Self::start(order.into_iter().map(|it| given[it].clone()).collect(), USUAL_LINKS, Timeouts::default())
     }
 
-    /// Like [`Client::new`], with a choice of routing.
-    pub fn routed(
-        endpoints: impl IntoIterator<Item = Endpoint>,
-        routing: Routing,
-    ) -> Result<Self, ConfigError> {
-        let endpoints = Vec::from_iter(endpoints);
-        Self::start(Router::random_order(endpoints.len()), endpoints, routing, Timeouts::default())
-    }
-
-    /// For a client that prefers some endpoints, such as those of its own zone.
+    /// Uses only the first endpoint that works, for a client that prefers some, such as those of its own zone.
     pub fn in_order(
         endpoints: impl IntoIterator<Item = Endpoint>,
         timeouts: Timeouts,
     ) -> Result<Self, ConfigError> {
-        let endpoints = Vec::from_iter(endpoints);
-        Self::start((0..endpoints.len()).collect(), endpoints, Routing::Sticky, timeouts)
+        Self::start(Vec::from_iter(endpoints), 1, timeouts)
     }
 
-    fn start(
-        order: Vec<usize>,
-        endpoints: Vec<Endpoint>,
-        routing: Routing,
-        timeouts: Timeouts,
-    ) -> Result<Self, ConfigError> {
+    fn start(endpoints: Vec<Endpoint>, links: usize, timeouts: Timeouts) -> Result<Self, ConfigError> {
         if endpoints.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
-        let has_others = endpoints.len() > 1;
-        let leaders = (has_others && routing == Routing::Home).then(|| Leaders::follow(&endpoints));
-        let router = Mutex::new(Router::new(order, leaders));
-        let links: Vec<_> = endpoints
-            .into_iter()
-            .map(|endpoint| EndpointLink::spawn(endpoint, timeouts.patience, has_others))
-            .collect();
-        let shared = ClientState { links, router, ledger: OnceLock::new(), clock: ExpiryClock::default() };
+        let policy = Policy::Balanced { order: (0..endpoints.len()).collect(), links };
+        let shared = ClientState {
+            calls: Calls::spawn(Dispatcher::new(endpoints.clone(), policy, timeouts.patience)),
+            endpoints: endpoints.into_iter().map(|endpoint| (endpoint, OnceCell::new())).collect(),
+            in_use: AtomicUsize::new(0),
+            ledger: OnceLock::new(),
+            clock: ExpiryClock::default(),
+        };
         Ok(Self { shared: Arc::new(shared), timeouts, lifetime: DEFAULT_LIFETIME })
     }
 
@@ -148,7 +124,7 @@ impl Client {
             }
             let fetch =
                 |position| async move { Ok(Connection::open(self.endpoint(position)).await?.time().await?) };
-            self.shared.clock.heard_node(self.persist(None, fetch, Error::Unavailable).await?);
+            self.shared.clock.heard_node(self.persist(fetch).await?);
         }
     }
 
@@ -159,7 +135,7 @@ impl Client {
         }
         let fetch =
             |position| async move { Ok(Connection::open(self.endpoint(position)).await?.ledger().await?) };
-        let ledger = self.persist(None, fetch, Error::Unavailable).await?;
+        let ledger = self.persist(fetch).await?;
         Ok(*self.shared.ledger.get_or_init(|| ledger))
     }
 
@@ -180,28 +156,22 @@ impl Client {
         if payment.len() > MAX_SIGNED_BYTES {
             return Err(Error::Rejected(Rejection { reason: RejectReason::Malformed, input: None }));
         }
-        let request = ClientRequest::Submit(payment);
-        let submit = |position| {
-            self.ask(position, request.clone(), |response| match response {
-                ClientResponse::Submit(Verdict::Accepted) => Some(Ok(())),
-                ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
-                _ => None,
-            })
+        let read = |response| match response {
+            ClientResponse::Submit(Verdict::Accepted) => Some(Ok(())),
+            ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
+            _ => None,
         };
-        self.persist(Some(&request), submit, Error::InDoubt).await?
+        self.ask(ClientRequest::Submit(payment), read, Error::InDoubt).await?
     }
 
     pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
-        let request = ClientRequest::Status(payment);
-        let look_up = |position| {
-            self.ask(position, request.clone(), |response| match response {
-                ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
-                ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
-                ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
-                _ => None,
-            })
+        let read = |response| match response {
+            ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
+            ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
+            ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
+            _ => None,
         };
-        self.persist(Some(&request), look_up, Error::Unavailable).await
+        self.ask(ClientRequest::Status(payment), read, Error::Unavailable).await
     }
 
     /// `false` means that the payment is not accepted so far. [`Client::status`] also tells whether it may still be
@@ -212,77 +182,60 @@ impl Client {
 
     /// Whether this coin, with this owner and amount, is unspent.
     pub async fn coin(&self, coin: Input) -> Result<CoinState, Error> {
-        let request = ClientRequest::Coin(coin);
-        let look_up = |position| {
-            self.ask(position, request.clone(), |response| match response {
-                ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
-                ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
-                ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
-                _ => None,
-            })
+        let read = |response| match response {
+            ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
+            ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
+            ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
+            _ => None,
         };
-        self.persist(Some(&request), look_up, Error::Unavailable).await
+        self.ask(ClientRequest::Coin(coin), read, Error::Unavailable).await
     }
 
-    /// One request to the endpoint in use, with no retry and no failover.
+    /// One request to one endpoint, with no retry and no failover.
     pub async fn ask_once(&self, request: ClientRequest<Bytes>) -> Result<ClientResponse, ConnectionError> {
-        let response = timeout(self.timeouts.patience, self.link(self.in_use()).ask(request)).await;
+        let response = timeout(self.timeouts.patience, self.shared.calls.ask(request, None)).await;
         response.unwrap_or_else(|_| Err(ConnectionError::silent()))
     }
 
-    /// One try. `read` picks out the answers that end the call.
+    /// `read` picks out the answers that suit the request. At the deadline, `give_up` is told what went wrong last.
     async fn ask<T>(
         &self,
-        position: usize,
         request: ClientRequest<Bytes>,
         read: fn(ClientResponse) -> Option<T>,
-    ) -> Result<T, TryError> {
-        let response = self.link(position).ask(request).await?;
-        match response.retry() {
-            Some(retry) => Err(TryError::Retry(retry)),
-            None => read(response)
-                .ok_or_else(|| ConnectionError::Broken("a response matches no request".into()).into()),
+        give_up: fn(String) -> Error,
+    ) -> Result<T, Error> {
+        let trouble = Arc::default();
+        match timeout(self.timeouts.deadline, self.shared.calls.ask(request, Some(Arc::clone(&trouble))))
+            .await
+        {
+            Ok(Ok(response)) => read(response).ok_or_else(|| give_up("a response matches no request".into())),
+            Ok(Err(ConnectionError::Denied(why))) => Err(Error::Denied(why)),
+            Ok(Err(ConnectionError::Broken(why))) => Err(give_up(why)),
+            Err(_) => Err(give_up(trouble.lock().describe())),
         }
     }
 
-    /// Tries until `attempt` succeeds. At the deadline, `give_up` gets the last try's error, and the last retry reason
-    /// that a node gave.
+    /// Tries a unary call until it succeeds, or until the deadline.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, TryError>>>(
         &self,
-        request: Option<&ClientRequest<Bytes>>,
         attempt: impl Fn(usize) -> F,
-        give_up: fn(String) -> Error,
     ) -> Result<T, Error> {
-        let mut last = (self.in_use(), ConnectionError::silent().into());
-        let mut last_retry = None;
+        let mut trouble = Trouble::default();
         let tries = async {
-            for backoff in pauses() {
-                let position = request.map_or_else(
-                    || self.in_use(),
-                    |request| self.shared.router.lock().route(Instant::now(), request),
-                );
+            for failures in 1.. {
+                let position = self.in_use();
                 let try_error = match timeout(self.timeouts.patience, attempt(position)).await {
                     Ok(Ok(done)) => return Ok(done),
                     Ok(Err(try_error)) => try_error,
                     Err(_) => ConnectionError::silent().into(),
                 };
-                let pause = self.recover(position, &try_error, backoff)?;
-                if let TryError::Retry(retry) = try_error {
-                    last_retry = Some(retry.reason);
-                }
-                last = (position, try_error);
-                sleep(pause).await;
+                trouble.note(self.endpoint(position), &try_error);
+                sleep(self.recover(position, &try_error, failures)?).await;
             }
             unreachable!("the deadline comes first")
         };
         let outcome = timeout(self.timeouts.deadline, tries).await;
-        outcome.unwrap_or_else(|_| {
-            let why = format!("{}: {}", self.endpoint(last.0), last.1);
-            Err(give_up(match (last.1, last_retry) {
-                (TryError::Connection(_), Some(reason)) => format!("{why}; before that: {reason}"),
-                _ => why,
-            }))
-        })
+        outcome.unwrap_or_else(|_| Err(Error::Unavailable(trouble.describe())))
     }
 
     /// Moves on from the endpoint at `position` if another may do better, and says how long to wait.
@@ -290,7 +243,7 @@ impl Client {
         &self,
         position: usize,
         try_error: &TryError,
-        backoff: Duration,
+        failures: u32,
     ) -> Result<Duration, Error> {
         let (asked_for, move_on) = match try_error {
             TryError::Connection(ConnectionError::Denied(why)) => return Err(Error::Denied(why.clone())),
@@ -299,9 +252,11 @@ impl Client {
             TryError::Retry(retry) => (retry.after(), retry.elsewhere),
         };
         if move_on {
-            self.shared.router.lock().blame(Instant::now(), position);
+            // Of all the calls that fail there together, only the first makes the client move on.
+            let next = (position + 1) % self.shared.endpoints.len();
+            let _ = self.shared.in_use.compare_exchange(position, next, Relaxed, Relaxed);
         }
-        Ok(asked_for.max(backoff).mul_f64(rand::random_range(1.0..1.5)))
+        Ok(asked_for.max(backoff(failures)).mul_f64(rand::random_range(1.0..1.5)))
     }
 
     pub(crate) fn heard_expired(&self, expiry: Expiry) {
@@ -309,14 +264,19 @@ impl Client {
     }
 
     pub(crate) fn in_use(&self) -> usize {
-        self.shared.router.lock().in_use()
+        self.shared.in_use.load(Relaxed)
     }
 
     pub(crate) fn endpoint(&self, position: usize) -> &Endpoint {
-        &self.link(position).endpoint
+        &self.shared.endpoints[position].0
     }
 
-    pub(crate) fn link(&self, position: usize) -> &EndpointLink {
-        &self.shared.links[position]
+    pub(crate) fn has_several_endpoints(&self) -> bool {
+        self.shared.endpoints.len() > 1
+    }
+
+    pub(crate) async fn connection(&self, position: usize) -> Result<&Connection, ConnectionError> {
+        let (endpoint, connection) = &self.shared.endpoints[position];
+        connection.get_or_try_init(|| Connection::open(endpoint)).await
     }
 }

@@ -169,6 +169,15 @@ pub struct ResponseReceiver(Streaming<v1::Answers>);
 impl ResponseReceiver {
     /// The next answers, in any order, or why there will be no more. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<(Tag, ClientResponse)>, ConnectionError> {
-        Ok(self.0.message().await?.ok_or_else(ConnectionError::closed)?.unpack()?)
+        Ok(self.next_with_slowness().await?.0)
+    }
+
+    /// Also gives how late the node runs, by its own measure.
+    pub(crate) async fn next_with_slowness(
+        &mut self,
+    ) -> Result<(Vec<(Tag, ClientResponse)>, Duration), ConnectionError> {
+        let answers = self.0.message().await?.ok_or_else(ConnectionError::closed)?;
+        let slowness = Duration::from_micros(answers.slowness_us.into());
+        Ok((answers.unpack()?, slowness))
     }
 }

@@ -13,18 +13,26 @@ pub const LOCAL_ENDPOINT: &str = "http://127.0.0.1:7400";
 #[derive(Clone)]
 pub struct Endpoint {
     url: String,
+    zone: Option<String>,
     ca_pem: Option<Vec<u8>>,
     token: Option<String>,
 }
 
 impl Endpoint {
+    /// The node's zone may follow a `#`, as in `https://node7:7400#east`.
     pub fn new(url: &str) -> Result<Self, ConfigError> {
+        let (url, zone) = url.split_once('#').map_or((url, None), |(url, zone)| (url, Some(zone.into())));
         let url = url.trim_end_matches('/');
         let valid = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/";
         if !url.parse().is_ok_and(valid) {
             return Err(ConfigError::Url(url.into()));
         }
-        Ok(Self { url: url.into(), ca_pem: None, token: None })
+        Ok(Self { url: url.into(), zone, ca_pem: None, token: None })
+    }
+
+    /// A client that knows the zones keeps its links in different ones, so that it never loses them all at once.
+    pub fn in_zone(self, zone: impl Into<String>) -> Self {
+        Self { zone: Some(zone.into()), ..self }
     }
 
     /// Trusts this authority for `https`, in place of the system's.
@@ -42,6 +50,10 @@ impl Endpoint {
     /// With no slash at the end.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    pub fn zone(&self) -> Option<&str> {
+        self.zone.as_deref()
     }
 
     pub fn ca_pem(&self) -> Option<&[u8]> {

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf};
 
 use thiserror::Error;
-use tollgate_payment::{RejectReason, Rejection};
+use tollgate_payment::{RejectReason, Rejection, Retry};
 use tollgate_proto::BadMessage;
 use tonic::{Code, Status};
 
@@ -60,6 +60,15 @@ impl From<BadMessage> for ConnectionError {
     fn from(bad: BadMessage) -> Self {
         Self::Broken(bad.to_string())
     }
+}
+
+/// Why one try failed.
+#[derive(Debug, Clone, Error)]
+pub enum TryError {
+    #[error("{}", .0.reason)]
+    Retry(Retry),
+    #[error(transparent)]
+    Connection(#[from] ConnectionError),
 }
 
 /// Why a [`Client`](crate::Client)'s call failed. Only `Rejected` says that a payment did not happen.

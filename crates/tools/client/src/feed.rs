@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub use tollgate_feed::{Accepted, FeedCursor, FeedError, IdRange, OwnerFilter};
 use tollgate_feed::{FeedBatch, FeedPlace, FeedRequest};
 
-use crate::{ConfigError, Connection, ConnectionError, Endpoint, Leaders, Router};
+use crate::{ConfigError, Connection, ConnectionError, Endpoint, dispatch::spread_order, leaders::Leaders};
 
 /// A node sends something every second, even on an idle ledger.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
@@ -63,7 +63,7 @@ impl FeedReader {
             return Err(ConfigError::NoEndpoints);
         }
         let endpoints =
-            Vec::from_iter(Router::random_order(given.len()).into_iter().map(|it| given[it].clone()));
+            Vec::from_iter(spread_order(&given, &mut rand::rng()).into_iter().map(|it| given[it].clone()));
         let leaders = (endpoints.len() > 1).then(|| Leaders::follow(&endpoints));
         let source = |endpoint| FeedSource { endpoint, failed_at: None, call: None };
         let sources = endpoints.into_iter().map(source).collect();

@@ -1,4 +1,4 @@
-//! Which of a client's endpoints leads each range of IDs. It is only a hint, since any node takes any request.
+//! Which of a feed reader's endpoints leads each range of IDs. It is only a hint, since any node serves any shard.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
-use tollgate_payment::PaymentId;
 
-use crate::{Connection, ConnectionError, Endpoint, Router};
+use crate::{Connection, ConnectionError, Endpoint};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub struct Leaders {
+pub(crate) struct Leaders {
     /// Each range's first prefix, ascending, and its leader's position among the endpoints.
     ranges: RwLock<Vec<(u32, Option<usize>)>>,
     was_used: AtomicBool,
@@ -29,10 +28,6 @@ impl Leaders {
         leaders
     }
 
-    pub(crate) fn of(&self, id: PaymentId) -> Option<usize> {
-        self.of_prefix(id.prefix())
-    }
-
     pub(crate) fn of_prefix(&self, prefix: u32) -> Option<usize> {
         self.was_used.store(true, Relaxed);
         let ranges = self.ranges.read();
@@ -42,7 +37,7 @@ impl Leaders {
 
 async fn refresh(leaders: Weak<Leaders>, endpoints: Vec<Endpoint>) {
     let mut connection = None;
-    let mut sources = Router::random_order(endpoints.len()).into_iter().cycle();
+    let mut sources = (0..endpoints.len()).cycle();
     while let Some(leaders) = leaders.upgrade() {
         let fetch = async {
             let open = match connection.take() {

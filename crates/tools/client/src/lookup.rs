@@ -1,9 +1,8 @@
 //! Reading whole payments back from the ledger, however old they are.
 
-use tollgate_payment::{ClientRequest, CoinId, PaymentId, PaymentLookup, SignedPayment};
+use tollgate_payment::{CoinId, PaymentId, PaymentLookup, SignedPayment};
 
-use crate::client::TryError;
-use crate::{Client, CoinState, ConnectionError, Error};
+use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FoundPayment {
@@ -19,7 +18,7 @@ impl Client {
     /// The payment itself. This costs a node far more than asking whether it is accepted.
     pub async fn payment(&self, id: PaymentId) -> Result<FoundPayment, Error> {
         let look_up = |position| async move {
-            match self.link(position).connection().await?.payment(id).await? {
+            match self.connection(position).await?.payment(id).await? {
                 PaymentLookup::Accepted(record) => match SignedPayment::decode(record.signed) {
                     Ok(signed) if signed.id() == id => Ok(FoundPayment::Accepted {
                         signed: Box::new(signed),
@@ -34,7 +33,7 @@ impl Client {
                 PaymentLookup::Unavailable(retry) => Err(TryError::Retry(retry)),
             }
         };
-        self.persist(Some(&ClientRequest::Status(id)), look_up, Error::Unavailable).await
+        self.persist(look_up).await
     }
 
     /// Like [`Client::coin`], for a coin whose owner and amount are not known. It reads the coin's parent.

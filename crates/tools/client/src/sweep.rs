@@ -11,7 +11,6 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::{mem, num::NonZero, pin::pin, sync::Arc, thread, time::Duration};
 
-use backon::ExponentialBackoff;
 use futures::{Stream, StreamExt, future};
 use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -20,11 +19,7 @@ use tollgate_payment::{
     PublicKey, Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
-use crate::{
-    Client, ConnectionError, Error, Tag,
-    client::{TryError, pauses},
-    link::open_stream,
-};
+use crate::{Client, ConnectionError, Error, Tag, TryError, dispatch::open_stream};
 
 /// The largest window, which is the number of links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
@@ -105,7 +100,7 @@ impl Client {
             unsent: BTreeSet::new(),
             resume_at: Instant::now(),
             progress_at: Instant::now(),
-            pauses: pauses(),
+            failures: 0,
             ending: None,
         };
         chain.run().await
@@ -169,7 +164,8 @@ struct Chain<'a, L, A> {
     resume_at: Instant,
     /// When a link was last accepted, or the window last stood empty.
     progress_at: Instant,
-    pauses: ExponentialBackoff,
+    /// How many streams have failed since a link was last accepted.
+    failures: u32,
     /// Once set, the window takes no more links, and the chain ends in this way when it is empty.
     ending: Option<Result<(), SweepError>>,
 }
@@ -182,8 +178,8 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
             };
             let stopped = |error| SweepError::Stopped(self.swept, error);
-            let backoff = self.pauses.next().expect("the pauses never end");
-            let pause = self.client.recover(position, &try_error, backoff).map_err(stopped)?;
+            self.failures += 1;
+            let pause = self.client.recover(position, &try_error, self.failures).map_err(stopped)?;
             if self.progress_at.elapsed() >= self.client.timeouts.deadline {
                 return Err(stopped(Error::InDoubt(format!(
                     "{}: {try_error}",
@@ -197,10 +193,12 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
     /// Drives the chain over one stream, until it ends or that stream is no more use.
     async fn run_stream(&mut self, position: usize) -> Result<(), TryError> {
         let patience = self.client.timeouts.patience;
-        let (_, requests, mut responses) = open_stream(self.client.endpoint(position), patience).await?;
+        let (liveness, requests, mut responses) =
+            open_stream(self.client.endpoint(position), patience).await?;
         (self.unsent, self.quickest) = ((self.swept.links..self.end()).collect(), Duration::MAX);
         let opened_at = Instant::now();
         let mut last_retry = None;
+        let mut unresponsive = pin!(liveness.until_unresponsive());
         while self.ending.is_none() || !self.window.is_empty() {
             let stalled_at = self.progress_at.max(opened_at) + patience;
             let stalled = || last_retry.map_or(ConnectionError::silent().into(), TryError::Retry);
@@ -215,14 +213,21 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
             let outcome = tokio::select! {
                 () = sleep_until(self.resume_at), if due => Ok(()),
                 () = sleep_until(stalled_at), if !idle => Err(stalled()),
+                () = &mut unresponsive, if !idle && self.client.has_several_endpoints() => {
+                    Err(ConnectionError::silent().into())
+                }
                 chunk = self.links.next(), if self.ending.is_none() && self.window.len() < self.width => {
                     self.extend(chunk);
                     Ok(())
                 }
-                batch = responses.next() => batch.map_err(TryError::from).and_then(|batch| self.hear(batch, &mut last_retry)),
+                batch = responses.next() => {
+                    unresponsive.set(liveness.until_unresponsive());
+                    batch.map_err(TryError::from).and_then(|batch| self.hear(batch, &mut last_retry))
+                }
             };
             if idle {
                 self.progress_at = Instant::now();
+                unresponsive.set(liveness.until_unresponsive());
             }
             outcome?;
         }
@@ -281,11 +286,11 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 }
                 ClientResponse::Submit(Verdict::Retry(retry)) => {
                     *last_retry = Some(retry);
-                    if retry.elsewhere {
-                        outcome = Err(TryError::Retry(retry));
-                    }
+                    // Overload does not move a chain, since that would send its whole window again.
                     if retry.reason == RetryReason::Overloaded {
                         self.narrow(tag);
+                    } else if retry.elsewhere {
+                        outcome = Err(TryError::Retry(retry));
                     }
                     // Only the earliest waiting link sets the pause. Otherwise its descendants would keep postponing
                     // the resend.
@@ -321,6 +326,6 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 self.width = WIDEST_WINDOW.min(self.width + 1);
             }
         }
-        (self.progress_at, self.pauses) = (Instant::now(), pauses());
+        (self.progress_at, self.failures) = (Instant::now(), 0);
     }
 }

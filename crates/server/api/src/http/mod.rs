@@ -19,7 +19,7 @@ use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::extract::{JsonBody, PathId, StatedCoin};
-use self::replies::{BatchReply, CoinReply, LeadersReply, LedgerReply, Outcome, PaymentReply, RecordReply};
+use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
 use crate::auth::{Payer, bearer_token};
 use crate::{ApiError, Service};
@@ -38,7 +38,6 @@ struct Description;
 pub(crate) fn routes(service: Arc<dyn Service>) -> Router {
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_ledger))
-        .routes(routes!(get_leaders))
         .routes(routes!(submit))
         .routes(routes!(submit_batch))
         .routes(routes!(get_payment))
@@ -93,18 +92,6 @@ enum Failures {
 ))]
 async fn get_ledger(_: Payer, State(service): Node) -> Json<LedgerReply> {
     Json(service.ledger().into())
-}
-
-/// Which node leads each range of IDs
-///
-/// A request takes fewer hops at the node that leads its ID. This is only a hint: any node takes any request.
-#[utoipa::path(get, path = "/v1/leaders", tag = "ledger", responses(
-    (status = 200, body = LeadersReply, description = "It may be a few seconds old."),
-    (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
-    (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
-))]
-async fn get_leaders(_: Payer, State(service): Node) -> Json<LeadersReply> {
-    Json(service.leaders().into())
 }
 
 /// Submit a payment, and wait for the verdict

@@ -48,30 +48,6 @@ impl From<Ledger> for LedgerReply {
 }
 
 #[derive(Serialize, ToSchema)]
-#[schema(as = Leaders)]
-pub struct LeadersReply {
-    /// Ascending. Each ends where the next begins.
-    ranges: Vec<RangeLeader>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct RangeLeader {
-    /// The first four bytes of the range's first ID, as a big-endian number.
-    #[schema(format = Int64)]
-    first_prefix: u32,
-    /// Null if no leader is known that takes requests.
-    url: Option<String>,
-}
-
-impl From<Vec<(u32, Option<String>)>> for LeadersReply {
-    fn from(ranges: Vec<(u32, Option<String>)>) -> Self {
-        Self {
-            ranges: ranges.into_iter().map(|(first_prefix, url)| RangeLeader { first_prefix, url }).collect(),
-        }
-    }
-}
-
-#[derive(Serialize, ToSchema)]
 #[schema(as = Payment)]
 pub struct PaymentReply {
     #[schema(value_type = text::Id32)]

@@ -34,7 +34,7 @@ const MAX_SURCHARGE: u64 = 4;
 /// The counts of offered and served requests are halved at this interval.
 const HALF_LIFE: Duration = Duration::from_secs(1);
 
-pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
+pub const OVERLOADED: Retry = Retry { elsewhere: true, ..Retry::new(RetryReason::Overloaded, 100) };
 const LONGEST_RETRY_MS: u64 = 1_500;
 /// A stream that has offered only about this many requests is not a flood, even if none has been served.
 const FEW_REQUESTS: u64 = 500;

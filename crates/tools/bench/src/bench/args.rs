@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use clap::value_parser;
+use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::IssuerArgs;
-use tollgate_client::{ConnectArgs, Routing};
 use tollgate_payment::DEFAULT_LIFETIME;
 use tollgate_trace::Sampling;
 
@@ -69,9 +69,9 @@ pub(super) struct BenchOptions {
     /// Threads that send [default: as the rate needs and the machine allows]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// How the clients choose among the endpoints
-    #[arg(long, value_enum, default_value_t)]
-    pub routing: Routing,
+    /// How many endpoints each client uses at once [default: 3 for a gateway; otherwise enough to give each node 3 links]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub links: Option<u16>,
     /// Trace one payment in this many, or none if it is 0. A running cluster must trace at least as many
     #[arg(long, default_value_t = Sampling::USUAL_ONE_IN, value_name = "N")]
     pub trace_one_in: u32,

@@ -22,7 +22,7 @@ use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
 use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
-use crate::{Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+use crate::{Conduct, Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
 /// A hung node must not make the next run miss its start.
 const TRACES_WITHIN: Duration = Duration::from_secs(5);
@@ -103,7 +103,14 @@ impl<'a> BenchSession<'a> {
             None => options.connect.endpoints()?,
         };
         let admin = |endpoint: &Endpoint| Ok((endpoint.url().to_owned(), Admin::new(endpoint.clone())?));
-        let admins = endpoints.iter().map(admin).collect::<Result<_>>()?;
+        let admins: BTreeMap<_, _> = endpoints.iter().map(admin).collect::<Result<_>>()?;
+        let nodes = admins[endpoints[0].url()].status().await.map(|status| status.nodes).unwrap_or_default();
+        let with_zone =
+            |endpoint: Endpoint| match nodes.iter().find(|node| node.api_address == endpoint.url()) {
+                Some(node) => endpoint.in_zone(node.zone.to_string()),
+                None => endpoint,
+            };
+        let endpoints = endpoints.into_iter().map(with_zone).collect();
         Ok(Self { options, cluster, endpoints, admins })
     }
 
@@ -189,7 +196,6 @@ impl<'a> BenchSession<'a> {
             warm_up_s: warm_up,
             lifetime: Duration::from_secs(self.options.expire_after),
             sampling: Sampling::one_in(self.options.trace_one_in),
-            routing: Some(self.options.routing),
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
             ..Plan::new(rate, seconds)
         };
@@ -201,7 +207,8 @@ impl<'a> BenchSession<'a> {
     async fn measure(&self, load: Load, plan: Plan) -> Result<(Load, Measurement)> {
         let Plan { rate, seconds, warm_up_s, .. } = plan;
         let nodes = self.count_nodes().await;
-        let run = load.start(&self.endpoints, plan).await?;
+        let conduct = Conduct::Sdk { nodes, links: self.options.links.map(usize::from) };
+        let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
         let start = run.window_starts();
         let unix_time_s =
             (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_secs_f64();
@@ -248,7 +255,7 @@ impl<'a> BenchSession<'a> {
     }
 }
 
-/// Each thread sends a batch every millisecond, so more of them than the rate needs only make packets.
+/// Each thread sends a batch every millisecond or two, so more of them than the rate needs only make packets.
 fn threads(options: &BenchOptions) -> usize {
     let shares_the_machine = options.connect.endpoints.is_empty();
     let room = if shares_the_machine { machine::cores() / 4 } else { machine::cores() * 3 / 4 };

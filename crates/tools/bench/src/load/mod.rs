@@ -4,8 +4,9 @@
 //! from then until its final answer, through every retry and failover.
 //!
 //! Each thread has coins of its own and shares nothing. Its `generator` makes payments from its `owner_coins`, its
-//! `signer` signs them, its `driver` keeps to the `schedule`, and `tracker` checks the answers.
+//! `signer` signs them, its `driver` keeps to the `schedule`, its `clients` send them, and `tracker` checks the answers.
 
+mod clients;
 mod driver;
 mod generator;
 mod owner_coins;
@@ -23,10 +24,12 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::task::JoinHandle;
-use tollgate_client::{Endpoint, Leaders, Routing};
+use tollgate_client::Endpoint;
 use tollgate_payment::{DEFAULT_LIFETIME, Expiry, LedgerId};
 use tollgate_trace::Sampling;
 
+use self::clients::Clients;
+pub use self::clients::{Conduct, Exchange, Observer};
 use self::driver::{Driver, SharedProgress};
 use self::generator::{OutOfCoins, PaymentGenerator};
 use self::owner_coins::OwnerCoins;
@@ -35,8 +38,7 @@ use self::schedule::Schedule;
 pub use self::tally::{Latencies, NEVER_MS, SampledPayment, Second, SentMix, Tally};
 use self::tracker::LoadTracker;
 pub use self::tracker::is_premature;
-use crate::{LoadPart, Observer, Stock, Workload};
-use tollgate_bulk::{BulkClient, Senders};
+use crate::{LoadPart, Stock, Workload};
 
 /// Of the coins that its own payments create, a load remembers this many at most, in 56 bytes each.
 const MOST_EARNED_COINS: u64 = 20_000_000;
@@ -70,9 +72,7 @@ pub struct Plan {
     /// no backlog builds up, and nothing new is sent after the window. The tally counts the payments that were skipped
     /// as unanswered.
     pub retries_take_turns: bool,
-    /// Routes as clients of the SDK would. With `None`, each batch goes to the next endpoint that is up, so that a
-    /// node gets load again as soon as it is back. Fault tests want that.
-    pub routing: Option<Routing>,
+    pub conduct: Conduct,
     pub observer: Option<Observer>,
     /// The payments whose latencies are kept one by one, to be explained by the nodes' traces.
     pub sampling: Sampling,
@@ -108,7 +108,7 @@ impl Plan {
             lifetime: DEFAULT_LIFETIME,
             trusts_clocks: true,
             retries_take_turns: false,
-            routing: None,
+            conduct: Conduct::InTurn,
             observer: None,
             sampling: Sampling::default(),
         }
@@ -156,20 +156,14 @@ impl Load {
         self.start(endpoints, plan).await?.finish().await
     }
 
-    /// Connects to every endpoint, and sets the load going.
+    /// Connects, and sets the load going.
     pub async fn start(mut self, endpoints: &[Endpoint], plan: Plan) -> Result<RunningLoad> {
         ensure!(plan.rate > 0, "the rate is at least one payment a second");
-        let leaders = (plan.routing == Some(Routing::Home)).then(|| Leaders::follow(endpoints));
         let connect = |owner_coins: &OwnerCoins| {
-            let senders = plan.routing.map(|_| match self.workload.gateways {
-                Some(gateways) => {
-                    Senders::weighted(endpoints.len(), &gateways.weights(owner_coins.part()), leaders.clone())
-                }
-                None => Senders::equal(endpoints.len(), leaders.clone()),
-            });
-            BulkClient::connect_as(senders, endpoints, plan.observer.clone())
+            let share = (owner_coins.part(), self.stock.seed());
+            Clients::connect(endpoints, &self.workload, share, plan.conduct, plan.observer.clone())
         };
-        let bulk_clients = join_all(self.owner_coins.iter().map(connect)).await;
+        let clients = join_all(self.owner_coins.iter().map(connect)).await;
         let wait = match plan.start_at {
             Some(time) => {
                 time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
@@ -187,7 +181,7 @@ impl Load {
         });
         let mut drivers = Vec::new();
         self.runs += 1;
-        for ((owner_coins, bulk_client), thread) in self.owner_coins.drain(..).zip(bulk_clients).zip(0..) {
+        for ((owner_coins, clients), thread) in self.owner_coins.drain(..).zip(clients).zip(0..) {
             let seed = self.stock.seed() ^ (self.runs << 48) ^ (owner_coins.part().nth(0) << 32);
             let turns_per_s = rate as f64 / threads as f64;
             let generator = PaymentGenerator::new(
@@ -202,7 +196,7 @@ impl Load {
             let poisson = poisson.map(|poisson| [poisson.clone(), poisson]);
             let schedule = Schedule { rate, thread, threads: threads as u64, start, warm_up_s, poisson };
             let tracker =
-                LoadTracker::new(self.workload.clone(), self.stock.clone(), bulk_client, plan.trusts_clocks);
+                LoadTracker::new(self.workload.clone(), self.stock.clone(), clients, plan.trusts_clocks);
             let driver = Driver::new(generator, tracker, schedule, shared.clone(), plan.sampling);
             let plan = plan.clone();
             drivers.push(tokio::task::spawn_blocking(move || driver.run(plan)));

@@ -7,15 +7,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
+use tollgate_client::dispatch::{Purpose, Reply};
 use tollgate_payment::{
     ClientRequest, ClientResponse, Expiry, Payment, PaymentId, PaymentStatus, RejectReason, SignedPayment,
     Verdict,
 };
 
+use super::clients::Clients;
 use super::generator::PlannedPayment;
 use super::tally::Tally;
 use crate::{Stock, Workload};
-use tollgate_bulk::{BulkClient, BulkReply, Purpose};
 
 const RECENT: Duration = Duration::from_secs(1);
 /// How far a cluster's clocks may be ahead of this machine's before they count as wrong.
@@ -29,7 +30,7 @@ pub fn is_premature(expired: PaymentId) -> bool {
 pub(super) struct LoadTracker {
     workload: Arc<Workload>,
     stock: Arc<Stock>,
-    bulk_client: BulkClient<RequestRole>,
+    clients: Clients,
     random: Xoshiro256PlusPlus,
     undecided: HashMap<PaymentId, Undecided>,
     /// The payments that expired, and their descendants, which can never be accepted either.
@@ -76,25 +77,16 @@ pub(super) enum RequestRole {
     StatusOfUnknown,
 }
 
-impl Purpose for RequestRole {
-    fn is_forgery(&self) -> bool {
-        matches!(self, Self::Forgery)
-    }
-}
+impl Purpose for RequestRole {}
 
 impl LoadTracker {
-    pub fn new(
-        workload: Arc<Workload>,
-        stock: Arc<Stock>,
-        bulk_client: BulkClient<RequestRole>,
-        trusts_clocks: bool,
-    ) -> Self {
+    pub fn new(workload: Arc<Workload>, stock: Arc<Stock>, clients: Clients, trusts_clocks: bool) -> Self {
         let (undecided, expired, newly_expired, recent, tally) = Default::default();
         let random = rand::make_rng();
         Self {
             workload,
             stock,
-            bulk_client,
+            clients,
             random,
             undecided,
             expired,
@@ -120,12 +112,12 @@ impl LoadTracker {
 
     /// Requests of any kind that are waiting for a final answer.
     pub fn open(&self) -> usize {
-        self.bulk_client.open()
+        self.clients.open()
     }
 
     /// How often a payment has been told to retry since the last call.
     pub fn take_retries(&mut self) -> u64 {
-        std::mem::take(&mut self.bulk_client.payments_put_off)
+        self.clients.take_retries()
     }
 
     pub fn violations(&self) -> u64 {
@@ -138,7 +130,7 @@ impl LoadTracker {
         planned: Instant,
     ) {
         if let Some(forgery) = forgery {
-            self.bulk_client.ask(RequestRole::Forgery, ClientRequest::Submit(forgery));
+            self.clients.any().ask(RequestRole::Forgery, ClientRequest::Submit(forgery));
         }
         self.query_statuses(planned, payment.expiry());
         if rival.is_none() {
@@ -162,33 +154,30 @@ impl LoadTracker {
             parents,
             children: Vec::new(),
         };
-        undecided.submit_if_free(payment.id(), &mut self.bulk_client);
+        undecided.submit_if_free(payment.id(), &mut self.clients);
         self.undecided.insert(payment.id(), undecided);
     }
 
     pub fn dispatch(&mut self) {
-        self.bulk_client.dispatch();
+        self.clients.dispatch();
     }
 
     /// Checks the answers that have come.
     pub fn collect(&mut self) -> Vec<Decision> {
-        self.bulk_client.collect().into_iter().filter_map(|reply| self.check(reply)).collect()
+        self.clients.collect().into_iter().flatten().filter_map(|reply| self.check(reply)).collect()
     }
 
     /// Returns the tally. The caller adds the figures for each second, and the generator's part of the mix.
     pub fn finish(mut self) -> Tally {
-        self.bulk_client.give_up();
-        if self.bulk_client.strays > 0 {
-            self.tally.violation(format!("{} answers belonged to no open request", self.bulk_client.strays));
+        (self.tally.left_open, self.tally.expired) = (self.clients.open() as u64, self.expired.len() as u64);
+        for setbacks in self.clients.give_up() {
+            if setbacks.strays > 0 {
+                self.tally.violation(format!("{} answers belonged to no open request", setbacks.strays));
+            }
+            self.tally +=
+                &Tally { retries: setbacks.retries, failovers: setbacks.failovers, ..Tally::default() };
         }
-        let left_open = self.bulk_client.open() as u64;
-        Tally {
-            left_open,
-            expired: self.expired.len() as u64,
-            retries: self.bulk_client.retries,
-            failovers: self.bulk_client.failovers,
-            ..self.tally
-        }
+        self.tally
     }
 
     fn query_statuses(&mut self, now: Instant, expiry: Expiry) {
@@ -197,7 +186,7 @@ impl LoadTracker {
         }
         for _ in 0..self.times(self.workload.extra.status_queries) {
             let (role, id) = self.draw_status_query(expiry);
-            self.bulk_client.ask(role, ClientRequest::Status(id));
+            self.clients.any().ask(role, ClientRequest::Status(id));
             self.tally.mix.status_queries += 1;
         }
     }
@@ -205,7 +194,7 @@ impl LoadTracker {
     fn plan_resubmissions(&mut self, id: PaymentId, submission: &Bytes, planned: Instant) {
         for _ in 0..self.times(self.workload.extra.resubmissions) {
             let time = planned + RECENT.mul_f64(self.random.random());
-            self.bulk_client.ask_at(
+            self.clients.any().ask_at(
                 time,
                 RequestRole::Resubmission(id),
                 ClientRequest::Submit(submission.clone()),
@@ -242,7 +231,7 @@ impl LoadTracker {
         }
     }
 
-    fn check(&mut self, reply: BulkReply<RequestRole>) -> Option<Decision> {
+    fn check(&mut self, reply: Reply<RequestRole>) -> Option<Decision> {
         let is_right = match (reply.purpose, &reply.request, reply.response) {
             (RequestRole::Payment(id), _, response) => return self.decide(id, response, reply.at),
             (RequestRole::Forgery, _, response) => is_rejection(response, RejectReason::BadSignature),
@@ -304,7 +293,7 @@ impl LoadTracker {
             // A child is gone if another of its parents has expired.
             if let Some(child) = self.undecided.get_mut(&id) {
                 child.parents -= 1;
-                child.submit_if_free(id, &mut self.bulk_client);
+                child.submit_if_free(id, &mut self.clients);
             }
         }
 
@@ -343,11 +332,11 @@ impl LoadTracker {
 }
 
 impl Undecided {
-    fn submit_if_free(&self, id: PaymentId, bulk_client: &mut BulkClient<RequestRole>) {
+    fn submit_if_free(&self, id: PaymentId, clients: &mut Clients) {
         if self.parents == 0 {
-            bulk_client.ask(RequestRole::Payment(id), ClientRequest::Submit(self.submission.clone()));
+            clients.any().ask(RequestRole::Payment(id), ClientRequest::Submit(self.submission.clone()));
             if let Some(rival) = &self.rival {
-                bulk_client.ask_apart(RequestRole::Payment(id), ClientRequest::Submit(rival.clone()));
+                clients.any().ask_apart(RequestRole::Payment(id), ClientRequest::Submit(rival.clone()));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The SDK against real API servers. Behind them is a ledger in memory, whose faults each test scripts.
 
+mod balance;
 mod calls;
 mod sweep;
 mod wallet;
@@ -111,6 +112,8 @@ impl StubLedger {
 enum StubAction {
     Answer,
     Defer(RetryReason, u32),
+    /// Says that this node is overloaded, with this delay.
+    Full(u32),
     Ignore,
     /// Carries it out, and loses the answer.
     ActSilently,
@@ -144,6 +147,10 @@ impl Service for StubNode {
                 StubAction::Answer => responses.push((tag, ledger_state.answer(&request))),
                 StubAction::Defer(reason, after_ms) => {
                     responses.push((tag, request.deferred(Retry::new(reason, after_ms))))
+                }
+                StubAction::Full(after_ms) => {
+                    let retry = Retry { elsewhere: true, ..Retry::new(RetryReason::Overloaded, after_ms) };
+                    responses.push((tag, request.deferred(retry)))
                 }
                 StubAction::Ignore => {}
                 StubAction::ActSilently => _ = ledger_state.answer(&request),

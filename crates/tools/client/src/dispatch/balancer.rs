@@ -1,0 +1,225 @@
+//! Which endpoints a client keeps links to, and which of them is the quickest. It has no socket or clock.
+//!
+//! A client has an order of preference, and uses the first few endpoints in it that are not resting. An endpoint rests
+//! after it has failed or been slow, and the next in the order stands in for it. Every rest ends, so clients that
+//! began evenly spread over the nodes return to that spread.
+
+use std::time::{Duration, Instant};
+
+use rand::{Rng, seq::SliceRandom};
+
+use crate::Endpoint;
+
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(5);
+const REST_WHEN_SLOW: Duration = Duration::from_secs(30);
+/// This often, the slowest endpoint rests if it is twice as slow as the quickest.
+const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// At one review in so many it rests anyway, since all the endpoints in use may be slow.
+const EXPLORE_ONE_IN: u32 = 6;
+/// An endpoint that has refused is the last choice for this long. It owes nothing, and would otherwise look the best.
+const SHUN_FOR: Duration = Duration::from_millis(500);
+/// The time constants with which latency is averaged, and with which it is forgotten when no answers come.
+const AVERAGE_OVER_S: f64 = 0.1;
+const FORGET_OVER_S: f64 = 2.0;
+/// An endpoint of which nothing is known is taken to be a little quicker than the others, so that it is tried.
+const OPTIMISM: f64 = 0.8;
+/// A longer wait is for a shard or a parent, and says no more about the endpoint.
+pub(super) const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
+/// A request waits for about this many of a node's threads, each of which runs late by the node's slowness.
+const SLOWNESS_WEIGHT: f64 = 4.0;
+
+/// An order drawn at random, so that many clients with one list spread over all its nodes. Endpoints whose zones are
+/// known take turns by zone.
+pub fn spread_order(endpoints: &[Endpoint], random: &mut impl Rng) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..endpoints.len());
+    order.shuffle(random);
+    let mut zones: Vec<(Option<&str>, usize)> = Vec::new();
+    let mut turns = vec![(0, 0); endpoints.len()];
+    for &position in &order {
+        let zone = endpoints[position].zone();
+        let index = zones.iter().position(|it| it.0 == zone).unwrap_or_else(|| {
+            zones.push((zone, 0));
+            zones.len() - 1
+        });
+        zones[index].1 += 1;
+        turns[position] = (zones[index].1, index);
+    }
+    order.sort_by_key(|&position| turns[position]);
+    order
+}
+
+/// It names endpoints by their positions in the client's list.
+pub(super) struct Balancer {
+    order: Vec<usize>,
+    links: usize,
+    records: Vec<Record>,
+    /// The latency over all endpoints.
+    typical: Average,
+    review_at: Instant,
+}
+
+#[derive(Clone, Default)]
+struct Record {
+    latency: Average,
+    slowness_s: f64,
+    shunned_until: Option<Instant>,
+    rests_until: Option<Instant>,
+}
+
+#[derive(Clone, Default)]
+struct Average {
+    seconds: f64,
+    at: Option<Instant>,
+}
+
+impl Average {
+    /// The weight that is left to it by now.
+    fn weight(&self, now: Instant, time_constant_s: f64) -> f64 {
+        self.at.map_or(0.0, |at| (-(now - at).as_secs_f64() / time_constant_s).exp())
+    }
+
+    fn add(&mut self, now: Instant, seconds: f64, samples: usize) {
+        let kept = self.weight(now, AVERAGE_OVER_S).min(0.99_f64.powi(samples as i32));
+        *self = Self { seconds: kept * self.seconds + (1.0 - kept) * seconds, at: Some(now) };
+    }
+}
+
+impl Balancer {
+    pub fn new(now: Instant, order: Vec<usize>, links: usize) -> Self {
+        assert!((1..=order.len()).contains(&links), "a client uses some of its endpoints");
+        let review_at = now + REVIEW_EVERY.mul_f64(rand::random_range(1.0..2.0));
+        Self {
+            records: vec![Record::default(); order.len()],
+            order,
+            links,
+            typical: Average::default(),
+            review_at,
+        }
+    }
+
+    pub fn links(&self) -> usize {
+        self.links
+    }
+
+    pub fn typical_latency(&self) -> Duration {
+        Duration::from_secs_f64(self.typical.seconds)
+    }
+
+    /// The endpoints to keep links to. One that cannot be counted on yet is among them, and so is a stand-in for it.
+    pub fn wanted(&self, now: Instant, can_count_on: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut order = self.order.clone();
+        order.sort_by_key(|&it| self.records[it].rests_until.filter(|&until| now < until));
+        let mut missing = self.links;
+        let is_needed = |&it: &usize| {
+            let is_needed = missing > 0;
+            missing = missing.saturating_sub(usize::from(can_count_on(it)));
+            is_needed
+        };
+        order.into_iter().take_while(is_needed).collect()
+    }
+
+    /// Whether some other endpoint is not known to be in trouble.
+    pub fn has_other_than(&self, now: Instant, endpoint: usize) -> bool {
+        let is_fit = |record: &Record| record.rests_until.is_none_or(|until| until <= now);
+        self.records.iter().enumerate().any(|(other, record)| other != endpoint && is_fit(record))
+    }
+
+    pub fn is_shunned(&self, now: Instant, endpoint: usize) -> bool {
+        self.records[endpoint].shunned_until.is_some_and(|until| now < until)
+    }
+
+    /// The latency to expect, in seconds.
+    pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
+        let Record { latency, slowness_s, .. } = &self.records[endpoint];
+        let known = latency.weight(now, FORGET_OVER_S);
+        known * (latency.seconds + SLOWNESS_WEIGHT * slowness_s)
+            + (1.0 - known) * OPTIMISM * self.typical.seconds
+    }
+
+    /// Notes some final answers that came together. Refusals are never samples, since they are quick.
+    pub fn note_answers(
+        &mut self,
+        now: Instant,
+        endpoint: usize,
+        count: usize,
+        total: Duration,
+        slowness: Duration,
+    ) {
+        let (record, mean_s) = (&mut self.records[endpoint], total.as_secs_f64() / count as f64);
+        record.latency.add(now, mean_s, count);
+        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
+        self.typical.add(now, mean_s, count);
+    }
+
+    pub fn shun(&mut self, now: Instant, endpoint: usize) {
+        self.records[endpoint].shunned_until = Some(now + SHUN_FOR);
+    }
+
+    pub fn note_failure(&mut self, now: Instant, endpoint: usize) {
+        self.shun(now, endpoint);
+        self.records[endpoint].rests_until = Some(now + REST_AFTER_FAILURE);
+    }
+
+    /// Now and then, lets the slowest of the endpoints `in_use` rest.
+    pub fn review(&mut self, now: Instant, in_use: &[usize]) {
+        if now < self.review_at || self.links == 1 {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        // The last measurement counts in full here. An endpoint that is avoided for being slow has no newer one.
+        let measured = |it: usize| match self.is_shunned(now, it) {
+            true => f64::MAX,
+            false => self.records[it].latency.seconds.max(self.latency(now, it)),
+        };
+        let quickest = in_use.iter().map(|&it| measured(it)).fold(f64::MAX, f64::min);
+        let slowest = in_use.iter().copied().max_by(|&a, &b| measured(a).total_cmp(&measured(b)));
+        if let Some(slowest) =
+            slowest.filter(|&it| measured(it) / 2.0 > quickest || rand::random_ratio(1, EXPLORE_ONE_IN))
+        {
+            self.records[slowest].rests_until = Some(now + REST_WHEN_SLOW);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn the_first_three_endpoints_are_in_three_zones() {
+        let endpoint = |n| Endpoint::new(&format!("http://node{n}:7400#zone{}", n / 5)).unwrap();
+        let endpoints = Vec::from_iter((0..15).map(endpoint));
+        for _ in 0..20 {
+            let order = spread_order(&endpoints, &mut rand::rng());
+            let mut zones = [0, 1, 2].map(|place| order[place] / 5);
+            zones.sort();
+            assert_eq!(zones, [0, 1, 2]);
+        }
+    }
+
+    #[test]
+    fn an_endpoint_that_says_it_is_slow_is_avoided_and_later_tried_again() {
+        let now = Instant::now();
+        let mut balancer = Balancer::new(now, vec![0, 1], 2);
+        balancer.note_answers(now, 0, 1, 40 * MS, 20 * MS);
+        balancer.note_answers(now, 1, 1, 50 * MS, Duration::ZERO);
+        assert!(balancer.latency(now, 0) > balancer.latency(now, 1));
+        let later = now + 6000 * MS;
+        balancer.note_answers(later, 1, 1, 50 * MS, Duration::ZERO);
+        assert!(balancer.latency(later, 0) < balancer.latency(later, 1));
+    }
+
+    #[test]
+    fn a_slow_endpoint_has_a_stand_in_until_its_rest_is_over_and_it_is_up() {
+        let mut balancer = Balancer::new(Instant::now(), vec![3, 2, 1, 0], 2);
+        let now = balancer.review_at;
+        balancer.note_answers(now, 3, 1, 200 * MS, Duration::ZERO);
+        balancer.note_answers(now, 2, 1, 50 * MS, Duration::ZERO);
+        balancer.review(now, &[3, 2]);
+        assert_eq!(balancer.wanted(now, |_| true), [2, 1]);
+        assert_eq!(balancer.wanted(now + REST_WHEN_SLOW, |it| it != 3), [3, 2, 1]);
+        assert_eq!(balancer.wanted(now + REST_WHEN_SLOW, |_| true), [3, 2]);
+    }
+}

@@ -1,0 +1,453 @@
+//! Getting a final answer to each of very many requests, without making a cluster's trouble worse.
+//!
+//! A [`Dispatcher`] follows the rules for clients in docs/protocol.md. It holds calls in a `backlog`, and sends them in
+//! batches over a `pool` of a few `link`s. The `balancer` says which endpoint is the quickest, and a `window` how much
+//! each may be sent. Every request is safe to repeat, so after a `retry` or a broken link it is simply sent again.
+//!
+//! It needs no future for each call, so one thread can drive hundreds of thousands a second: the owner calls
+//! [`Dispatcher::collect`] and [`Dispatcher::dispatch`] in turn. A [`Client`](crate::Client) does that in a task.
+
+mod backlog;
+mod balancer;
+mod link;
+mod pool;
+mod window;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use slab::Slab;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tollgate_payment::{ClientRequest, ClientResponse, Retry, RetryReason};
+use tollgate_proto::Tag;
+
+use self::backlog::{Backlog, Place};
+use self::balancer::LONGEST_SAMPLE;
+pub use self::balancer::spread_order;
+pub(crate) use self::link::open_stream;
+use self::link::{LinkEvent, LinkId};
+use self::pool::Pool;
+use self::window::BatchNumber;
+use crate::{ConnectionError, Endpoint, TryError};
+
+/// How many endpoints a client uses at once, unless it says otherwise.
+pub const USUAL_LINKS: usize = 3;
+const FULL_BATCH_REQUESTS: usize = 256;
+const FULL_BATCH_BYTES: usize = 256 << 10;
+/// After a batch, the next gathers for this share of the typical latency, up to a limit. A client that sends less
+/// often than that never waits.
+const GATHER_ONE_IN: u32 = 16;
+const LONGEST_GATHERING: Duration = Duration::from_millis(2);
+const TEND_EVERY: Duration = Duration::from_millis(20);
+const PURGE_EVERY: Duration = Duration::from_secs(1);
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+
+/// The least pause after a call has failed this many times.
+pub(crate) fn backoff(failures: u32) -> Duration {
+    Duration::from_millis(500.min(5 << failures.clamp(1, 8).saturating_sub(1)))
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Policy {
+    /// Follows the rules for clients, over this many endpoints at once. `order` has every position in the list of
+    /// endpoints once, the preferred ones first.
+    Balanced { order: Vec<usize>, links: usize },
+    /// For testing a cluster, and never for an application. Each batch goes to the next endpoint that is up, however
+    /// slow it is. There is no window, and all that was refused comes back as soon as its delay has passed.
+    InTurn,
+}
+
+impl Policy {
+    /// Balances over endpoints that are drawn at random, from different zones if those are known.
+    pub fn balanced(endpoints: &[Endpoint], links: usize) -> Self {
+        Self::Balanced { order: spread_order(endpoints, &mut rand::rng()), links }
+    }
+}
+
+/// The caller's label for a request. It is returned with the final answer.
+pub trait Purpose {
+    /// Hears why the call is not answered yet.
+    fn set_back(&mut self, _endpoint: &Endpoint, _why: &TryError) {}
+
+    /// A call that nobody waits for is not sent again.
+    fn is_abandoned(&self) -> bool {
+        false
+    }
+}
+
+/// A final answer.
+pub struct Reply<P> {
+    pub purpose: P,
+    pub request: ClientRequest<Bytes>,
+    pub response: ClientResponse,
+    pub at: Instant,
+}
+
+/// One request to one endpoint. A retry is a try of its own.
+pub struct Try<'a, P> {
+    /// The endpoint's position in the list.
+    pub endpoint: usize,
+    pub purpose: &'a P,
+    pub request: &'a ClientRequest<Bytes>,
+    /// A time at or before the moment when the request was sent.
+    pub asked: Instant,
+    /// A time at or after the moment when the response arrived, or the client stopped waiting.
+    pub ended: Instant,
+    pub response: Option<ClientResponse>,
+}
+
+type TryObserver<P> = Box<dyn Fn(&[Try<P>]) + Send + Sync>;
+
+/// What has gone wrong so far.
+#[derive(Debug, Default)]
+pub struct Setbacks {
+    pub retries: BTreeMap<RetryReason, u64>,
+    /// How many of those were answers to submissions.
+    pub payments_put_off: u64,
+    /// How often a link's open requests had to go elsewhere.
+    pub failovers: u64,
+    /// The number of responses that matched no open request.
+    pub strays: u64,
+}
+
+pub struct Dispatcher<P> {
+    pool: Pool,
+    events: UnboundedReceiver<(LinkId, LinkEvent)>,
+    /// The open calls. A call's key is its tag on the wire.
+    calls: Slab<Call<P>>,
+    calls_made: u64,
+    backlog: Backlog,
+    replies: Vec<Reply<P>>,
+    gathers_until: Instant,
+    tend_at: Instant,
+    purge_at: Instant,
+    /// How many links in a row have been denied access.
+    denials: usize,
+    observer: Option<TryObserver<P>>,
+    pub setbacks: Setbacks,
+}
+
+struct Call<P> {
+    purpose: P,
+    request: ClientRequest<Bytes>,
+    place: Place,
+    /// The endpoint that owes an answer, in which batch, and since when.
+    out: Option<(usize, BatchNumber, Instant)>,
+    detour: Detour,
+}
+
+/// Whether a call should leave its batch for another endpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Detour {
+    Never,
+    Always,
+    /// If the batch goes to this endpoint, where the call has just failed.
+    From(usize),
+}
+
+impl<P: Purpose> Dispatcher<P> {
+    /// A link is given up when it has owed an answer for `patience`. Call this inside a Tokio runtime, on which the
+    /// links will run. They are opened when there is something to send.
+    pub fn new(endpoints: Vec<Endpoint>, policy: Policy, patience: Duration) -> Self {
+        let ((sender, events), now) = (unbounded_channel(), Instant::now());
+        let pool = Pool::new(endpoints, policy, patience, sender);
+        Self {
+            backlog: Backlog::new(now, pool.is_balanced),
+            pool,
+            events,
+            calls: Slab::new(),
+            calls_made: 0,
+            replies: Vec::new(),
+            gathers_until: now,
+            tend_at: now,
+            purge_at: now,
+            denials: 0,
+            observer: None,
+            setbacks: Setbacks::default(),
+        }
+    }
+
+    /// Shows every try to `observer` as it ends, a batch at a time.
+    pub fn observe(&mut self, observer: impl Fn(&[Try<P>]) + Send + Sync + 'static) {
+        self.observer = Some(Box::new(observer));
+    }
+
+    /// Opens the links ahead of the first call, and waits a few seconds at most for them.
+    pub async fn connect(&mut self) {
+        let started = Instant::now();
+        while self.pool.up().count() < self.pool.balancer.links() && started.elapsed() < CONNECT_WITHIN {
+            self.pool.tend(Instant::now());
+            if let Ok(Some(event)) = tokio::time::timeout(TEND_EVERY, self.events.recv()).await {
+                self.handle(event);
+            }
+        }
+    }
+
+    /// How many requests have no final answer yet.
+    pub fn open(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn ask(&mut self, purpose: P, request: ClientRequest<Bytes>) {
+        let place = self.insert(purpose, request, Detour::Never);
+        self.backlog.push(place);
+    }
+
+    /// Like [`Dispatcher::ask`], but at another endpoint than the request before it, if there is one.
+    pub fn ask_apart(&mut self, purpose: P, request: ClientRequest<Bytes>) {
+        let place = self.insert(purpose, request, Detour::Always);
+        self.backlog.push(place);
+    }
+
+    pub fn ask_at(&mut self, time: Instant, purpose: P, request: ClientRequest<Bytes>) {
+        let place = self.insert(purpose, request, Detour::Never);
+        self.backlog.defer(time, place);
+    }
+
+    /// The final answers that have come since the last call.
+    pub fn collect(&mut self) -> Vec<Reply<P>> {
+        while let Ok(event) = self.events.try_recv() {
+            self.handle(event);
+        }
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Sends what is due, as far as the windows allow.
+    pub fn dispatch(&mut self) {
+        if self.calls.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        self.backlog.advance(now);
+        if now >= self.tend_at {
+            self.tend(now);
+        }
+        if now >= self.gathers_until || self.backlog.due() >= FULL_BATCH_REQUESTS {
+            self.send_due(now);
+        }
+    }
+
+    /// Waits until there may be something to collect or to dispatch. It is safe to cancel.
+    pub async fn ready(&mut self) {
+        let gathering =
+            Some(self.gathers_until).filter(|&until| self.backlog.due() > 0 && Instant::now() < until);
+        let wake_at =
+            gathering.into_iter().chain(self.backlog.next_deferred()).fold(self.tend_at, Instant::min);
+        tokio::select! {
+            Some(event) = self.events.recv() => self.handle(event),
+            () = tokio::time::sleep_until(wake_at.into()), if !self.calls.is_empty() => {}
+        }
+    }
+
+    /// Stops waiting for answers, and tells the observer so.
+    pub fn give_up(mut self) -> Setbacks {
+        for endpoint in 0..self.pool.peers.len() {
+            if self.pool.peers[endpoint].window.oldest().is_some() {
+                self.show(endpoint, Instant::now(), self.calls.iter().map(|(key, _)| (key, None)));
+            }
+        }
+        std::mem::take(&mut self.setbacks)
+    }
+
+    fn insert(&mut self, purpose: P, request: ClientRequest<Bytes>, detour: Detour) -> Place {
+        self.calls_made += 1;
+        let place = Place { failures: 0, number: self.calls_made, key: self.calls.vacant_key() };
+        self.calls.insert(Call { purpose, request, place, out: None, detour });
+        place
+    }
+
+    fn tend(&mut self, now: Instant) {
+        for endpoint in 0..self.pool.peers.len() {
+            if self.pool.is_hung(now, endpoint) {
+                self.pool.peers[endpoint].silences += 1;
+                self.fail(endpoint, ConnectionError::silent());
+            }
+        }
+        self.pool.tend(now);
+        self.tend_at = now + TEND_EVERY;
+        if now >= self.purge_at {
+            self.purge_at = now + PURGE_EVERY;
+            let calls = &mut self.calls;
+            self.backlog.retain(|key| !calls[key].purpose.is_abandoned() || calls.try_remove(key).is_none());
+        }
+    }
+
+    fn send_due(&mut self, now: Instant) {
+        let (pool, mut chosen) = (&mut self.pool, None);
+        while let Some(key) = self.backlog.peek() {
+            let call = &mut self.calls[key];
+            if call.purpose.is_abandoned() {
+                self.backlog.pop();
+                self.calls.remove(key);
+                continue;
+            }
+            chosen = chosen.filter(|&it| pool.has_room(now, it)).or_else(|| pool.choose(now));
+            let Some(mut endpoint) = chosen else { break };
+            if call.detour == Detour::Always || call.detour == Detour::From(endpoint) {
+                endpoint = pool.best(now, chosen).unwrap_or(endpoint);
+            }
+            self.backlog.pop();
+            let peer = &mut pool.peers[endpoint];
+            call.out = Some((endpoint, peer.window.send(now), now));
+            peer.outbox.0.push((key as Tag, call.request.clone()));
+            if let ClientRequest::Submit(payment) = &call.request {
+                peer.outbox.1 += payment.len();
+            }
+            if peer.outbox.0.len() >= FULL_BATCH_REQUESTS || peer.outbox.1 >= FULL_BATCH_BYTES {
+                pool.flush(endpoint);
+                chosen = None;
+            }
+            if pool.is_balanced && self.gathers_until <= now {
+                self.gathers_until =
+                    now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            }
+        }
+        pool.flush_all();
+    }
+
+    fn handle(&mut self, ((endpoint, serial), event): (LinkId, LinkEvent)) {
+        let peer = &mut self.pool.peers[endpoint];
+        if peer.link.as_ref().is_none_or(|link| link.serial != serial) {
+            return;
+        }
+        match event {
+            LinkEvent::Up => (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now()),
+            LinkEvent::Answers { responses, .. } if responses.is_empty() => {}
+            LinkEvent::Answers { at, slowness, responses } => {
+                (peer.heard_at, peer.failures, peer.silences) = (at, 0, 0);
+                self.hear(endpoint, at, slowness, responses);
+            }
+            // The last endpoint is kept, since the fault may lie with this machine or with the whole network.
+            LinkEvent::Unresponsive => {
+                if self.pool.is_balanced && self.pool.balancer.has_other_than(Instant::now(), endpoint) {
+                    self.fail(endpoint, ConnectionError::silent());
+                }
+            }
+            LinkEvent::Ended(error) => self.fail(endpoint, error),
+        }
+    }
+
+    fn hear(
+        &mut self,
+        endpoint: usize,
+        at: Instant,
+        slowness: Duration,
+        responses: Vec<(Tag, ClientResponse)>,
+    ) {
+        self.show(endpoint, at, responses.iter().map(|&(tag, response)| (tag as usize, Some(response))));
+        // Calls that are refused together come back together, and so in their order.
+        let jitter = rand::random_range(1.0..1.5);
+        let (mut finals, mut waited) = (0, Duration::ZERO);
+        for (tag, response) in responses {
+            let key = tag as usize;
+            let out = self.calls.get_mut(key).and_then(|call| call.out.take_if(|out| out.0 == endpoint));
+            let Some((_, batch, asked)) = out else {
+                self.setbacks.strays += 1;
+                continue;
+            };
+            if let Some(retry) = response.retry() {
+                self.setbacks.payments_put_off += u64::from(matches!(response, ClientResponse::Submit(_)));
+                self.put_off(key, (endpoint, batch), at, retry, jitter);
+                continue;
+            }
+            let Call { purpose, request, place, .. } = self.calls.remove(key);
+            self.pool.peers[endpoint].window.succeed(at, batch);
+            self.backlog.note_final_answer(place.failures);
+            (finals, waited) = (finals + 1, waited + LONGEST_SAMPLE.min(at - asked));
+            self.replies.push(Reply { purpose, request, response, at });
+        }
+        if finals > 0 {
+            self.pool.balancer.note_answers(at, endpoint, finals, waited, slowness);
+        }
+    }
+
+    fn put_off(
+        &mut self,
+        key: usize,
+        (endpoint, batch): (usize, BatchNumber),
+        at: Instant,
+        retry: Retry,
+        jitter: f64,
+    ) {
+        let (call, pool) = (&mut self.calls[key], &mut self.pool);
+        *self.setbacks.retries.entry(retry.reason).or_default() += 1;
+        call.purpose.set_back(&pool.endpoints[endpoint], &TryError::Retry(retry));
+        call.place.failures += 1;
+
+        // An overloaded shard is no reason to send less to the others, so only the budget holds its retries back.
+        let is_full = retry.reason == RetryReason::Overloaded && retry.elsewhere;
+        match is_full || retry.reason == RetryReason::RateLimited {
+            true => pool.peers[endpoint].window.refuse(at, batch),
+            false => pool.peers[endpoint].window.release(batch),
+        }
+        if !pool.is_balanced {
+            return self.backlog.defer(at + retry.after(), call.place);
+        }
+        call.detour = if retry.elsewhere { Detour::From(endpoint) } else { Detour::Never };
+        if retry.elsewhere {
+            pool.balancer.shun(at, endpoint);
+            // All the links may lead to nodes that are cut off. But more links are no cure for overload.
+            if !is_full && call.place.failures as usize >= pool.balancer.links() {
+                pool.balancer.note_failure(at, endpoint);
+            }
+        }
+        // The node's delay is for asking that node again. It holds for the others too once they refuse as well.
+        let pause = match retry.elsewhere && pool.has_unshunned(at) {
+            true if call.place.failures == 1 => return self.backlog.push(call.place),
+            true => backoff(call.place.failures),
+            false => backoff(call.place.failures).max(retry.after()),
+        };
+        self.backlog.defer(at + pause.mul_f64(jitter), call.place);
+    }
+
+    /// Closes the endpoint's link, and makes the requests that are out on it due again.
+    fn fail(&mut self, endpoint: usize, error: ConnectionError) {
+        let (now, owes) = (Instant::now(), self.pool.peers[endpoint].window.oldest().is_some());
+        self.pool.fail(now, endpoint);
+        self.tend_at = now;
+        // One node may not have heard of a new credential yet, so a denial counts only once it is repeated.
+        self.denials += usize::from(matches!(error, ConnectionError::Denied(_)));
+        let error = match error {
+            ConnectionError::Denied(why) if self.denials < self.pool.balancer.links() => {
+                ConnectionError::Broken(why)
+            }
+            error => error,
+        };
+        let is_cut_off = self.pool.up().next().is_none();
+        if owes {
+            self.setbacks.failovers += 1;
+            self.show(endpoint, now, self.calls.iter().map(|(key, _)| (key, None)));
+        } else if !is_cut_off {
+            return;
+        }
+        let why = TryError::Connection(error);
+        for (_, call) in &mut self.calls {
+            let was_out = call.out.take_if(|out| out.0 == endpoint).is_some();
+            if was_out || is_cut_off {
+                call.purpose.set_back(&self.pool.endpoints[endpoint], &why);
+            }
+            if was_out {
+                call.place.failures += 1;
+                call.detour = Detour::From(endpoint);
+                self.backlog.push(call.place);
+            }
+        }
+    }
+
+    /// Tells the observer how each of these calls ended, if it is out at `endpoint`.
+    fn show(
+        &self,
+        endpoint: usize,
+        ended: Instant,
+        ends: impl Iterator<Item = (usize, Option<ClientResponse>)>,
+    ) {
+        let Some(observer) = &self.observer else { return };
+        let one_try = |(key, response)| {
+            let Call { purpose, request, out, .. } = self.calls.get(key)?;
+            let (_, _, asked) = out.filter(|out| out.0 == endpoint)?;
+            Some(Try { endpoint, purpose, request, asked, ended, response })
+        };
+        observer(&Vec::from_iter(ends.filter_map(one_try)));
+    }
+}

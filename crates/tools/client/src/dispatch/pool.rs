@@ -1,0 +1,183 @@
+//! A client's links: it opens and closes them as the balancer wants, and chooses one for each batch.
+
+use std::time::{Duration, Instant};
+
+use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
+
+use super::Policy;
+use super::balancer::Balancer;
+use super::link::{Batch, Link, LinkEvent, LinkId};
+use super::window::Window;
+use crate::Endpoint;
+
+const REOPEN_AFTER: Duration = Duration::from_millis(100);
+/// A link that has been opening for this long may lead to a dead machine, so another is opened beside it.
+const OPENS_WITHIN: Duration = Duration::from_millis(250);
+/// Every link is taken to have this many more open requests than it has, and the last one chosen to be this much
+/// cheaper. So a light client keeps to one endpoint, whose answers then share packets.
+const LOAD_OFFSET: usize = 16;
+const LOYALTY: f64 = 0.8;
+/// Differences in latency that are small beside this are noise.
+const LATENCY_OFFSET_S: f64 = 0.002;
+/// [`Policy::InTurn`] gives up a stream after this much silence. The time doubles up to three times while no answer
+/// comes, in case the endpoint is only slow.
+const IN_TURN_SILENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Pool {
+    pub endpoints: Vec<Endpoint>,
+    pub peers: Vec<Peer>,
+    pub balancer: Balancer,
+    pub is_balanced: bool,
+    /// The endpoints that get new batches, if they are up.
+    in_use: Vec<usize>,
+    last_chosen: usize,
+    patience: Duration,
+    runtime: Handle,
+    events: UnboundedSender<(LinkId, LinkEvent)>,
+    links_opened: u64,
+}
+
+/// What a client has at one endpoint.
+pub(super) struct Peer {
+    pub link: Option<Link>,
+    pub is_up: bool,
+    pub window: Window,
+    /// The batch that is being filled, and the size of its payments.
+    pub outbox: (Batch, usize),
+    pub heard_at: Instant,
+    /// How many links in a row have ended without an answer, and how many of those were given up for silence.
+    pub failures: u32,
+    pub silences: u32,
+    /// When the link was opened, or else when the next one may be.
+    opens_at: Instant,
+}
+
+impl Pool {
+    pub fn new(
+        endpoints: Vec<Endpoint>,
+        policy: Policy,
+        patience: Duration,
+        events: UnboundedSender<(LinkId, LinkEvent)>,
+    ) -> Self {
+        let (now, count) = (Instant::now(), endpoints.len());
+        let is_balanced = policy != Policy::InTurn;
+        let (order, links) = match policy {
+            Policy::Balanced { order, links } => (order, links.min(count)),
+            Policy::InTurn => (Vec::from_iter(0..count), count),
+        };
+        assert_eq!(order.len(), count, "the order lists every endpoint");
+        let peer = |_| Peer {
+            link: None,
+            is_up: false,
+            window: Window::default(),
+            outbox: Default::default(),
+            heard_at: now,
+            failures: 0,
+            silences: 0,
+            opens_at: now,
+        };
+        Self {
+            endpoints,
+            peers: (0..count).map(peer).collect(),
+            last_chosen: if is_balanced { order[0] } else { rand::random_range(0..count) },
+            balancer: Balancer::new(now, order, links),
+            is_balanced,
+            in_use: Vec::new(),
+            patience,
+            runtime: Handle::current(),
+            events,
+            links_opened: 0,
+        }
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = usize> {
+        self.in_use.iter().copied().filter(|&it| self.peers[it].is_up)
+    }
+
+    /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
+    pub fn tend(&mut self, now: Instant) {
+        self.balancer.review(now, &Vec::from_iter(self.up()));
+        let can_count_on = |it: usize| {
+            let Peer { link, is_up, failures, opens_at, .. } = &self.peers[it];
+            *is_up || *failures == 0 && (link.is_none() || now < *opens_at + OPENS_WITHIN)
+        };
+        self.in_use = self.balancer.wanted(now, can_count_on);
+        for &position in &self.in_use {
+            let peer = &mut self.peers[position];
+            if peer.link.is_none() && now >= peer.opens_at {
+                self.links_opened += 1;
+                let (endpoint, id) = (self.endpoints[position].clone(), (position, self.links_opened));
+                peer.link = Some(Link::open(&self.runtime, endpoint, id, self.patience, self.events.clone()));
+                peer.opens_at = now;
+            }
+        }
+        let is_short = self.up().count() < self.balancer.links();
+        for (position, peer) in self.peers.iter_mut().enumerate() {
+            if peer.link.is_none() || self.in_use.contains(&position) {
+                continue;
+            } else if is_short && peer.is_up && !self.balancer.is_shunned(now, position) {
+                self.in_use.push(position);
+            } else if peer.window.oldest().is_none() {
+                (peer.link, peer.is_up) = (None, false);
+            }
+        }
+    }
+
+    /// Whether some endpoint in use, or about to be, has not refused lately.
+    pub fn has_unshunned(&self, now: Instant) -> bool {
+        let may_serve = |it: usize| self.peers[it].is_up || self.peers[it].failures == 0;
+        self.in_use.iter().any(|&it| may_serve(it) && !self.balancer.is_shunned(now, it))
+    }
+
+    /// Whether the endpoint has owed an answer for too long.
+    pub fn is_hung(&self, now: Instant, endpoint: usize) -> bool {
+        let Peer { window, heard_at, silences, .. } = &self.peers[endpoint];
+        window.oldest().is_some_and(|sent| match self.is_balanced {
+            true => now > sent + self.patience,
+            false => now > sent.max(*heard_at) + IN_TURN_SILENCE * (1 << silences.min(&3)),
+        })
+    }
+
+    pub fn fail(&mut self, now: Instant, endpoint: usize) {
+        let peer = &mut self.peers[endpoint];
+        (peer.link, peer.is_up, peer.opens_at) = (None, false, now + REOPEN_AFTER);
+        peer.failures += 1;
+        peer.window.clear();
+        self.balancer.note_failure(now, endpoint);
+    }
+
+    pub fn has_room(&self, now: Instant, endpoint: usize) -> bool {
+        !self.is_balanced || self.peers[endpoint].window.has_room(now)
+    }
+
+    /// The endpoint for the next batch, if any has room.
+    pub fn choose(&mut self, now: Instant) -> Option<usize> {
+        self.last_chosen = self.best(now, None)?;
+        Some(self.last_chosen)
+    }
+
+    pub fn best(&self, now: Instant, except: Option<usize>) -> Option<usize> {
+        let rank = |it: usize| {
+            if !self.is_balanced {
+                return (it <= self.last_chosen, it as f64);
+            }
+            let load = (self.peers[it].window.load() + LOAD_OFFSET) as f64;
+            let cost = (self.balancer.latency(now, it) + LATENCY_OFFSET_S) * load;
+            (self.balancer.is_shunned(now, it), if it == self.last_chosen { LOYALTY * cost } else { cost })
+        };
+        let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, it));
+        let ranked = candidates.map(|it| (rank(it), it));
+        ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, it)| it)
+    }
+
+    pub fn flush(&mut self, endpoint: usize) {
+        let Peer { link, outbox, .. } = &mut self.peers[endpoint];
+        if !outbox.0.is_empty() {
+            link.as_ref().expect("only a link that is up is chosen").send(std::mem::take(outbox).0);
+        }
+    }
+
+    pub fn flush_all(&mut self) {
+        (0..self.in_use.len()).for_each(|index| self.flush(self.in_use[index]));
+    }
+}
