@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use tollgate_bench::bench::next_rate;
 use tollgate_bench::{
-    Load, LoadPart, Observer, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
+    Conduct, Load, LoadPart, Observer, Plan, ProgressBar, RunningLoad, Stock, Tally, Workload, mint_stock,
 };
 use tollgate_client::{Client, Endpoint};
 use tollgate_payment::{ClientRequest, DEFAULT_LIFETIME, SecretKey, SignedPayment};
@@ -126,12 +126,27 @@ impl RecordedLoad {
 
     /// Sends `rate` payments a second until [`RecordedLoad::stop`].
     pub async fn start(&mut self, rate: u64, at: Option<SystemTime>) -> Result<()> {
+        self.start_as(rate, at, Conduct::InTurn, None).await
+    }
+
+    /// Like [`RecordedLoad::start`], with a choice of clients, and an `onlooker` beside the record.
+    pub async fn start_as(
+        &mut self,
+        rate: u64,
+        at: Option<SystemTime>,
+        conduct: Conduct,
+        onlooker: Option<Observer>,
+    ) -> Result<()> {
         let recording_client = self.recording_client.clone();
-        let observer: Observer = Arc::new(move |exchanges| recording_client.observe(exchanges));
+        let observer: Observer = Arc::new(move |exchanges| {
+            recording_client.observe(exchanges);
+            onlooker.iter().for_each(|onlooker| onlooker(exchanges));
+        });
         // The recording client checks for early expiries, since it knows whether the clocks are being set wrong.
         let (lifetime, trusts_clocks) = (self.recording_client.lifetime, false);
         let plan = Plan {
             start_at: at,
+            conduct,
             observer: Some(observer),
             lifetime,
             trusts_clocks,

@@ -28,6 +28,7 @@ fn every_scenario_keeps_the_promises() {
         ("conflict-rings", "ring_winners"),
         ("starvation", "valid_spends"),
         ("overload", "accepted_to_capacity"),
+        ("retry-storm", "accepted_to_capacity"),
         ("hostile-client", "limited_dust_coins_per_s"),
     ] {
         let report = play(scenario);

@@ -74,6 +74,7 @@ pub const ALL: &[Scenario] = &[
     hot::rings::SCENARIO,
     hot::starvation::SCENARIO,
     hot::overload::SCENARIO,
+    hot::retry_storm::SCENARIO,
     hot::hostile::SCENARIO,
 ];
 

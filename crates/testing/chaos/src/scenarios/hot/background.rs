@@ -21,7 +21,7 @@ const QUIET_S: u64 = 3;
 /// The number of neighbours. Each pays once a second.
 const NEIGHBOURS: u32 = 200;
 /// A p99 is as good as quiet if it is within this, or within twice the quiet one.
-const ALWAYS_FINE_MS: f64 = 100.0;
+pub const ALWAYS_FINE_MS: f64 = 100.0;
 
 /// The names of two figures for one attack: the p99 of the workload, and that of the neighbours.
 pub type FigureNames = [Option<&'static str>; 2];

@@ -10,6 +10,7 @@ mod coins;
 pub mod early_children;
 pub mod hostile;
 pub mod overload;
+pub mod retry_storm;
 pub mod rings;
 mod sampler;
 pub mod slow_disk;
