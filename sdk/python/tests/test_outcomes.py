@@ -32,8 +32,8 @@ ID = MINTS[0].id
 
 
 @contextmanager
-def gateway(respond: Callable[[Any], tuple[int, Any]], deadline_s: float = 60) -> Iterator[Client]:
-    """A client of something that is not a node. `respond` gets the request's JSON, if it has any."""
+def gateway_url(respond: Callable[[Any], tuple[int, Any]]) -> Iterator[str]:
+    """Something that is not a node. `respond` gets the request's JSON, if it has any."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
@@ -53,10 +53,15 @@ def gateway(respond: Callable[[Any], tuple[int, Any]], deadline_s: float = 60) -
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         Thread(target=server.serve_forever, args=[0.01]).start()
         try:
-            with Client(f"http://127.0.0.1:{server.server_port}", token="", deadline_s=deadline_s) as client:
-                yield client
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+@contextmanager
+def gateway(respond: Callable[[Any], tuple[int, Any]], deadline_s: float = 60) -> Iterator[Client]:
+    with gateway_url(respond) as url, Client(url, token="", deadline_s=deadline_s) as client:
+        yield client
 
 
 @pytest.mark.parametrize(

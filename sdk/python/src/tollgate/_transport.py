@@ -1,20 +1,21 @@
 """Requests that survive the faults of nodes and networks.
 
 Every request is safe to repeat, since the same bytes are the same payment. So whatever goes wrong, it is
-made again, at the next endpoint if this one is to blame, until the deadline.
+made again, where and when the balancer says, until the deadline.
 """
 
 import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from threading import Lock, Thread
 from typing import Any, TypeVar
 
 import httpx
-import tenacity
 
-from ._router import Router
+from ._balancer import Balancer, Peer
 from .errors import Denied, Expired, InDoubt, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
@@ -24,9 +25,10 @@ Send = Callable[[str, Json | None], Json]
 
 _FIRST_PAUSE_S = 0.005
 _LONGEST_PAUSE_S = 0.5
-_LEADERS_WITHIN_S = 1.0
-# A node that is cut off from the others says that there is no majority.
-_CODES_THAT_BLAME_THE_ENDPOINT = {"shutting_down", "not_validating", "no_majority"}
+# An endpoint that has been silent for this long is sent a request that it can answer at once.
+_DOUBT_AFTER_S = 0.1
+# That request may take this long, plus the endpoint's usual latency. It may need a new connection.
+_SIGN_OF_LIFE_WITHIN_S = 0.25
 
 
 @dataclass
@@ -35,7 +37,8 @@ class TryError(Exception):
 
     why: str
     pause_s: float = 0.0
-    move_on: bool = True
+    elsewhere: bool = True
+    """Whether another endpoint may do better."""
     code: str | None = None
     """Set if a node gave the reason."""
 
@@ -49,12 +52,20 @@ def failure(error: Any) -> Rejected | TryError:
     """Reads an error that is a node's answer, such as a rejection."""
     match error:
         case {"retry": True, "code": str(code), "message": str(message), "retry_after_ms": int(after_ms)}:
-            return TryError(
-                f"{message} ({code})", after_ms / 1000, code in _CODES_THAT_BLAME_THE_ENDPOINT, code
-            )
+            # The HTTP server's own errors, such as `starting`, do not say. They all concern that node.
+            elsewhere = error.get("retry_elsewhere", code != "rate_limited") is True
+            return TryError(f"{message} ({code})", after_ms / 1000, elsewhere, code)
         case {"retry": False, "code": str(code), "message": str(message)}:
             return (Expired if code == "expired" else Rejected)(code, message, error.get("input"))
     return unexpected(error)
+
+
+class _Liveness:
+    """The latest check of one endpoint. Of all the threads that wait for it, one makes the check."""
+
+    def __init__(self) -> None:
+        self.lock = Lock()
+        self.checked_at, self.is_alive = 0.0, True
 
 
 class Transport:
@@ -65,75 +76,113 @@ class Transport:
         ca: str | None,
         deadline_s: float,
         patience_s: float,
-        to_home: bool,
+        links: int,
     ) -> None:
-        self._endpoints = [endpoint.strip().rstrip("/") for endpoint in endpoints]
-        if not endpoints or not all(url.startswith(("http://", "https://")) for url in self._endpoints):
+        urls = [endpoint.partition("#")[0].strip().rstrip("/") for endpoint in endpoints]
+        if not endpoints or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(
                 f"expected endpoints like http://host:port or https://host:port, not {endpoints}"
             )
         self._deadline_s, self._patience_s = deadline_s, patience_s
-        self._router = Router(self._endpoints, self._fetch_leaders if to_home else None)
+        self._balancer = Balancer(urls, links)
+        self._liveness = {url: _Liveness() for url in urls}
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._http = httpx.Client(
-            headers=headers, verify=ssl.create_default_context(cafile=ca), trust_env=False
+            headers=headers,
+            verify=ssl.create_default_context(cafile=ca),
+            trust_env=False,
+            # The windows bound the connections.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=64),
         )
 
     def close(self) -> None:
         self._http.close()
 
-    def persist(
-        self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable], about: str | None = None
-    ) -> T:
-        """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`.
-
-        `about` is the ID of the payment whose home the request needs, if there is just one.
-        """
+    def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
+        """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
         deadline = time.monotonic() + self._deadline_s
-        backoff = tenacity.wait_exponential(multiplier=_FIRST_PAUSE_S, max=_LONGEST_PAUSE_S)
+        failures, why = 0, "the client has too many requests open"
         answered: TryError | None = None
-        endpoint, asked_pause_s = "", 0.0
-
-        def try_once() -> T:
-            nonlocal answered, endpoint, asked_pause_s
-            endpoint = self._router.route(about)
-            timeout_s = min(self._patience_s, max(deadline - time.monotonic(), _FIRST_PAUSE_S))
+        while place := self._balancer.take(failures > 0, deadline):
+            peer, sent = place
+            timeout_s = min(self._patience_s, max(deadline - sent, _FIRST_PAUSE_S))
             try:
-                return attempt(self._sender(endpoint, timeout_s))
-            except TryError as failed_try:
-                if failed_try.move_on:
-                    self._router.blame(endpoint)
-                answered = failed_try if failed_try.code else answered
-                asked_pause_s = failed_try.pause_s
+                result = attempt(self._sender(peer, timeout_s))
+            except Rejected:
+                self._balancer.note_answer(peer, sent, failures > 0)
                 raise
+            except TryError as failed_try:
+                failures, why = failures + 1, f"{peer.url}: {failed_try.why}"
+                # The deadline usually cuts the last try short, and that alone would explain nothing.
+                if failed_try.code:
+                    answered = failed_try
+                elif answered:
+                    why += f"; before that: {answered.why}"
+                pause_s = self._recover(peer, failed_try, failures)
+            else:
+                self._balancer.note_answer(peer, sent, failures > 0)
+                return result
+            finally:
+                self._balancer.release(peer, sent)
+            if time.monotonic() + pause_s >= deadline:
+                break
+            time.sleep(pause_s)
+        raise give_up(why, answered.code if answered else None)
 
-        retrying = tenacity.Retrying(
-            retry=tenacity.retry_if_exception_type(TryError),
-            wait=lambda state: max(asked_pause_s, backoff(state)) * random.uniform(1, 1.5),
-            stop=tenacity.stop_before_delay(self._deadline_s),
-            reraise=True,
-        )
-        try:
-            return retrying(try_once)
-        except TryError as failed_try:
-            why = f"{endpoint}: {failed_try.why}"
-            # The deadline usually cuts the last try short, and that alone would explain nothing.
-            if answered and answered is not failed_try:
-                why += f"; before that: {answered.why}"
-            raise give_up(why, answered.code if answered else None) from None
+    def _recover(self, peer: Peer, failed_try: TryError, failures: int) -> float:
+        """Tells the balancer what went wrong, and says how long to wait."""
+        # An overloaded shard is no reason to send less to the others.
+        is_full = failed_try.code == "overloaded" and failed_try.elsewhere
+        if is_full or failed_try.code == "rate_limited":
+            self._balancer.cut_window(peer)
+        pause_s = min(_FIRST_PAUSE_S * 2.0 ** min(failures - 1, 7), _LONGEST_PAUSE_S)
+        # All the endpoints in use may be cut off. But other endpoints are no cure for overload.
+        rests = failed_try.code is None or (not is_full and failures >= self._balancer.links)
+        if not (failed_try.elsewhere and self._balancer.shun(peer, rests)):
+            pause_s = max(pause_s, failed_try.pause_s)
+        return pause_s * random.uniform(1, 1.5)
 
-    def _fetch_leaders(self, endpoint: str) -> Json:
-        return self._sender(endpoint, min(_LEADERS_WITHIN_S, self._deadline_s))("/v1/leaders", None)
-
-    def _sender(self, endpoint: str, timeout_s: float) -> Send:
+    def _sender(self, peer: Peer, timeout_s: float) -> Send:
         def send(path: str, body: Json | None) -> Json:
             method = "GET" if body is None else "POST"
             try:
-                return _read(self._http.request(method, endpoint + path, json=body, timeout=timeout_s))
+                return _read(self._http.request(method, peer.url + path, json=body, timeout=timeout_s))
             except httpx.RequestError as error:
                 raise TryError(str(error) or type(error).__name__) from error
 
-        return send
+        def send_and_watch(path: str, body: Json | None) -> Json:
+            """A machine that has lost power resets no connection, so this thread stays free to notice it."""
+            reply: Future[Json] = Future()
+
+            def run() -> None:
+                try:
+                    reply.set_result(send(path, body))
+                except Exception as error:  # noqa: BLE001 - Raised by the thread that waits.
+                    reply.set_exception(error)
+
+            Thread(target=run, daemon=True).start()
+            while not wait([reply], _DOUBT_AFTER_S).done:
+                if self._balancer.has_other_than(peer) and not self._is_alive(peer) and not reply.done():
+                    raise TryError("no sign of life")
+            return reply.result()
+
+        # The last endpoint is waited for, since the fault may lie with this machine or with the whole network.
+        return send_and_watch if self._balancer.has_other_than(peer) else send
+
+    def _is_alive(self, peer: Peer) -> bool:
+        liveness = self._liveness[peer.url]
+        with liveness.lock:
+            if time.monotonic() < peer.answered_at + _DOUBT_AFTER_S:
+                return True
+            if time.monotonic() >= liveness.checked_at + _DOUBT_AFTER_S:
+                try:
+                    self._http.get(peer.url + "/v1/ledger", timeout=_SIGN_OF_LIFE_WITHIN_S + peer.latency_s)
+                    liveness.is_alive = True
+                except httpx.RequestError as error:
+                    # A node that is stopping takes no new connections, and still answers on the old ones.
+                    liveness.is_alive = not isinstance(error, httpx.TimeoutException)
+                liveness.checked_at = time.monotonic()
+            return liveness.is_alive
 
 
 def _read(response: httpx.Response) -> Json:

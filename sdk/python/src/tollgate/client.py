@@ -1,7 +1,6 @@
 """Calls to a cluster, over its HTTP API."""
 
 import os
-import random
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -11,6 +10,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from ._balancer import USUAL_LINKS, spread
 from ._clock import Clock
 from ._transport import Json, Send, Transport, TryError, failure, unexpected
 from .coins import sweep_link
@@ -67,14 +67,14 @@ class Record:
 
 
 class Client:
-    """Retries with the same bytes, and fails over between endpoints. Threads may share one.
+    """Balances over a few endpoints, retries with the same bytes, and fails over. Threads may share one.
 
     What is not given is read from TOLLGATE_ENDPOINTS, TOLLGATE_TOKEN (or TOLLGATE_TOKEN_FILE) and
     TOLLGATE_CA, and the endpoint defaults to that of `tollgate up`. A call gives up after `deadline_s`, and
     waits at most `patience_s` for one answer from one endpoint.
 
-    The endpoints are tried in a random order, so that many clients spread over them, unless `in_order`.
-    With `to_home`, a call about one payment or coin goes to the endpoint that leads its shard, if there is one.
+    It uses three endpoints that it draws at random, so that many clients spread over them. They are in different
+    zones if each URL is followed by `#` and its zone. With `in_order`, it uses only the first one that works.
     """
 
     def __init__(
@@ -86,19 +86,19 @@ class Client:
         deadline_s: float = 30,
         patience_s: float = 4,
         in_order: bool = False,
-        to_home: bool = False,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("TOLLGATE_ENDPOINTS", LOCAL_ENDPOINT)
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
         if not in_order:
-            endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
+            endpoints = spread(endpoints)
         if token is None:
             path = os.environ.get("TOLLGATE_TOKEN_FILE")
             token = Path(path).read_text() if path else os.environ.get("TOLLGATE_TOKEN", "")
         ca = os.fspath(ca) if ca else os.environ.get("TOLLGATE_CA")
-        self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s, to_home)
+        links = 1 if in_order else USUAL_LINKS
+        self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s, links)
         self._clock = Clock(self._node_time)
 
     def __enter__(self) -> Self:
@@ -135,7 +135,7 @@ class Client:
                 raise unexpected(reply)
 
         try:
-            self._transport.persist(attempt, InDoubt, payment.id)
+            self._transport.persist(attempt, InDoubt)
         except Expired:
             self._clock.heard_expired(payment.payment.expiry)
             raise
@@ -156,7 +156,7 @@ class Client:
                     return Status(status)
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/payments/{payment_id}", read, payment_id)
+        return self._look_up(f"/v1/payments/{payment_id}", read)
 
     def is_accepted(self, payment_id: str) -> bool:
         """False means not so far. `status` also tells whether the payment may still be accepted."""
@@ -177,7 +177,7 @@ class Client:
                     return None
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/payments/{payment_id}/record", read, payment_id)
+        return self._look_up(f"/v1/payments/{payment_id}/record", read)
 
     def coin(self, coin: Coin | CoinId | str) -> Coin | Absent:
         """The coin, if it is unspent. Given only an ID, the node reads the parent, which costs far more."""
@@ -192,7 +192,7 @@ class Client:
                     return Absent(status)
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/coins/{wanted}{query}", read, wanted.payment)
+        return self._look_up(f"/v1/coins/{wanted}{query}", read)
 
     def sweep(self, head: Coin, receipts: Iterable[Coin], *keys: SecretKey, expiry: int) -> Iterator[Coin]:
         """Gathers `receipts` into `head` by a chain of payments. Yields the new head as each is accepted.
@@ -281,8 +281,8 @@ class Client:
 
         return self._look_up("/v1/ledger", read)
 
-    def _look_up(self, path: str, read: Callable[[Json], T], about: str | None = None) -> T:
-        return self._transport.persist(lambda send: read(send(path, None)), Unavailable, about)
+    def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
+        return self._transport.persist(lambda send: read(send(path, None)), Unavailable)
 
 
 def _submission(payment: SignedPayment) -> Json:
