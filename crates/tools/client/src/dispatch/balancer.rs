@@ -106,7 +106,7 @@ impl Balancer {
     }
 
     /// The endpoints to keep links to. One that cannot be counted on yet is among them, and so is a stand-in for it.
-    pub fn wanted(&self, now: Instant, can_count_on: impl Fn(usize) -> bool) -> Vec<usize> {
+    pub fn wanted(&self, now: Instant, mut can_count_on: impl FnMut(usize) -> bool) -> Vec<usize> {
         let mut order = self.order.clone();
         order.sort_by_key(|&it| self.records[it].rests_until.filter(|&until| now < until));
         let mut missing = self.links;

@@ -11,7 +11,8 @@ use super::window::Window;
 use crate::Endpoint;
 
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
-/// A link that has been opening for this long may lead to a dead machine, so another is opened beside it.
+/// While no link is up, one that has been opening for this long may lead to a dead machine, so another is opened beside
+/// it. Each further set of links gets four times as long, since the nodes may just be busy with handshakes.
 const OPENS_WITHIN: Duration = Duration::from_millis(250);
 /// Every link is taken to have this many more open requests than it has, and the last one chosen to be this much
 /// cheaper. So a light client keeps to one endpoint, whose answers then share packets.
@@ -97,9 +98,16 @@ impl Pool {
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
         self.balancer.review(now, &Vec::from_iter(self.up()));
+        let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
+        let mut opening = 0;
         let can_count_on = |it: usize| {
             let Peer { link, is_up, failures, opens_at, .. } = &self.peers[it];
-            *is_up || *failures == 0 && (link.is_none() || now < *opens_at + OPENS_WITHIN)
+            if *is_up || *failures > 0 {
+                return *is_up;
+            }
+            let within = OPENS_WITHIN * 4_u32.pow((opening / links).min(2) as u32);
+            opening += 1;
+            has_link || link.is_none() || now < *opens_at + within
         };
         self.in_use = self.balancer.wanted(now, can_count_on);
         for &position in &self.in_use {
@@ -111,7 +119,7 @@ impl Pool {
                 peer.opens_at = now;
             }
         }
-        let is_short = self.up().count() < self.balancer.links();
+        let is_short = self.up().count() < links;
         for (position, peer) in self.peers.iter_mut().enumerate() {
             if peer.link.is_none() || self.in_use.contains(&position) {
                 continue;
