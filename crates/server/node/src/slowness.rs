@@ -1,29 +1,41 @@
 //! Measures this node's [`Slowness`], and passes it to the three that use it: the API, the mesh and the lanes.
 //!
-//! It is the sum of two times. One is how late a thread wakes from a short sleep, which shows a processor that is taken by
-//! the host or by other programs. The other is how long the log takes to sync, counting a sync that has not ended.
-//! Neither is the length of a queue, so neither depends much on how many requests the node is given.
+//! It is the sum of three times:
+//!
+//! - how late a thread wakes from a short sleep, which shows that the host or a CPU quota has stopped the whole node;
+//! - how long the working threads wait for a processor, which shows other programs. The sleeper cannot, since the
+//!   scheduler favours a thread that hardly runs;
+//! - how long the log takes to sync, counting a sync that has not ended.
+//!
+//! None is the length of a queue of requests, so they depend little on the load until the processors are full.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use procfs::process::{Process, Task};
 use tollgate_storage::StorageStats;
 use tollgate_topology::{SLOWNESS_TRIAL, Slowness};
 
-use crate::node::Node;
+use crate::{node::Node, process::NETWORK_THREAD};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
 /// Each time is the median of this many windows. One stall is over before anybody could avoid it, and so must not count.
 const WINDOWS: usize = 5;
+/// The threads that a payment passes through, by the start of their names. The log's waits are part of its syncs, and the
+/// API's threads are meant to wait for the others.
+const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
 
 /// Runs on a thread of its own until the process ends.
 pub fn measure(node: &Node) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
-    let mut before = node.storage.totals();
+    // Each thread sets its own name, and some were only just started.
+    std::thread::sleep(WINDOW);
+    let (mut stages, mut before) = (STAGES.map(StageThreads::named), node.storage.totals());
     loop {
-        lateness.add(mean_lateness());
+        lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = node.storage.totals();
         // A window with no sync says nothing of the disk, so an idle node does not seem to have recovered.
         sync_time(&before, &after, Instant::now()).into_iter().for_each(|time| syncs.add(time));
@@ -52,6 +64,29 @@ fn mean_lateness() -> Duration {
         due.elapsed()
     });
     lateness.sum::<Duration>() / wakes
+}
+
+/// The threads of one stage, each with its time in the run queue so far, in nanoseconds, and how often it has run. There
+/// are none where the kernel does not tell.
+struct StageThreads(Vec<(Task, u64, u64)>);
+
+impl StageThreads {
+    fn named(prefix: &str) -> Self {
+        let tasks = Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten();
+        let named = tasks.filter(|task| task.stat().is_ok_and(|stat| stat.comm.starts_with(prefix)));
+        Self(named.map(|task| (task, 0, 0)).collect())
+    }
+
+    /// How long a thread that was ready to run has waited for a processor, on average since the last call.
+    fn take_mean_wait(&mut self) -> Duration {
+        let (mut waited_ns, mut runs) = (0, 0);
+        for (task, waited_before, runs_before) in &mut self.0 {
+            let Ok(totals) = task.schedstat() else { continue };
+            waited_ns += totals.run_delay.saturating_sub(replace(waited_before, totals.run_delay));
+            runs += totals.pcount.saturating_sub(replace(runs_before, totals.pcount));
+        }
+        Duration::from_nanos(waited_ns / runs.max(1))
+    }
 }
 
 /// The mean time of the syncs that ended in a window, or the age of the one under way if that is more.
