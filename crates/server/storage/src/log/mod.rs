@@ -21,6 +21,7 @@ mod synced;
 mod torn;
 mod usage;
 mod writer;
+mod zeros;
 
 use std::{
     collections::BTreeMap,

@@ -15,6 +15,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
+use super::zeros::ZerosAhead;
 use crate::{
     dir,
     failure::{At, Result},
@@ -119,7 +120,7 @@ impl Handle for LogFile {
 impl FileSystem for TornWrites {
     type Handle = LogFile;
     type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Writer = ZerosAhead<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         Ok(self.watch(path.as_ref(), DefaultFileSystem.create(&path)?))
@@ -142,6 +143,6 @@ impl FileSystem for TornWrites {
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle.file.clone())
+        DefaultFileSystem.new_writer(handle.file.clone()).map(ZerosAhead::new)
     }
 }
