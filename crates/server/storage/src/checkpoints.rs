@@ -143,20 +143,15 @@ impl Checkpoints {
         })
     }
 
-    /// Makes the finished file the group's checkpoint, and returns the previous one. Dropping the previous one frees
-    /// its file in slow steps, so the caller should report completion first.
-    pub fn finish(
-        &self,
-        draft: CheckpointWriter,
-        history_edition: u64,
-    ) -> Result<Option<Arc<CheckpointFile>>> {
+    /// Makes the finished file the group's checkpoint.
+    pub fn finish(&self, draft: CheckpointWriter, history_edition: u64) -> Result<()> {
         let summary = CheckpointSummary { history_edition, ..draft.summary };
         let file = draft.writer.seal(&summary)?;
         let replaced = self.by_group.lock().insert(summary.group, Arc::new(CheckpointFile { file, summary }));
         if replaced.is_none() {
             self.save_list()?;
         }
-        Ok(replaced)
+        Ok(())
     }
 
     pub fn delete(&self, group: GroupId) -> Result<()> {

@@ -68,9 +68,8 @@ impl Files {
             DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
                 let first_page = draft.header().pages.start;
-                let replaced = checkpoints.finish(draft, self.shared.history.edition())?;
+                checkpoints.finish(draft, self.shared.history.edition())?;
                 on_done(DiskDone::CheckpointFinished { group, token });
-                drop(replaced);
                 pages.retain(group, |number| number >= first_page)?;
             }
             DiskJob::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),

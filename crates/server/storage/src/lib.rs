@@ -22,6 +22,7 @@
 //! been synced. Damage, a full disk or a failed sync stops the node, and the other replicas carry on.
 
 mod checkpoints;
+mod deleted;
 mod dir;
 mod doubts;
 mod failure;

@@ -9,16 +9,14 @@ use std::{
     fs::{self, File},
     io::Write,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    thread,
-    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    dir,
+    deleted, dir,
     failure::{At, Failure, FailureKind, Result},
 };
 
@@ -29,11 +27,8 @@ const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 /// Where the caller's first frame starts.
 pub const BODY_OFFSET: u64 = 12 + CHECKSUM_BYTES;
 
-// The log's syncs wait behind all other I/O on the disk, so files are written and freed in steps of this
-// size.
+/// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size.
 const WRITE_STEP_BYTES: usize = 2 << 20;
-const FREE_STEP_BYTES: u64 = 16 << 20;
-const FREE_PAUSE: Duration = Duration::from_millis(2);
 
 fn checksum(offset: u64, frame: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
     let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
@@ -156,20 +151,13 @@ impl SealedFile {
 }
 
 impl Drop for SealedFile {
-    /// Frees a deleted file in steps. Errors do no harm: closing frees the rest, or the next start does.
+    /// Errors do no harm: closing a deleted file frees it, and the next start deletes an unfinished one.
     fn drop(&mut self) {
         if self.unfinished {
             let _ = self.delete();
         }
-        let Ok(metadata) = self.file.metadata() else { return };
-        let mut bytes = metadata.len();
-        // The name must be durably gone first, or a power cut could bring it back on a shortened file.
-        if metadata.nlink() == 0 && bytes > FREE_STEP_BYTES && dir::sync_parent(&self.path).is_ok() {
-            while bytes > FREE_STEP_BYTES {
-                bytes -= FREE_STEP_BYTES;
-                let _ = self.file.set_len(bytes);
-                thread::sleep(FREE_PAUSE);
-            }
+        if deleted::bytes_to_free(&self.file).is_some() && dir::sync_parent(&self.path).is_ok() {
+            let _ = self.file.try_clone().map(deleted::free_slowly);
         }
     }
 }

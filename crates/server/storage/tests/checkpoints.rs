@@ -93,3 +93,17 @@ fn a_snapshot_carries_the_history_of_its_range_and_no_other() {
     assert_eq!(loaded(&receiver, group), [state(1, 10)]);
     assert_eq!(receiver.snapshot(group, 5).unwrap(), pieces);
 }
+
+#[test]
+fn the_room_of_a_replaced_checkpoint_comes_back() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 20 << 20)]).unwrap();
+    node.checkpoint(shard(0), header(2, IdRange::ALL), &[state(2, 2 << 20)]).unwrap();
+    eventually("no deleted file is open", || {
+        let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let mut paths = open.flat_map(|link| link.path().read_link());
+        !paths.any(|path| path.starts_with(&dir) && path.to_string_lossy().ends_with("(deleted)"))
+    });
+    assert!(loaded(&node, shard(0)) == [state(2, 2 << 20)]);
+}

@@ -5,7 +5,7 @@
 //! disk on a quiet node or copies gigabytes on a busy one. Our policy counts live bytes: it copies the few
 //! that idle groups leave in a file, and waits for busy groups to drop theirs after a checkpoint.
 
-use std::{collections::BTreeMap, fs::File, os::unix::fs::MetadataExt, thread, time::Duration};
+use std::{collections::BTreeMap, fs::File};
 
 use raft_engine::internals::LogQueue;
 
@@ -18,8 +18,6 @@ const NEARLY_DEAD: u64 = 32;
 const MAX_SPREAD: u64 = 4;
 /// See [`MAX_SPREAD`].
 const SPARE_FILES: u64 = 4;
-/// Space is freed at this rate, because discarding hundreds of megabytes at once delays the log's syncs.
-const FREED_BYTES_PER_S: f64 = 128e6;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Purge {
@@ -55,16 +53,7 @@ impl Purge {
         if active - first >= self.max_rewrite_files {
             engine.purge_manager().must_rewrite_rewrite_queue();
         }
-        // Free the files on another thread, since a write may be waiting for the purge to end.
-        let _ = thread::Builder::new().name("log-free".into()).spawn(|| free_slowly(files));
-    }
-}
-
-fn free_slowly(files: Vec<File>) {
-    let deleted = |file: File| Some((file.metadata().ok().filter(|it| it.nlink() == 0)?.len(), file));
-    for (bytes, file) in Vec::from_iter(files.into_iter().filter_map(deleted)) {
-        drop(file);
-        thread::sleep(Duration::from_secs_f64(bytes as f64 / FREED_BYTES_PER_S));
+        files.into_iter().for_each(crate::deleted::free_slowly);
     }
 }
 
