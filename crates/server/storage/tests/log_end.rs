@@ -4,7 +4,7 @@ use std::{
     fs,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use tempfile::{TempDir, tempdir};
@@ -237,5 +237,38 @@ fn a_missing_log_file_is_damage_whether_oldest_middle_or_newest() {
         let copy = log.copy(&log.bytes, 3);
         fs::remove_file(copy.path().join(format!("log/{number:016}.raftlog"))).unwrap();
         assert_eq!(log.start(copy.path()), StartOutcome::Damage, "file {number}");
+    }
+}
+
+/// The files are large enough for several allocations, and the writes lie on both sides of the size that gets zeros.
+#[test]
+fn the_zeros_ahead_of_the_log_are_neither_damage_nor_a_torn_write_and_hide_no_flip() {
+    let (live, options) = (tempdir().unwrap(), StorageOptions { log_file_bytes: 3 << 20, ..TINY });
+    let (node, mut entries) = (TestStorage::open_with(live.path(), options).unwrap(), Vec::new());
+    node.host(shard(0));
+    for (index, bytes) in (1..=100).zip([10, 100_000, 3_000, 300_000, 40_000, 10, 10].into_iter().cycle()) {
+        entries.push(entry(index, index as u8, bytes));
+        node.log(vec![LogWrite::Append(shard(0), entries[entries.len() - 1..].to_vec())]).unwrap();
+        if index % 11 != 0 {
+            continue;
+        }
+        let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
+        let mut log =
+            Log { dir: tempdir().unwrap(), bytes: Vec::new(), stages: vec![(model, 0, Vec::new())] };
+        copy_dir(live.path(), log.dir.path());
+        assert_eq!(
+            log.start(log.dir.path()),
+            StartOutcome::Entries { count: 0, is_torn: false },
+            "at {index}"
+        );
+
+        log.dir = tempdir().unwrap();
+        copy_dir(live.path(), log.dir.path());
+        let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == "raftlog");
+        let newest = files(log.dir.path()).into_iter().rfind(is_log).unwrap();
+        let mut bytes = fs::read(&newest).unwrap();
+        *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+        fs::write(newest, bytes).unwrap();
+        assert_eq!(log.start(log.dir.path()), StartOutcome::Damage, "at {index}");
     }
 }

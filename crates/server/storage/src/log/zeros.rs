@@ -71,3 +71,39 @@ impl<W: WriteExt> WriteExt for ZerosAhead<W> {
         self.file.allocate(offset, size)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Cursor;
+
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    /// Its length is how far it has been written.
+    type MemoryFile = Cursor<Vec<u8>>;
+
+    /// Writes records as the engine does. Returns how many lay wholly on bytes that had been written before.
+    fn count_overwrites(sizes: impl Iterator<Item = usize>) -> usize {
+        let (mut log, mut records, mut overwrites) = (ZerosAhead::new(MemoryFile::default()), Vec::new(), 0);
+        for (size, fill) in sizes.zip((1..=u8::MAX).cycle()) {
+            records.resize(records.len() + size, fill);
+            if records.len() > log.allocated_end {
+                log.allocated_end = records.len().max(log.allocated_end + (2 << 20));
+            }
+            overwrites += usize::from(records.len() <= log.file.get_ref().len());
+            log.write_all(&vec![fill; size]).unwrap();
+            assert!(log.file.get_ref().len() <= log.allocated_end);
+        }
+        let (written, rest) = log.file.get_ref().split_at(records.len());
+        assert!(written == records && rest.iter().all(|&byte| byte == 0));
+        overwrites
+    }
+
+    #[test]
+    fn most_small_records_overwrite_zeros_and_large_ones_cost_none() {
+        let mut random = SmallRng::seed_from_u64(0);
+        assert!(count_overwrites((0..1_000).map(|_| random.random_range(1..64 << 10))) > 950);
+        assert_eq!(count_overwrites((0..20).map(|_| LARGEST_WRITE_BYTES + 1)), 0);
+    }
+}
