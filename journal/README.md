@@ -88,6 +88,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [coin-memory.md](coin-memory.md): the bytes and cache misses of a whole coin, before that.
 - [log-entries.md](log-entries.md): packing the log, against compressing it.
 - [disk-io.md](disk-io.md): keeping the log's syncs quick beside large files.
+- [overwritten-log.md](overwritten-log.md): syncs that skip the file system's journal, without reusing old files.
 - [history-store.md](history-store.md): why sorted runs of our own replaced a library.
 - [independent-checks.md](independent-checks.md): what an outside client, hostile readers and long simulator runs found in the second version.
 - [archive-format.md](archive-format.md): the format of the archive of accepted payments.

@@ -1,7 +1,7 @@
 # The log and checkpoints on one disk
 
 - **Decision:** Large files are synced every 2 MiB and deleted gradually, and a busy log syncs at most every 2 to 5 ms.
-- **Status:** In use, except that treating damage in the newest log file as a torn write [was a mistake](damaged-logs.md), and that the log now syncs once in each [round of packets](rounds.md).
+- **Status:** In use, except that treating damage in the newest log file as a torn write [was a mistake](damaged-logs.md), and that the log now syncs once in each [round of packets](rounds.md), and [overwrites zeros](overwritten-log.md).
 - **Key figure:** Beside a large write, the longest sync of the log fell from 172 ms to under 8 ms.
 - **What lost:** `O_DIRECT`, `sync_file_range`, recycling log files, and syncing as soon as any write waits.
 
@@ -49,6 +49,10 @@ the other changes up to c16c09a too, none of which should matter at this load.
 | --- | --- | --- | --- | --- |
 | 55e990c | 61, 64, 68 | 73, 132, 115 | 87, 173, 144 | 85, 81, 89 |
 | c16c09a | 57, 60, 58 | 59, 70, 61 | 67, 82, 69 | 82, 83, 86 |
+
+We then made the same omission twice more. A step of the horizon deleted all its runs at once, since each is smaller than a step of freeing. And a
+replaced checkpoint went at 16 MiB every 2 ms, which is 8 GB a second, on the thread that writes history. One thread now frees all three kinds of file, at 128 MB
+a second, or faster if more than four seconds' worth is waiting. This was found by reading, and its effect on payments has not been measured.
 
 ## How often to sync
 
