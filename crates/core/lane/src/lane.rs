@@ -659,6 +659,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         for (group, machine) in self.host.machines_mut() {
             match machine {
                 GroupMachine::Shard(shard) => {
+                    shard.take_grants().for_each(|(client, grant)| self.validator.send_grant(client, grant));
                     shard.take_traced_syncs().for_each(|sync| self.tracer.synced(group, sync));
                     for (to, replies) in shard.take_replies() {
                         // A deposed leader's last word to each validator is `Elsewhere`.

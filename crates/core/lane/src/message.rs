@@ -100,7 +100,7 @@ impl LaneMessage {
     /// Whether a client is waiting for this message. Other messages can wait to be sent with later traffic.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::Requests { requests, .. } => requests.iter().any(|request| request.op.expects_reply()),
+            Self::Requests { requests, .. } => requests.iter().any(|request| request.op.is_urgent()),
             Self::Replica(message, _) => message.is_urgent(),
             Self::Directory { .. } | Self::Full(_) | Self::DiskFull(_) => false,
             Self::Witness(..) | Self::Witnessed(..) => false,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tollgate_ledger::{Requester, ShardReply, ShardRequest, TracedCall, TracedSync};
+use tollgate_ledger::{Op, Requester, ShardReply, ShardRequest, TracedCall, TracedSync};
 use tollgate_payment::{ClientResponse, PaymentId, Verdict};
 use tollgate_topology::{GroupId, Now};
 use tollgate_trace::{Sampling, Span, SpanId, SpanKind};
@@ -115,6 +115,12 @@ impl Tracer {
         requests: &[ShardRequest],
     ) {
         for request in requests {
+            if let (Op::Grant(grant), true) = (&request.op, is_served_here)
+                && let Some(offer) = TracedCall::awaiting(grant, self.sampling)
+            {
+                let span = self.span(offer.payment, Some(offer.span), SpanKind::Grant, now..now);
+                self.finish(Span { shard: Some(group), ..span });
+            }
             let Some(TracedCall { payment, kind, span }) = TracedCall::of(&request.op, self.sampling) else {
                 continue;
             };
@@ -135,7 +141,7 @@ impl Tracer {
     fn close_calls(&mut self, now: Now, is_served_here: bool, to: &Requester, replies: &[(u64, ShardReply)]) {
         for &(call, ref reply) in replies {
             // After `Elsewhere` the caller goes on waiting, for the next leader.
-            let goes_on = matches!(reply, ShardReply::Parked { .. })
+            let goes_on = matches!(reply, ShardReply::Parked { .. } | ShardReply::NoOffer)
                 || !is_served_here && matches!(reply, ShardReply::Elsewhere);
             let key = CallKey { is_served_here, validator: to.validator, call };
             if !goes_on && let Some(span) = self.calls.remove(&key) {

@@ -7,6 +7,7 @@
 //! This crate has no networking, Raft or clock of its own, and it checks no signatures.
 
 mod entry;
+mod offers;
 mod proposer;
 mod protocol;
 mod sealer;
@@ -15,8 +16,9 @@ mod spool;
 mod state;
 mod trace;
 
-pub use proposer::{LedgerTuning, ShardStats, StaleTicket, VoterClocks};
-pub use protocol::{Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
+pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
+pub use proposer::{LedgerTuning, OfferStats, ShardStats, StaleTicket, VoterClocks};
+pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{

@@ -61,6 +61,27 @@ pub enum Op {
     /// stands in its way.
     DryRun(Write),
     Read(Read),
+    /// A write of an offered ticket. A Claim is granted to the home as well as to the validator. A Commit waits at
+    /// the home until it has a grant for each claimed input, and takes its `after` from them.
+    Offer(Write),
+    /// Sent to the home by the coin's shard. There is no reply.
+    Grant(Grant),
+    /// Sent to the home under the call number of the Offer: the validator has all the grants itself. This stands in
+    /// for a second copy of the payment, and has no reply of its own unless the home lacks the Offer.
+    CommitOffer {
+        payment: PaymentId,
+        ticket: Ticket,
+        after: Timestamp,
+    },
+}
+
+/// The Claim of this ticket on this coin has been applied, at this watermark of the coin's shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub payment: PaymentId,
+    pub ticket: Ticket,
+    pub coin: CoinId,
+    pub watermark: Timestamp,
 }
 
 impl Write {
@@ -106,7 +127,10 @@ impl Op {
     #[inline]
     pub fn prefix(&self) -> u32 {
         match self {
-            Self::Write(write) | Self::DryRun(write) => write.address().map_or(0, |id| id.prefix()),
+            Self::Write(write) | Self::DryRun(write) | Self::Offer(write) => {
+                write.address().map_or(0, |id| id.prefix())
+            }
+            Self::Grant(Grant { payment, .. }) | Self::CommitOffer { payment, .. } => payment.prefix(),
             Self::Read(read) => read.address().prefix(),
         }
     }
@@ -115,7 +139,8 @@ impl Op {
     #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Write(write) | Self::DryRun(write) => write.size_bytes(),
+            Self::Write(write) | Self::DryRun(write) | Self::Offer(write) => write.size_bytes(),
+            Self::Grant(_) | Self::CommitOffer { .. } => size_of::<Grant>(),
             Self::Read(_) => size_of::<Read>(),
         }
     }
@@ -126,8 +151,15 @@ impl Op {
             Self::Write(write) => {
                 matches!(write, Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. })
             }
-            Self::DryRun(_) | Self::Read(_) => true,
+            Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
+            Self::Grant(_) => false,
         }
+    }
+
+    /// Whether a client is waiting for it.
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        self.expects_reply() || matches!(self, Self::Grant(_))
     }
 }
 
@@ -199,6 +231,8 @@ pub enum ShardReply {
     Busy(RetryReason),
     /// This node does not lead a shard with that ID. The request may still take effect.
     Elsewhere,
+    /// The home does not have the Offer, so the whole Commit must be sent. A copy of the Offer may still take effect.
+    NoOffer,
 }
 
 /// Why an input cannot be taken.

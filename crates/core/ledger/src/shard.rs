@@ -7,15 +7,15 @@ use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
-use tollgate_topology::{IdRange, Now};
+use tollgate_topology::{ClientId, IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket, TagKey,
-    Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
+    Grant, LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket,
+    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -95,12 +95,14 @@ impl<H: History> Shard<H> {
     ) -> Result<(), Vec<ShardRequest>> {
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         self.state.warm_inputs(requests.iter().filter_map(|request| match &request.op {
-            Op::Write(write) | Op::DryRun(write) => Some(write),
-            Op::Read(_) => None,
+            Op::Write(write) | Op::DryRun(write) | Op::Offer(write @ Write::Claim { .. }) => Some(write),
+            _ => None,
         }));
         for request in requests {
-            self.stats.requests += 1;
-            if self.stats.requests.is_multiple_of(SAMPLE_EVERY) {
+            // An Offer and the messages that complete it are one request's worth of load.
+            let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
+            self.stats.requests += u64::from(is_counted);
+            if is_counted && self.stats.requests.is_multiple_of(SAMPLE_EVERY) {
                 let place = (self.stats.requests / SAMPLE_EVERY) as usize % SAMPLES;
                 match self.sampled_prefixes.get_mut(place) {
                     Some(sample) => *sample = request.op.prefix(),
@@ -109,6 +111,7 @@ impl<H: History> Shard<H> {
             }
             proposer.take(now, &self.state, from, request);
         }
+        self.stats.offers += std::mem::take(&mut proposer.offer_stats);
         Ok(())
     }
 
@@ -138,6 +141,11 @@ impl<H: History> Shard<H> {
     pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, ShardReply)>)> + use<H> {
         let from_proposer = self.proposer.as_mut().map(|proposer| std::mem::take(&mut proposer.replies));
         std::mem::take(&mut self.redirects).into_iter().chain(from_proposer.into_iter().flatten())
+    }
+
+    /// The grants to send to the homes of their payments, each with the client that it is for.
+    pub fn take_grants(&mut self) -> impl Iterator<Item = (ClientId, Grant)> {
+        self.proposer.iter_mut().flat_map(|proposer| proposer.grants.drain(..))
     }
 
     /// Call it every few tens of milliseconds. A leader returns the tickets that it wants resolved, again

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use tollgate_payment::PaymentId;
+use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::Now;
 use tollgate_trace::{Sampling, SpanId, SpanKind};
 
-use crate::{Op, Write};
+use crate::{Grant, Op, Ticket, Write};
 
 /// The most that one shard reports in one turn of its lane.
 const MAX_SYNCS: usize = 4096;
@@ -23,14 +23,20 @@ impl TracedCall {
     #[inline]
     pub fn of(op: &Op, sampling: Sampling) -> Option<Self> {
         match op {
-            Op::Write(write) => Self::of_write(write, sampling),
+            Op::Write(write) | Op::Offer(write) => Self::of_write(write, sampling),
             Op::DryRun(write) => Self::of_write(write, sampling).map(|call| Self {
                 kind: SpanKind::OtherCall,
                 span: SpanId::of([call.span.0]),
                 ..call
             }),
-            Op::Read(_) => None,
+            Op::Read(_) | Op::Grant(_) | Op::CommitOffer { .. } => None,
         }
+    }
+
+    /// The Offer that a grant is for.
+    #[inline]
+    pub fn awaiting(&Grant { payment, ticket, .. }: &Grant, sampling: Sampling) -> Option<Self> {
+        sampling.includes(&payment).then(|| Self::new(payment, &ticket, SpanKind::Commit, None))
     }
 
     #[inline]
@@ -43,12 +49,14 @@ impl TracedCall {
             Write::Abort { payment, ticket, .. } => (*payment, ticket, SpanKind::OtherCall, None),
             _ => return None,
         };
-        sampling.includes(&payment).then(|| {
-            let attempt = [ticket.time_us, ticket.validator, u64::from(kind == SpanKind::Commit)];
-            let parent = coin.into_iter().flat_map(|coin| coin.payment.0.as_chunks().0);
-            let coin = parent.map(|part| u64::from_le_bytes(*part)).chain(coin.map(|coin| coin.index.into()));
-            Self { payment, kind, span: SpanId::of(attempt.into_iter().chain(coin)) }
-        })
+        sampling.includes(&payment).then(|| Self::new(payment, ticket, kind, coin))
+    }
+
+    fn new(payment: PaymentId, ticket: &Ticket, kind: SpanKind, coin: Option<&CoinId>) -> Self {
+        let attempt = [ticket.time_us, ticket.validator, u64::from(kind == SpanKind::Commit)];
+        let parent = coin.into_iter().flat_map(|coin| coin.payment.0.as_chunks().0);
+        let coin = parent.map(|part| u64::from_le_bytes(*part)).chain(coin.map(|coin| coin.index.into()));
+        Self { payment, kind, span: SpanId::of(attempt.into_iter().chain(coin)) }
     }
 }
 

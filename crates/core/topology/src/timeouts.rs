@@ -28,6 +28,8 @@ pub const ELECTION_TICKS: usize = 14;
 pub const PARK_LIMIT: Duration = Duration::from_secs(2);
 /// How long a request waits for a coin when wait-die says that it must give way to the holder.
 pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
+/// A home keeps an Offer for this long. A validator whose claims take longer sends the whole Commit again.
+pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
 /// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin.

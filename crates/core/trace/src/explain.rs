@@ -17,7 +17,7 @@ pub enum Stage {
     Signatures,
     /// In the validator, with no call outstanding.
     Validator,
-    /// Between the validator and the leader.
+    /// Between the validator and the leader. With an Offer, it is the one hop that the claims add to the Commit's two.
     ClaimHop,
     /// At the leader, until the write is in a log entry. This includes any wait for a coin or a parent.
     ClaimQueue,
@@ -56,6 +56,11 @@ impl Stage {
     }
 }
 
+const CLAIM_STAGES: [Stage; 4] =
+    [Stage::ClaimHop, Stage::ClaimQueue, Stage::ClaimSync, Stage::ClaimReplication];
+const COMMIT_STAGES: [Stage; 4] =
+    [Stage::CommitHop, Stage::CommitQueue, Stage::CommitSync, Stage::CommitReplication];
+
 /// Microseconds in each stage.
 pub type Breakdown = BTreeMap<Stage, u64>;
 
@@ -80,21 +85,22 @@ pub fn explain(spans: &[Span], latency_us: u64) -> Option<Breakdown> {
         add(Stage::Validator, reached_us - step.end_us);
         reached_us = step.start_us;
         let stages = match step.kind {
-            SpanKind::Claim => {
-                [Stage::ClaimHop, Stage::ClaimQueue, Stage::ClaimSync, Stage::ClaimReplication]
-            }
-            SpanKind::Commit => {
-                [Stage::CommitHop, Stage::CommitQueue, Stage::CommitSync, Stage::CommitReplication]
-            }
+            SpanKind::Claim => CLAIM_STAGES,
+            SpanKind::Commit => COMMIT_STAGES,
             SpanKind::Admission | SpanKind::Signatures | SpanKind::OtherCall => {
                 add(whole_stage(step.kind), step.duration_us());
                 continue;
             }
             _ => continue,
         };
-        match divide_call(spans, step) {
-            Some(parts) => stages.into_iter().zip(parts).for_each(|(stage, us)| add(stage, us)),
-            None => add(Stage::Unexplained, step.duration_us()),
+        let Some((parts, for_grants_us)) = divide_call(spans, step) else {
+            add(Stage::Unexplained, step.duration_us());
+            continue;
+        };
+        stages.into_iter().zip(parts).for_each(|(stage, us)| add(stage, us));
+        if for_grants_us > 0 {
+            let parts = divide_wait_for_grants(spans, root, step, for_grants_us);
+            CLAIM_STAGES.into_iter().zip(parts).for_each(|(stage, us)| add(stage, us));
         }
     }
     add(Stage::Validator, reached_us.saturating_sub(root.start_us));
@@ -113,8 +119,23 @@ fn children<'a>(spans: &'a [Span], parent: &'a Span) -> impl Iterator<Item = &'a
     spans.iter().filter(|span| span.parent == Some(parent.id))
 }
 
-/// A call's time in the hop, the leader's queue, the sync and replication.
-fn divide_call(spans: &[Span], call: &Span) -> Option<[u64; 4]> {
+/// Divides the time for which an Offer waited at its home as the slowest of the Claims that went out with it spent it.
+fn divide_wait_for_grants(spans: &[Span], root: &Span, offer: &Span, mut left_us: u64) -> [u64; 4] {
+    let claims =
+        children(spans, root).filter(|it| it.kind == SpanKind::Claim && it.start_us == offer.start_us);
+    let slowest = claims.max_by_key(|claim| claim.end_us).and_then(|claim| divide_call(spans, claim));
+    let ([_, queue, sync, replication], _) = slowest.unwrap_or_default();
+    let [queue, sync, replication] = [queue, sync, replication].map(|us| {
+        let part_us = us.min(left_us);
+        left_us -= part_us;
+        part_us
+    });
+    [left_us, queue, sync, replication]
+}
+
+/// A call's time in the hop, the leader's queue, the sync and replication. If it is an Offer, the rest of its time
+/// was the wait for its grants, which is returned too.
+fn divide_call(spans: &[Span], call: &Span) -> Option<([u64; 4], u64)> {
     let of_kind = |kind| children(spans, call).filter(move |span| span.kind == kind);
     let entry_of = |serve: &Span| {
         let during = serve.start_us..=serve.end_us;
@@ -128,7 +149,14 @@ fn divide_call(spans: &[Span], call: &Span) -> Option<[u64; 4]> {
         let quickest = of_kind(SpanKind::FollowerSync).map(Span::duration_us).min().unwrap_or(0);
         (logged_us, own.duration_us().max(quickest).min(logged_us))
     });
-    Some([call.duration_us() - served_us, served_us - logged_us, sync_us, logged_us - sync_us])
+    let unlogged_us = served_us - logged_us;
+    let grants = of_kind(SpanKind::Grant).filter(|grant| grant.node == serve.node);
+    let last_grant_us = grants.map(|grant| grant.start_us.saturating_sub(serve.start_us)).max();
+    let for_grants_us = last_grant_us.unwrap_or(0).min(unlogged_us);
+    Some((
+        [call.duration_us() - served_us, unlogged_us - for_grants_us, sync_us, logged_us - sync_us],
+        for_grants_us,
+    ))
 }
 
 #[cfg(test)]

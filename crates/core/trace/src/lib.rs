@@ -90,6 +90,8 @@ pub enum SpanKind {
     OtherCall,
     /// A call at the shard's leader, from its receipt to the reply.
     Serve,
+    /// The moment at which a grant for an offered Commit reached the home.
+    Grant,
     /// The call's log entry at one replica, from when it was appended until the lane heard that it was synced.
     LeaderSync,
     FollowerSync,
@@ -105,6 +107,7 @@ impl SpanKind {
             Self::Commit => "commit",
             Self::OtherCall => "other_call",
             Self::Serve => "serve",
+            Self::Grant => "grant",
             Self::LeaderSync => "leader_sync",
             Self::FollowerSync => "follower_sync",
         }

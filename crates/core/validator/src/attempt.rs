@@ -7,13 +7,17 @@
 //! shows that the payment can never be accepted. Any other refusal proves nothing, since a delayed copy of
 //! the Commit may still land; then we ask the home to abort first.
 //!
+//! A first attempt **offers** its Commit: it goes out with the Claims, and the home takes it up when the inputs' shards
+//! have granted them. That saves a hop. But an offered Commit counts as sent, and may be accepted before the
+//! validator has heard a single grant.
+//!
 //! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
 //! nothing. A payment that cannot be accepted thus finds out without keeping a coin from one that can. Until it
 //! meets a rival, a payment goes straight to its claims: a dry run waits for every parent, so with dry runs a
 //! chain of payments would advance by only one payment for each round of Raft.
 
 use smallvec::SmallVec;
-use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
+use tollgate_ledger::{MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write};
 use tollgate_payment::{
     CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
 };
@@ -26,6 +30,8 @@ pub trait AttemptContext {
     fn ticket(&mut self) -> Ticket;
     /// A guess at whether one shard has both IDs. A wrong guess costs time and nothing else.
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool;
+    /// Whether the payment's first attempt should offer its Commit. Either answer is safe.
+    fn may_offer(&self, payment: &Payment) -> bool;
     fn emit(&mut self, effect: Effect);
 }
 
@@ -50,6 +56,8 @@ pub enum CallKind {
 pub enum Effect {
     /// Send this request until it is answered or no longer [wanted](Attempt::wants).
     Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket> },
+    /// Every claim is granted, so the Offer is from now on an ordinary Commit with this `after`.
+    CommitOffer { payment: PaymentId, after: Timestamp },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
     /// Another payment spent this coin.
@@ -60,10 +68,41 @@ pub enum Effect {
     Answer(Verdict),
 }
 
+/// What to do about a Claim that turns out to be granted when its attempt no longer waits for it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum LateGrant {
+    /// The ticket was given up while the Claim was outstanding, so no Commit was sent for it.
+    Release(Write),
+    /// The ticket was offered, so this very grant may have committed it. Only the home knows.
+    Resolve(StaleTicket),
+}
+
+impl LateGrant {
+    /// `None` unless the request is a Claim.
+    pub fn of(request: &Op) -> Option<Self> {
+        match *request {
+            Op::Offer(Write::Claim { payment, ticket, input }) if !planted(Bug::LateGrant) => {
+                Some(Self::Resolve(StaleTicket { coin: input.coin, payment, ticket }))
+            }
+            Op::Write(Write::Claim { ticket, input, .. }) | Op::Offer(Write::Claim { ticket, input, .. }) => {
+                Some(Self::Release(Write::Release { coin: input.coin, ticket }))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Invariants, which are asserted after every step:
+/// 1. While claiming, `awaited` is the number of inputs that are asked for, and is not zero.
+/// 2. While committing, every input is granted or at home.
+/// 3. Only a ticket that has met no rival is offered.
+/// 4. While confirming, no input is claimed.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
+    /// True if the ticket's Commit went out with its Claims.
+    is_offered: bool,
     /// The ticket under which the payment first met a rival. It is the payment's priority for a contested coin.
     seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
@@ -115,6 +154,7 @@ impl Attempt {
         let mut attempt = Self {
             payment,
             ticket,
+            is_offered: false,
             seniority: None,
             inputs,
             awaited: 0,
@@ -122,7 +162,18 @@ impl Attempt {
             stage,
             met_holder: false,
         };
-        attempt.start(None, world);
+        attempt.take_ticket(None, world);
+        let claims = attempt.inputs_that_are(Hold::Wanted).count();
+        if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&attempt.payment) {
+            attempt.is_offered = true;
+            attempt.ask(
+                CallKind::Commit(attempt.ticket),
+                Op::Offer(attempt.commit(Hold::Wanted)),
+                false,
+                world,
+            );
+        }
+        attempt.advance(world);
         attempt
     }
 
@@ -140,6 +191,7 @@ impl Attempt {
             (CallKind::Claim { ticket, input }, AttemptStage::Claiming) => {
                 ticket == self.ticket && self.inputs[usize::from(input)] == Hold::Asked
             }
+            (CallKind::Commit(ticket), AttemptStage::Claiming) => ticket == self.ticket && self.is_offered,
             (CallKind::Commit(ticket), AttemptStage::Committing)
             | (CallKind::Abort(ticket), AttemptStage::Aborting(_)) => ticket == self.ticket,
             (CallKind::Read, AttemptStage::Confirming(_)) => true,
@@ -153,6 +205,14 @@ impl Attempt {
             return;
         }
         match (call, reply, self.stage) {
+            (_, ShardReply::NoOffer, _) if planted(Bug::TrustDrop) => self.let_go(Next::Again(None), world),
+            (_, ShardReply::Elsewhere | ShardReply::NoOffer, _) => {}
+            // The home answers an Offer only when it has every grant, and may do so before they have all arrived here.
+            (CallKind::Commit(_), _, AttemptStage::Claiming) => {
+                reached("attempt: the home answered before a grant arrived");
+                self.overtaken(world);
+                self.hear(call, reply, world);
+            }
             (CallKind::DryRun { input, .. }, ShardReply::Granted, _) => self.passed(input, world),
             (CallKind::Claim { input, .. }, ShardReply::Claimed { watermark }, _) => {
                 self.granted(input, watermark, world)
@@ -179,10 +239,16 @@ impl Attempt {
                     }
                     _ => self.facing(input, obstacle, world),
                 };
-                self.let_go(next, world);
+                match obstacle {
+                    // Only a spender's name shows that the payment can never be accepted.
+                    Obstacle::Spent { spender: Some(_) } => self.let_go(next, world),
+                    Obstacle::Spent { .. } if planted(Bug::TrustSpent) => self.let_go(next, world),
+                    Obstacle::Held { .. } if planted(Bug::TrustRefusal) => self.let_go(next, world),
+                    _ => self.stop_claiming(next, world),
+                }
             }
             (CallKind::Claim { .. } | CallKind::DryRun { .. }, ShardReply::Busy(reason), _) => {
-                self.let_go(retry(reason), world)
+                self.stop_claiming(retry(reason), world)
             }
             (CallKind::Commit(_), ShardReply::Refused { input, obstacle }, _) => {
                 match self.facing(input, obstacle, world) {
@@ -204,8 +270,33 @@ impl Attempt {
             (CallKind::Abort(_) | CallKind::Read, ShardReply::Busy(reason), _) => {
                 self.end(deferred(reason), world)
             }
-            (_, ShardReply::Elsewhere, _) => {}
             _ => panic!("{reply:?} is no reply to {call:?}"),
+        }
+        self.assert_invariants();
+    }
+
+    fn assert_invariants(&self) {
+        // Counting at every grant would be quadratic for a wide payment.
+        let is_narrow = self.inputs.len() <= MAX_OFFERED_CLAIMS;
+        let count = |hold| self.inputs_that_are(hold).count();
+        match self.stage {
+            AttemptStage::Claiming => {
+                assert!(self.awaited > 0, "an attempt with all its grants must commit");
+                assert!(
+                    !is_narrow || count(Hold::Asked) == usize::from(self.awaited),
+                    "a claim was miscounted"
+                );
+                assert!(!self.is_offered || self.seniority.is_none(), "only a first attempt is offered");
+            }
+            AttemptStage::Committing => {
+                assert_eq!(
+                    count(Hold::Granted) + count(Hold::AtHome),
+                    self.inputs.len(),
+                    "an input is not granted"
+                )
+            }
+            AttemptStage::Confirming(_) => assert_eq!(count(Hold::Granted), 0, "a claim was not released"),
+            AttemptStage::DryRun { .. } | AttemptStage::Aborting(_) | AttemptStage::Over => {}
         }
     }
 
@@ -216,14 +307,16 @@ impl Attempt {
             reason => reason,
         };
         match self.stage {
-            AttemptStage::DryRun { .. } | AttemptStage::Claiming => self.let_go(retry(reason), world),
+            AttemptStage::DryRun { .. } | AttemptStage::Claiming if !self.is_offered => {
+                self.let_go(retry(reason), world)
+            }
             AttemptStage::Aborting(Next::Answer(verdict)) => self.end(verdict, world),
             AttemptStage::Over => {}
             _ => self.end(deferred(reason), world),
         }
     }
 
-    fn start(&mut self, stray: Option<u16>, world: &mut impl AttemptContext) {
+    fn take_ticket(&mut self, stray: Option<u16>, world: &mut impl AttemptContext) {
         let home = self.payment.id();
         let hold = |(position, input): (u16, Input)| {
             let is_at_home = stray != Some(position) && world.together(&input.coin.payment, &home);
@@ -231,7 +324,6 @@ impl Attempt {
         };
         self.inputs = (0..).zip(self.payment.inputs()).map(hold).collect();
         (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, AttemptStage::Claiming);
-        self.advance(world);
     }
 
     fn start_with_dry_run(&mut self, world: &mut impl AttemptContext) {
@@ -247,13 +339,12 @@ impl Attempt {
                 world,
             );
         }
-        let commit = Write::Commit {
-            payment: self.payment.clone(),
-            ticket,
-            claimed: (0..count).collect(),
-            after: self.after,
-        };
-        self.ask(CallKind::DryRun { ticket, input: None }, Op::DryRun(commit), true, world);
+        self.ask(
+            CallKind::DryRun { ticket, input: None },
+            Op::DryRun(self.commit(Hold::InDryRun)),
+            true,
+            world,
+        );
     }
 
     /// Handles a dry run that succeeded. Afterwards even the inputs at home are claimed, since otherwise the Commit
@@ -281,22 +372,30 @@ impl Attempt {
         }
         if self.awaited == 0 {
             self.stage = AttemptStage::Committing;
-            let (payment, ticket, claimed) =
-                (self.payment.clone(), self.ticket, self.granted_inputs().collect());
-            let op = Op::Write(Write::Commit { payment, ticket, claimed, after: self.after });
-            self.ask(CallKind::Commit(ticket), op, claims == 0, world);
+            if self.is_offered {
+                world.emit(Effect::CommitOffer { payment: self.payment.id(), after: self.after });
+            } else {
+                self.ask(
+                    CallKind::Commit(self.ticket),
+                    Op::Write(self.commit(Hold::Granted)),
+                    claims == 0,
+                    world,
+                );
+            }
         }
+    }
+
+    /// The Commit that names as claimed the inputs that are in this state.
+    fn commit(&self, claimed: Hold) -> Write {
+        let (payment, claimed) = (self.payment.clone(), self.inputs_that_are(claimed).collect());
+        Write::Commit { payment, ticket: self.ticket, claimed, after: self.after }
     }
 
     fn claim(&mut self, input: u16, empty_handed: bool, world: &mut impl AttemptContext) {
         self.inputs[usize::from(input)] = Hold::Asked;
         self.awaited += 1;
-        self.ask(
-            CallKind::Claim { ticket: self.ticket, input },
-            Op::Write(self.claim_of(input)),
-            empty_handed,
-            world,
-        );
+        let op = if self.is_offered { Op::Offer } else { Op::Write }(self.claim_of(input));
+        self.ask(CallKind::Claim { ticket: self.ticket, input }, op, empty_handed, world);
     }
 
     fn claim_of(&self, input: u16) -> Write {
@@ -318,10 +417,22 @@ impl Attempt {
         }
     }
 
+    /// Counts every outstanding claim as granted, since the home has shown that it is.
+    fn overtaken(&mut self, world: &mut impl AttemptContext) {
+        for (input, hold) in self.payment.inputs().zip(&mut self.inputs).filter(|(_, it)| **it == Hold::Asked)
+        {
+            *hold = Hold::Granted;
+            if planted(Bug::EarlyAnswer) {
+                world.emit(Effect::Tell(Write::Release { coin: input.coin, ticket: self.ticket }));
+            }
+        }
+        (self.awaited, self.stage) = (0, AttemptStage::Committing);
+    }
+
     /// Ends the attempt as accepted. Even if it was another attempt that succeeded, the coins claimed here are spent
     /// and must be settled.
     fn accepted(&mut self, world: &mut impl AttemptContext) {
-        for input in self.granted_inputs() {
+        for input in self.inputs_that_are(Hold::Granted) {
             world.emit(Effect::Tell(Write::Settle { coin: self.payment.input(input).coin }));
         }
         self.end(Verdict::Accepted, world);
@@ -356,9 +467,15 @@ impl Attempt {
         }
     }
 
+    /// Gives up a ticket that was refused a claim. If it was offered, another copy of that Claim may still be granted,
+    /// and the home would then commit it.
+    fn stop_claiming(&mut self, next: Next, world: &mut impl AttemptContext) {
+        if self.is_offered { self.abort(next, world) } else { self.let_go(next, world) }
+    }
+
     /// Asks the home to abort the ticket, which is necessary when its Commit was sent and may yet be applied.
     fn abort(&mut self, next: Next, world: &mut impl AttemptContext) {
-        if self.granted_inputs().next().is_none() || planted(Bug::TrustBusy) {
+        if self.inputs_that_are(Hold::Granted).next().is_none() || planted(Bug::TrustBusy) {
             return self.let_go(next, world);
         }
         reached("attempt: aborted");
@@ -369,17 +486,20 @@ impl Attempt {
 
     /// Releases the claims. The ticket must be unable ever to commit, or have nothing to release.
     fn let_go(&mut self, next: Next, world: &mut impl AttemptContext) {
-        for input in self.granted_inputs() {
+        for input in self.inputs_that_are(Hold::Granted) {
             world.emit(Effect::Tell(Write::Release {
                 coin: self.payment.input(input).coin,
                 ticket: self.ticket,
             }));
         }
         self.inputs.fill(Hold::Wanted);
-        self.after = Timestamp::ZERO;
+        (self.after, self.is_offered) = (Timestamp::ZERO, false);
         match next {
             Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
-            Next::Again(stray) => self.start(stray, world),
+            Next::Again(stray) => {
+                self.take_ticket(stray, world);
+                self.advance(world);
+            }
             Next::Confirm(verdict) => {
                 self.stage = AttemptStage::Confirming(verdict);
                 let op = Op::Read(Read::Status(self.payment.id()));
@@ -390,12 +510,13 @@ impl Attempt {
     }
 
     fn end(&mut self, verdict: Verdict, world: &mut impl AttemptContext) {
+        assert_ne!(self.stage, AttemptStage::Over, "an attempt answers once");
         self.stage = AttemptStage::Over;
         world.emit(Effect::Answer(verdict));
     }
 
-    fn granted_inputs(&self) -> impl Iterator<Item = u16> {
-        (0..).zip(&self.inputs).filter(|(_, hold)| **hold == Hold::Granted).map(|(input, _)| input)
+    fn inputs_that_are(&self, wanted: Hold) -> impl Iterator<Item = u16> {
+        (0..).zip(&self.inputs).filter(move |(_, hold)| **hold == wanted).map(|(input, _)| input)
     }
 }
 

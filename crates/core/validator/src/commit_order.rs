@@ -3,7 +3,7 @@
 //! The payments' claims are granted in any order. The shard would park each Commit that came before its parent's, and
 //! judge it twice, on the one thread that the whole chain depends on. So a Commit waits here while the parent of its
 //! first input is still claiming at this validator. This cannot affect safety, since the shard sees only a delayed
-//! message.
+//! message. Such a Commit is not offered either, since the home would take it up in the order of the grants.
 
 use std::collections::VecDeque;
 
@@ -24,6 +24,11 @@ impl<T> CommitOrder<T> {
     /// Makes the payment's children wait until its Commit is sent or it [steps aside](Self::step_aside).
     pub fn expect(&mut self, payment: PaymentId) {
         self.behind.entry(payment).or_default();
+    }
+
+    /// Whether a child of this payment would have to wait.
+    pub fn holds_up_children(&self, payment: &PaymentId) -> bool {
+        self.behind.contains_key(payment)
     }
 
     /// Sends the Commit now, or right after its parent's.

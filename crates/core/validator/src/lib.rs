@@ -14,6 +14,6 @@ mod tickets;
 mod validator;
 
 pub use archive_queries::ArchiveAnswer;
-pub use attempt::{Attempt, AttemptContext, CallKind, Effect};
+pub use attempt::{Attempt, AttemptContext, CallKind, Effect, LateGrant};
 pub use shard_client::Dispatch;
 pub use validator::{Validator, ValidatorOutput, ValidatorTuning};

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting};
+use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write};
 use tollgate_payment::{PaymentId, RetryReason};
-use tollgate_probe::reached;
-use tollgate_topology::timeouts::{RESEND_AFTER, RESEND_ORPHAN_AFTER};
-use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::timeouts::{OFFER_LIFE, RESEND_AFTER, RESEND_ORPHAN_AFTER};
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::health::{Period, ShardHealth, restraint};
 
@@ -64,6 +64,9 @@ struct Outstanding<T> {
     sent_to: Option<(NodeId, GroupId)>,
     resend_at: Now,
     sent: Now,
+    /// Since when the shard has owed a reply. That is when the call was sent, except for an Offer, which is owed
+    /// nothing until its claims are granted. So a slow input does not make the home look slow.
+    owed_since: Option<Now>,
     /// True if the call was sent more than once, so that a reply may be to an earlier copy.
     copied: bool,
     /// True if the leader has parked the call, so that its delay says nothing about the shard's health.
@@ -121,20 +124,68 @@ impl<T> ShardClient<T> {
         self.calls.iter().map(|(_, call)| call).filter(is_stranded).map(|call| &call.purpose)
     }
 
+    /// The number that the next call will have.
+    pub fn next_call(&self) -> u64 {
+        let place = self.calls.vacant_key() as u64;
+        assert!(place < 1 << PLACE_BITS, "too many calls are outstanding");
+        (self.issued + 1) << PLACE_BITS | place
+    }
+
     pub fn ask(&mut self, now: Now, Call { purpose, client, waiting, op }: Call<T>) {
+        let owed_since = (!matches!(op, Op::Offer(Write::Commit { .. }))).then_some(now);
+        let request = ShardRequest { call: self.next_call(), client, waiting, op };
         self.issued += 1;
-        let place = self.calls.vacant_key();
-        let request = ShardRequest { call: self.issued << PLACE_BITS | place as u64, client, waiting, op };
         let sent_to = self.send(request.clone());
         if sent_to.is_none() {
             self.probe(now, request.op.prefix());
         }
         let (resend_at, copied, parked) = (now + RESEND_AFTER, false, false);
-        self.calls.insert(Outstanding { purpose, request, sent_to, resend_at, sent: now, copied, parked });
+        self.calls.insert(Outstanding {
+            purpose,
+            request,
+            sent_to,
+            resend_at,
+            sent: now,
+            owed_since,
+            copied,
+            parked,
+        });
     }
 
-    pub fn tell(&mut self, op: Op) {
-        self.send(ShardRequest { call: 0, client: ClientId(0), waiting: Waiting::default(), op });
+    /// Turns an Offer whose claims are all granted into an ordinary Commit. The home normally has the payment and the
+    /// grants by now, so it is sent only a short request, and any later copy is the whole Commit.
+    pub fn commit_offer(&mut self, now: Now, call: u64, after: Timestamp, waiting: Waiting) {
+        let outstanding = find(&mut self.calls, call).expect("an Offer is outstanding while it is wanted");
+        let Op::Offer(Write::Commit { payment, ticket, claimed, .. }) = &mut outstanding.request.op else {
+            panic!("only an Offer can be committed, and only once")
+        };
+        let op = Op::CommitOffer { payment: payment.id(), ticket: *ticket, after };
+        let commit = Write::Commit {
+            payment: payment.clone(),
+            ticket: *ticket,
+            claimed: std::mem::take(claimed),
+            after,
+        };
+        (outstanding.request.op, outstanding.request.waiting) = (Op::Write(commit), waiting);
+        outstanding.owed_since = Some(now);
+        outstanding.resend_at = outstanding.resend_at.max(now + RESEND_AFTER);
+        let client = outstanding.request.client;
+        if now >= outstanding.sent + OFFER_LIFE && !outstanding.parked {
+            self.resend(now, place_of(call));
+        } else if outstanding.sent_to.is_some() {
+            self.send(ShardRequest { call, client, waiting, op });
+        }
+    }
+
+    pub fn tell(&mut self, client: ClientId, op: Op) {
+        self.send(ShardRequest { call: 0, client, waiting: Waiting::default(), op });
+    }
+
+    fn resend(&mut self, now: Now, place: usize) {
+        let sent_to = self.send(self.calls[place].request.clone());
+        let call = &mut self.calls[place];
+        (call.sent_to, call.sent, call.resend_at) = (sent_to, now, now + RESEND_AFTER);
+        (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
     }
 
     fn send(&mut self, request: ShardRequest) -> Option<(NodeId, GroupId)> {
@@ -145,22 +196,29 @@ impl<T> ShardClient<T> {
 
     /// Ends the call and returns what it was, unless the reply only says to wait or to look elsewhere.
     pub fn take_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<(T, Op)> {
-        let place = (call & ((1 << PLACE_BITS) - 1)) as usize;
-        let outstanding = self.calls.get_mut(place).filter(|it| it.request.call == call)?;
+        let (place, outstanding) = (place_of(call), find(&mut self.calls, call)?);
+        if *reply == ShardReply::NoOffer && !planted(Bug::TrustDrop) {
+            self.resend(now, place);
+            return None;
+        }
         if let ShardReply::Parked { for_parent } = *reply {
             if for_parent {
-                outstanding.resend_at = outstanding.sent + RESEND_ORPHAN_AFTER;
+                outstanding.resend_at = outstanding.owed_since.unwrap_or(now) + RESEND_ORPHAN_AFTER;
             }
             outstanding.parked = true;
             return None;
         }
         if *reply != ShardReply::Elsewhere {
-            let Outstanding { purpose, request, sent, copied, parked, .. } = self.calls.remove(place);
+            let Outstanding { purpose, request, sent, owed_since, copied, parked, .. } =
+                self.calls.remove(place);
             let logged = matches!(
                 (&request.op, reply),
-                (Op::Write(_), ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted)
+                (
+                    Op::Write(_) | Op::Offer(_),
+                    ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted
+                )
             );
-            self.replies.count((logged && !parked).then(|| now - sent));
+            self.replies.count(owed_since.filter(|_| logged && !parked).map(|since| now - since));
             if logged && !copied {
                 self.replies.reach(sent);
             }
@@ -220,7 +278,7 @@ impl<T> ShardClient<T> {
             // reaches it.
             let mut any_id = PaymentId([0; 32]);
             any_id.0[..4].copy_from_slice(&route.range.first.to_be_bytes());
-            self.tell(Op::Read(Read::Status(any_id)));
+            self.tell(ClientId(0), Op::Read(Read::Status(any_id)));
         }
     }
 
@@ -253,12 +311,14 @@ impl<T> ShardClient<T> {
         for (place, call) in &self.calls {
             let position = self.map.position(call.request.op.prefix());
             let route = &self.map.routes()[position];
-            *owed[position].get_or_insert(0) += usize::from(!call.parked);
+            if call.owed_since.is_some() {
+                *owed[position].get_or_insert(0) += usize::from(!call.parked);
+            }
             let is = |state: &dyn Fn(&ShardHealth) -> bool| self.healths.get(&route.group).is_some_and(state);
             // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the
             // queue.
-            let lost =
-                now >= call.resend_at && (!is(&|it| it.has_queued(call.sent)) || !wanted(&call.purpose));
+            let is_overdue = || call.owed_since.is_some_and(|since| !is(&|it| it.has_queued(since)));
+            let lost = now >= call.resend_at && (is_overdue() || !wanted(&call.purpose));
             if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {
                 due.push((call.request.call, place));
             }
@@ -267,10 +327,7 @@ impl<T> ShardClient<T> {
         due.sort_unstable();
         for (_, place) in due {
             if wanted(&self.calls[place].purpose) {
-                let sent_to = self.send(self.calls[place].request.clone());
-                let call = &mut self.calls[place];
-                (call.sent_to, call.sent, call.resend_at) = (sent_to, now, now + RESEND_AFTER);
-                (call.copied, call.parked) = (true, false);
+                self.resend(now, place);
             } else {
                 self.calls.remove(place);
             }
@@ -316,6 +373,14 @@ impl<T> ShardClient<T> {
     }
 }
 
+fn place_of(call: u64) -> usize {
+    (call & ((1 << PLACE_BITS) - 1)) as usize
+}
+
+fn find<T>(calls: &mut Slab<Outstanding<T>>, call: u64) -> Option<&mut Outstanding<T>> {
+    calls.get_mut(place_of(call)).filter(|it| it.request.call == call)
+}
+
 /// Frees the capacity that a burst left behind. Otherwise every tick would scan it, and new work would be
 /// scattered over it.
 pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
@@ -344,7 +409,7 @@ fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
 mod tests {
     use std::time::Duration;
 
-    use tollgate_ledger::{Ticket, Write};
+    use tollgate_ledger::Ticket;
     use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
     use tollgate_topology::Membership;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tollgate_flow::{Cause, Refusals};
-use tollgate_ledger::{Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
+use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientRequest, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus,
     RetryReason,
@@ -20,7 +20,7 @@ use crate::commit_order::CommitOrder;
 use crate::health::restraint;
 use crate::shard_client::{Call, ShardClient, shrink_after_burst};
 use crate::tickets::TicketClock;
-use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
+use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect, LateGrant};
 
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
@@ -36,11 +36,13 @@ pub struct ValidatorTuning {
     pub deadline: Duration,
     /// The most tasks that may be under way. Admission control should keep well below this.
     pub max_tasks: usize,
+    /// Whether first attempts offer their Commits.
+    pub offers: bool,
 }
 
 impl Default for ValidatorTuning {
     fn default() -> Self {
-        Self { deadline: REQUEST_DEADLINE, max_tasks: 200_000 }
+        Self { deadline: REQUEST_DEADLINE, max_tasks: 200_000, offers: true }
     }
 }
 
@@ -72,6 +74,8 @@ struct Task {
     tag: u64,
     client: ClientId,
     began: Now,
+    /// The number of the call that carries the task's Offer, if it made one.
+    offer: Option<u64>,
     work: TaskKind,
 }
 
@@ -106,6 +110,8 @@ struct TaskContext<'a> {
     deadline: Now,
     task: (usize, u64),
     client: ClientId,
+    offers: bool,
+    offer: &'a mut Option<u64>,
     shard_client: &'a mut ShardClient<CallOwner>,
     commit_order: &'a mut CommitOrder<Call<CallOwner>>,
     tickets: &'a mut TicketClock,
@@ -177,6 +183,11 @@ impl Validator {
         }
     }
 
+    /// Sends the home a grant that one of this lane's shards has made. If it is lost, the payment takes a hop more.
+    pub fn send_grant(&mut self, client: ClientId, grant: Grant) {
+        self.shard_client.tell(client, Op::Grant(grant));
+    }
+
     fn start(
         &mut self,
         now: Now,
@@ -188,11 +199,14 @@ impl Validator {
         let Self { shard_client, commit_order, tickets, output: ValidatorOutput { contested, .. }, .. } =
             self;
         let (task, deadline) = ((self.tasks.vacant_key(), self.started), now + self.tuning.deadline);
+        let mut offer = None;
         let work = begin(&mut TaskContext {
             now,
             deadline,
             task,
             client,
+            offers: self.tuning.offers,
+            offer: &mut offer,
             shard_client,
             commit_order,
             tickets,
@@ -200,7 +214,7 @@ impl Validator {
             answer: None,
             is_too_old: false,
         });
-        self.tasks.insert(Task { number: self.started, tag, client, began: now, work });
+        self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
     }
 
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, ShardReply)>) {
@@ -215,12 +229,17 @@ impl Validator {
                     self.refusals.count(Cause::ShardQueue, 1);
                 }
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
-            } else if let (Op::Write(Write::Claim { ticket, input, .. }), ShardReply::Claimed { .. }) =
-                (op, reply)
-            {
-                // The ticket was given up while this claim was outstanding, so no Commit was sent for it.
-                reached("validator: a late grant released");
-                self.shard_client.tell(Op::Write(Write::Release { coin: input.coin, ticket }));
+            } else if let ShardReply::Claimed { .. } = reply {
+                match LateGrant::of(&op).expect("only a Claim is granted") {
+                    LateGrant::Release(release) => {
+                        reached("validator: a late grant released");
+                        self.shard_client.tell(ClientId(0), Op::Write(release));
+                    }
+                    LateGrant::Resolve(ticket) => {
+                        reached("validator: a late grant resolved");
+                        self.resolve(now, ticket);
+                    }
+                }
             }
         }
         if from_leader {
@@ -237,12 +256,14 @@ impl Validator {
             output: ValidatorOutput { contested, responses },
             ..
         } = self;
-        let Task { number, tag, client, began, work } = &mut self.tasks[place];
+        let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
         let mut world = TaskContext {
             now,
             deadline: *began + self.tuning.deadline,
             task: (place, *number),
             client: *client,
+            offers: self.tuning.offers,
+            offer,
             shard_client,
             commit_order,
             tickets,
@@ -261,7 +282,13 @@ impl Validator {
                 TaskKind::Submit(attempt) => {
                     commit_order.step_aside(attempt.payment(), |it| shard_client.ask(now, it))
                 }
-                TaskKind::Resolve { payment, ticket, .. } => _ = self.resolving.remove(&(payment, ticket)),
+                TaskKind::Resolve { payment, ticket, .. } => {
+                    assert_eq!(
+                        self.resolving.remove(&(payment, ticket)),
+                        Some(place),
+                        "one task resolves a ticket"
+                    )
+                }
                 _ => {}
             }
         }
@@ -457,6 +484,16 @@ impl TaskContext<'_> {
         });
         work
     }
+
+    fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>) -> Waiting {
+        let limit = self.deadline.saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
+        Waiting { empty_handed, seniority, limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
+}
+
+/// The payment that this one follows in a chain.
+fn first_parent(payment: &Payment) -> Option<PaymentId> {
+    payment.inputs().next().map(|input| input.coin.payment)
 }
 
 impl AttemptContext for TaskContext<'_> {
@@ -468,31 +505,47 @@ impl AttemptContext for TaskContext<'_> {
         self.shard_client.map.route(other.prefix()).range.contains(one)
     }
 
+    fn may_offer(&self, payment: &Payment) -> bool {
+        self.offers
+            && !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
+    }
+
     fn emit(&mut self, effect: Effect) {
         match effect {
             Effect::Ask { call, op, empty_handed, seniority } => {
-                let limit = self.deadline.saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
-                let limit_ms = limit.as_millis().try_into().unwrap_or(u16::MAX);
-                let waiting = Waiting { empty_handed, seniority, limit_ms };
+                let waiting = self.waiting(empty_handed, seniority);
+                if let Op::Offer(Write::Commit { .. }) = op {
+                    assert_eq!(self.offer.replace(self.shard_client.next_call()), None, "a task offers once");
+                }
                 let purpose = CallOwner { place: self.task.0, number: self.task.1, call };
                 let call = Call { purpose, client: self.client, waiting, op };
                 let mut send = |call| self.shard_client.ask(self.now, call);
                 match &call.op {
-                    Op::Write(Write::Claim { payment, .. }) => {
+                    Op::Write(Write::Claim { payment, .. }) | Op::Offer(Write::Claim { payment, .. }) => {
                         self.commit_order.expect(*payment);
                         send(call);
                     }
                     Op::Write(Write::Commit { payment, .. }) => {
-                        let parent = payment.inputs().next().map(|input| input.coin.payment);
-                        self.commit_order.join(payment.id(), parent, call, send);
+                        self.commit_order.join(payment.id(), first_parent(payment), call, send);
                     }
                     _ => send(call),
                 }
             }
-            Effect::Tell(write) => self.shard_client.tell(Op::Write(write)),
+            Effect::CommitOffer { payment, after } => {
+                let offer = self.offer.expect("the attempt made an Offer");
+                self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None));
+                self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
+            }
+            Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
             Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
             Effect::TooOld => self.is_too_old = true,
-            Effect::Answer(verdict) => self.answer = Some(ClientResponse::Submit(verdict)),
+            Effect::Answer(verdict) => {
+                assert_eq!(
+                    self.answer.replace(ClientResponse::Submit(verdict)),
+                    None,
+                    "a request has one response"
+                )
+            }
         }
     }
 }

@@ -318,6 +318,7 @@ impl NodeConfig {
     pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
         let mut tuning = tollgate_lane::LaneTuning::default();
         tuning.ledger.sampling = Sampling::one_in(self.trace_one_in);
+        tuning.validator.offers = std::env::var_os("TOLLGATE_NO_OFFERS").is_none();
         // Rounds space a leader's entries here. The gap stands in for them in the simulator.
         tuning.replica.proposal_gap = Duration::ZERO;
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);

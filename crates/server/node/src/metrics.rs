@@ -216,6 +216,18 @@ impl Snapshot {
             counters(|it| it.shard.requests),
         )?;
         page.family("shard_writes", "Requests put into the log", "shard", counters(|it| it.shard.writes))?;
+        let offers = [
+            ("granted", self.sum(|it| it.shard.offers.granted)),
+            ("by_validator", self.sum(|it| it.shard.offers.by_validator)),
+            ("missing", self.sum(|it| it.shard.offers.missing)),
+        ];
+        let offers = offers.map(|(outcome, count)| (outcome.to_string(), ConstCounter::new(count)));
+        page.family(
+            "shard_offers",
+            "Offers to this node's shards, by how they became Commits",
+            "outcome",
+            offers,
+        )?;
         page.gauge(
             "shard_queued_bytes",
             "Size of the requests waiting to enter a log",

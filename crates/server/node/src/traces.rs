@@ -105,7 +105,7 @@ fn convert(span: &Span, started: SystemTime) -> SpanData {
         parent_span_id: span.parent.map_or(otel::SpanId::INVALID, |parent| parent.0.into()),
         parent_span_is_remote: matches!(
             span.kind,
-            SpanKind::Serve | SpanKind::LeaderSync | SpanKind::FollowerSync
+            SpanKind::Serve | SpanKind::Grant | SpanKind::LeaderSync | SpanKind::FollowerSync
         ),
         span_kind: match span.kind {
             SpanKind::Submission { .. } | SpanKind::Serve => otel::SpanKind::Server,

@@ -151,5 +151,7 @@ impl World {
 
 fn holds_claim(message: &LaneMessage) -> bool {
     let LaneMessage::Requests { requests, .. } = message else { return false };
-    requests.iter().any(|request| matches!(request.op, Op::Write(Write::Claim { .. })))
+    requests
+        .iter()
+        .any(|request| matches!(request.op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. })))
 }

@@ -3,11 +3,12 @@
 //! It screens each against what is applied and what is already on its way. Replies that can never change
 //! (accepted, spent, invalid, dead) are given at once, from however old a state. Of the rivals for a coin,
 //! one enters the log and the rest wait for it. A child waits for its parent, and enters right behind it.
-//! Screening is only a hint: every write is judged again when it is applied.
+//! An offered Commit waits for its grants before it is screened. Screening is only a hint: every write is judged again when it is applied.
 
 mod backlog;
 mod capacity;
 mod contest;
+mod offered;
 mod parking;
 mod spenders;
 mod timekeeper;
@@ -20,7 +21,7 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
 use tollgate_trace::Sampling;
 
@@ -28,6 +29,8 @@ use self::backlog::Backlog;
 use self::capacity::Capacity;
 pub(crate) use self::capacity::Ceiling;
 use self::contest::Contests;
+pub use self::offered::OfferStats;
+use self::offered::Offerer;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
@@ -35,8 +38,8 @@ pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::state::WriteTags;
 use crate::{
-    Obstacle, Op, Read, Requester, SealTuning, ShardReply, ShardRequest, ShardState, SpoolLimits, SpoolStats,
-    Ticket, UploadTuning, Waiting, Write, entry,
+    Grant, Obstacle, Offers, Op, Read, Requester, SealTuning, ShardReply, ShardRequest, ShardState,
+    SpoolLimits, SpoolStats, Ticket, UploadTuning, Waiting, Write, entry,
 };
 
 /// The queue holds at most this many entries' worth of writes. A longer one would take longer to drain than validators
@@ -64,6 +67,7 @@ pub struct LedgerTuning {
     /// The limit on the bytes of writes on their way through the log. Writes that finish a payment are allowed four
     /// times as much.
     pub max_queued_bytes: usize,
+    /// The limit on writes that wait for a coin or a parent. Offers have a quarter as much again.
     pub max_parked_bytes: usize,
     pub max_waiting_reads: usize,
     pub remembered_spenders: usize,
@@ -111,6 +115,7 @@ pub struct ShardStats {
     pub requests: u64,
     /// The writes that this replica has put into the log.
     pub writes: u64,
+    pub offers: OfferStats,
     pub queued_bytes: usize,
     pub parked_bytes: usize,
     /// The longest time for which any coin is currently unavailable: either held by one claim, or waited for while it
@@ -142,9 +147,18 @@ struct PendingWrite {
     client: ClientId,
     waiting: Waiting,
     is_dry_run: bool,
+    /// True for a Claim whose grant also goes to the home.
+    is_offered: bool,
     arrived: Now,
     progress: ScreeningProgress,
     write: Write,
+}
+
+impl PendingWrite {
+    fn new(caller: ReplyTo, client: ClientId, waiting: Waiting, arrived: Now, write: Write) -> Self {
+        let progress = ScreeningProgress::New;
+        Self { caller, client, waiting, is_dry_run: false, is_offered: false, arrived, progress, write }
+    }
 }
 
 /// A request that waits for a quorum to confirm that this leader's state is current.
@@ -157,6 +171,10 @@ enum Waiter {
 pub(crate) struct Proposer {
     tuning: LedgerTuning,
     pub replies: Replies,
+    /// Grants for the homes of offered Claims, each with the client that it is for.
+    pub grants: Vec<(ClientId, Grant)>,
+    offers: Offers<Offerer>,
+    pub offer_stats: OfferStats,
     /// Writes in log order: those in entries, then those that wait for one.
     queue: VecDeque<PendingWrite>,
     /// For each unapplied entry, the time that it begins with and how many queued writes it holds.
@@ -189,8 +207,11 @@ impl Proposer {
     pub fn new(tuning: LedgerTuning, ceiling: Ceiling) -> Self {
         Self {
             spenders: Spenders::new(tuning.remembered_spenders),
+            offers: Offers::new(tuning.max_parked_bytes / 4),
+            offer_stats: OfferStats::default(),
             tuning,
             replies: Replies::new(),
+            grants: Vec::new(),
             queue: VecDeque::new(),
             entries: VecDeque::new(),
             proposed: 0,
@@ -219,17 +240,28 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
-        let is_dry_run = matches!(request.op, Op::DryRun(_));
-        match request.op {
+        let ShardRequest { client, waiting, op, .. } = request;
+        let (is_dry_run, is_offered) = (matches!(op, Op::DryRun(_)), matches!(op, Op::Offer(_)));
+        match op {
+            Op::Offer(commit @ Write::Commit { .. }) => {
+                let granted =
+                    self.offers.offer(now, client, commit, Offerer { caller, client, waiting, arrived: now });
+                self.take_granted(now, state, granted);
+            }
+            Op::Grant(grant) => {
+                let granted = self.offers.grant(now, client, grant);
+                self.take_granted(now, state, granted);
+            }
+            Op::CommitOffer { payment, ticket, after } => {
+                self.commit_offer(now, state, caller, (payment, ticket, after))
+            }
             Op::Read(read) => self.take_read(state, caller, read),
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
                 if state.holder(&coin).is_none() || !self.settling.insert(coin) => {}
-            Op::Write(write) | Op::DryRun(write) => {
-                let (client, waiting, progress) = (request.client, request.waiting, ScreeningProgress::New);
-                let pending =
-                    PendingWrite { caller, client, waiting, is_dry_run, arrived: now, progress, write };
-                self.take_write(state, pending);
+            Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
+                let pending = PendingWrite::new(caller, client, waiting, now, write);
+                self.take_write(state, PendingWrite { is_dry_run, is_offered, ..pending });
             }
         }
     }
@@ -259,11 +291,9 @@ impl Proposer {
 
     /// Queues a write that the leader makes itself, and not on behalf of a validator.
     pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
-        let (caller, client, waiting, progress) =
-            (ReplyTo(None), ClientId(0), Waiting::default(), ScreeningProgress::New);
         self.enqueue(
             state.range(),
-            PendingWrite { caller, client, waiting, is_dry_run: false, arrived: now, progress, write },
+            PendingWrite::new(ReplyTo(None), ClientId(0), Waiting::default(), now, write),
         );
     }
 
@@ -301,7 +331,12 @@ impl Proposer {
                     (None, Some(reason)) => {
                         return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
                     }
-                    (None, None) => return self.enqueue(range, pending),
+                    (None, None) => {
+                        if planted(Bug::EarlyGrant) {
+                            self.grant(&pending, ShardReply::Claimed { watermark: state.watermark() });
+                        }
+                        return self.enqueue(range, pending);
+                    }
                 }
             }
             Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
@@ -453,6 +488,7 @@ impl Proposer {
                 }
                 reply => {
                     self.contests.note_holder(&pending, reply);
+                    self.grant(&pending, reply);
                     pending.caller.reply(&mut self.replies, reply);
                 }
             }
@@ -520,6 +556,7 @@ impl Proposer {
 
     pub fn expire(&mut self, now: Now) {
         self.contests.expire(now);
+        self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
             match reply {
                 ShardReply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
@@ -584,7 +621,7 @@ impl Proposer {
     }
 
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
-        (self.queued_bytes, self.parking.bytes() + self.backlog.bytes())
+        (self.queued_bytes, self.parking.bytes() + self.backlog.bytes() + self.offers.bytes())
     }
 }
 

@@ -289,7 +289,7 @@ impl<H: History> ShardState<H> {
         for (position, input) in (0..).zip(payment.inputs()) {
             let examined = match self.range.contains(&input.coin.payment) {
                 true => self.examine(&input, *tags.next().expect("each input here has a tag"), &id, expected),
-                false if claimed.binary_search(&position).is_ok() => continue,
+                false if claimed.binary_search(&position).is_ok() || planted(Bug::OwnRange) => continue,
                 false => Err(Obstacle::Stray),
             };
             surely_new |= matches!(examined, Ok(true) | Err(Obstacle::Held { .. }));

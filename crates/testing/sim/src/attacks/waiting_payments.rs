@@ -202,9 +202,10 @@ fn requests(script: &AttackScript, payments: &[Payment]) -> Vec<TappedRequest> {
         match &packet.message {
             LaneMessage::Requests { group: SHARD, from, requests } => {
                 for request in requests {
-                    let payment = match &request.op {
-                        Op::Write(Write::Claim { payment, .. }) => *payment,
-                        Op::Write(Write::Commit { payment, .. }) => payment.id(),
+                    let (Op::Write(write) | Op::Offer(write)) = &request.op else { continue };
+                    let payment = match write {
+                        Write::Claim { payment, .. } => *payment,
+                        Write::Commit { payment, .. } => payment.id(),
                         _ => continue,
                     };
                     let call = (from.node, request.call);

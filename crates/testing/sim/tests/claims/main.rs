@@ -41,9 +41,16 @@ fn pay_by(expiry: Expiry, coins: &[u16], home: u16) -> Payment {
     in_slot(home, Draft::transfer(inputs, output(coins.len())).expiring(expiry))
 }
 
-/// Checks one case. If any validator believes that the first two slots are one shard, they start as one, which may
-/// split.
+/// Checks one case, with first attempts offered and not.
 fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
+    for offers in [true, false] {
+        explore(submissions.clone(), spare_tickets, offers);
+    }
+}
+
+/// If any validator believes that the first two slots are one shard, they start as one, which may
+/// split.
+fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) {
     let joined = submissions.iter().any(|(_, joins_slots)| *joins_slots);
     let slots: &[(u32, u32)] = if joined { &[(0, 1), (2, 2)] } else { &[(0, 0), (1, 1), (2, 2)] };
     let shard = |&(first, last): &(u32, u32)| {
@@ -66,9 +73,9 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     }
 
     let has_expiry = submissions[0].0.expiry() == SOON;
-    let case = ModelCase { shards, coins, submissions, spare_tickets, has_expiry };
+    let case = ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers };
     let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    println!("{} states", checker.unique_state_count());
+    println!("{} states, offers: {offers}", checker.unique_state_count());
     checker.assert_properties();
 }
 

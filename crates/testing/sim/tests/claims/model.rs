@@ -2,7 +2,11 @@
 //!
 //! A shard takes a request in one step, as its log makes it. A request once sent may arrive at any later
 //! time, any number of times, or never, so a validator's crash or pause needs no step of its own. A reply
-//! is heard at once or lost: to hear it late is only to send the next request late.
+//! is heard at once or lost, since to hear it late is only to send the next request late. Grants are the exception:
+//! one may be overtaken by the home's answer to an Offer, or arrive when its ticket has been given up.
+//!
+//! The memory of a home's leader needs no state either. After any eviction, split or election it holds some of the
+//! Offers and grants that were sent, so the home may act on those at any time.
 //!
 //! In a case with expiry, each shard's time may pass it at any step, whatever the other shards' times are. That
 //! covers every way in which clocks can be wrong. The horizon of its home may then pass it too, as soon as every shard
@@ -12,10 +16,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use tollgate_ledger::{Obstacle, Op, Read, ShardReply, Ticket, Write};
+use tollgate_ledger::{Grant, Obstacle, Offers, Op, Read, ShardReply, Ticket, Write};
 use tollgate_payment::{CoinId, Expiry, Input, Payment, PaymentId, RetryReason, Verdict};
-use tollgate_topology::Timestamp;
-use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
+use tollgate_probe::{Bug, planted};
+use tollgate_topology::{ClientId, Now, Timestamp};
+use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect, LateGrant};
 
 use crate::shard::ModelShard;
 
@@ -29,6 +34,8 @@ pub struct ModelCase {
     pub spare_tickets: u64,
     /// Whether the first payment may expire. Its rivals outlive it unless their expiry is the same.
     pub has_expiry: bool,
+    /// Whether first attempts offer their Commits.
+    pub offers: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -37,6 +44,8 @@ pub struct ModelState {
     validators: Vec<ModelValidator>,
     /// Every operation that was ever sent, encoded.
     sent: BTreeSet<Arc<[u8]>>,
+    /// Every grant that an offered Claim ever got.
+    grants: BTreeSet<Grant>,
     tickets_drawn: u64,
     /// A status query for the first payment could have been answered `expired`, now or earlier.
     was_expired: bool,
@@ -58,13 +67,17 @@ pub enum Action {
     /// A request arrives, and its validator hears no reply.
     Arrive(Op),
     Reply(usize, CallKind, Op),
+    /// The validator hears a reply that was given earlier, or that changes nothing at the shard.
+    Hear(usize, CallKind, ShardReply),
+    /// A leader proposes an offered Claim, and its entry is then lost.
+    LoseEntry(Grant),
     /// The shard is too busy for this copy of the request.
     Refuse(usize, CallKind),
     /// The shard's leader favours a rival or wants a new dry run. Allowing that at any time covers every rule of
     /// priority.
     Contest(usize, CallKind),
     GiveUp(usize),
-    /// A shard has seen a ticket on a claim for too long, and asks the home.
+    /// A shard has seen a ticket on a claim for too long, or a validator has heard a grant late, and asks the home.
     Resolve(CoinId, PaymentId, Ticket),
     RaiseFloor(PaymentId, Ticket),
     /// This shard's time passes the first payment's expiry.
@@ -78,6 +91,7 @@ pub enum Action {
 struct ModelContext<'a> {
     validator: usize,
     joins_slots: bool,
+    offers: bool,
     tickets_drawn: &'a mut u64,
     effects: Vec<Effect>,
 }
@@ -90,6 +104,10 @@ impl AttemptContext for ModelContext<'_> {
 
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
         one.slot() == other.slot() || (self.joins_slots && one.slot().max(other.slot()) == 1)
+    }
+
+    fn may_offer(&self, _: &Payment) -> bool {
+        self.offers
     }
 
     fn emit(&mut self, effect: Effect) {
@@ -127,8 +145,26 @@ impl ModelState {
         Arc::make_mut(&mut self.shards[shard]).change(|shard_state| shard_state.apply(write))
     }
 
-    fn perform(&mut self, op: &Op) -> ShardReply {
-        match op {
+    /// The Commit that the home makes of an Offer, if it is given every grant so far, each of them twice.
+    fn gather(&self, offered: &Write) -> Option<Write> {
+        let (mut offers, now, client) = (Offers::new(usize::MAX), Now::ZERO, ClientId(0));
+        assert!(offers.offer(now, client, offered.clone(), ()).is_none());
+        let mut grants = self.grants.iter().flat_map(|&grant| [grant; 2]);
+        grants.find_map(|grant| offers.grant(now, client, grant)).map(|(commit, ())| commit)
+    }
+
+    /// `None` if the request is an Offer that still waits for a grant.
+    fn perform(&mut self, op: &Op) -> Option<ShardReply> {
+        Some(match op {
+            &Op::Offer(Write::Claim { payment, ticket, input }) => {
+                let reply = self.write(op.prefix(), &Write::Claim { payment, ticket, input });
+                if let ShardReply::Claimed { watermark } = reply {
+                    self.grants.insert(Grant { payment, ticket, coin: input.coin, watermark });
+                }
+                reply
+            }
+            Op::Offer(commit) => self.write(op.prefix(), &self.gather(commit)?),
+            Op::Grant(_) | Op::CommitOffer { .. } => unreachable!("an attempt sends neither"),
             Op::Read(read) => self.read_shard(*read),
             Op::Write(write) => self.write(op.prefix(), write),
             Op::DryRun(write) => match self.shards[self.shard(op.prefix())].state().judge(write, |_| false) {
@@ -137,7 +173,7 @@ impl ModelState {
                 }
                 Err(reply) => reply,
             },
-        }
+        })
     }
 
     fn is_accepted(&self, payment: &Payment) -> bool {
@@ -146,11 +182,12 @@ impl ModelState {
 }
 
 impl ModelCase {
-    /// Lets a validator act, and sends what it asks.
+    /// Lets a validator act, perhaps on the reply to a call, and sends what it asks.
     fn act(
         &self,
         state: &mut ModelState,
         validator: usize,
+        answered: Option<CallKind>,
         act: impl FnOnce(&mut Attempt, &mut ModelContext),
     ) {
         let ModelValidator::Attempting(mut attempt, mut calls) = state.validators[validator].clone() else {
@@ -159,15 +196,28 @@ impl ModelCase {
         let mut world = self.context(validator, &mut state.tickets_drawn);
         act(&mut attempt, &mut world);
         let effects = world.effects;
-        calls.retain(|(call, _)| attempt.wants(*call));
+        // Any Claim that is left unanswered may be granted late. What the validator would then send need never arrive,
+        // so it can be sent now. If it would resolve the ticket instead, that is `Action::Resolve`.
+        for (call, op) in calls.extract_if(.., |(call, _)| !attempt.wants(*call)) {
+            if let (Some(LateGrant::Release(release)), true) =
+                (LateGrant::of(&decode(&op)), Some(call) != answered)
+            {
+                state.sent.insert(encode(&Op::Write(release)));
+            }
+        }
         state.validators[validator] = ModelValidator::Attempting(attempt, calls);
         self.carry_out(state, validator, effects);
+    }
+
+    fn hear(&self, state: &mut ModelState, validator: usize, call: CallKind, reply: ShardReply) {
+        self.act(state, validator, Some(call), |attempt, world| attempt.hear(call, reply, world));
     }
 
     fn context<'a>(&self, validator: usize, tickets_drawn: &'a mut u64) -> ModelContext<'a> {
         ModelContext {
             validator,
             joins_slots: self.submissions[validator].1,
+            offers: self.offers,
             tickets_drawn,
             effects: Vec::new(),
         }
@@ -183,7 +233,15 @@ impl ModelCase {
             match (effect, &mut *validator) {
                 (Effect::Ask { call, op, .. }, ModelValidator::Attempting(_, calls)) => {
                     calls.push((call, encode(&op)));
-                    state.sent.extend(matches!(op, Op::Write(_)).then(|| encode(&op)));
+                    state.sent.extend(matches!(op, Op::Write(_) | Op::Offer(_)).then(|| encode(&op)));
+                }
+                (Effect::CommitOffer { after, .. }, ModelValidator::Attempting(_, calls)) => {
+                    let [(_, op)] = &mut calls[..] else { panic!("only the Offer is outstanding") };
+                    let Op::Offer(Write::Commit { payment, ticket, claimed, .. }) = decode(op) else {
+                        panic!("the outstanding call is no Offer")
+                    };
+                    *op = encode(&Op::Write(Write::Commit { payment, ticket, claimed, after }));
+                    state.sent.insert(op.clone());
                 }
                 (Effect::Tell(write), _) => _ = state.sent.insert(encode(&Op::Write(write))),
                 (Effect::Answer(Verdict::Retry(_)), _) => *validator = ModelValidator::Gone,
@@ -196,7 +254,7 @@ impl ModelCase {
                         Verdict::EXPIRED
                     });
                 }
-                (Effect::Ask { .. } | Effect::Contested { .. }, _) => {}
+                (Effect::Ask { .. } | Effect::CommitOffer { .. } | Effect::Contested { .. }, _) => {}
             }
         }
     }
@@ -266,6 +324,7 @@ impl Model for ModelCase {
             shards,
             validators: Vec::new(),
             sent: BTreeSet::new(),
+            grants: BTreeSet::new(),
             tickets_drawn: 0,
             was_expired: false,
             sealed_status: None,
@@ -288,6 +347,18 @@ impl Model for ModelCase {
                 actions.extend([Action::Reply(number, *call, decode(op)), Action::Refuse(number, *call)]);
                 let wants_coins = !matches!(call, CallKind::Abort(_) | CallKind::Read);
                 actions.extend(wants_coins.then_some(Action::Contest(number, *call)));
+                match decode(op) {
+                    Op::Offer(Write::Claim { ticket, input, .. }) => {
+                        let grants =
+                            state.grants.iter().filter(|it| (it.ticket, it.coin) == (ticket, input.coin));
+                        let replies = grants.map(|grant| ShardReply::Claimed { watermark: grant.watermark });
+                        actions.extend(replies.map(|reply| Action::Hear(number, *call, reply)));
+                    }
+                    Op::Write(Write::Commit { .. }) => {
+                        actions.push(Action::Hear(number, *call, ShardReply::NoOffer))
+                    }
+                    _ => {}
+                }
             }
         }
         for op in state.sent.iter().map(|op| decode(op)) {
@@ -295,7 +366,17 @@ impl Model for ModelCase {
                 let is_held = matches!(state.read(Read::Coin(input)), ShardReply::Present { holder, .. } if holder == Some(payment));
                 actions.extend(is_held.then_some(Action::Resolve(input.coin, payment, ticket)));
             }
-            if let Op::Write(Write::Commit { ref payment, ticket, .. }) = op {
+            if let Op::Offer(Write::Claim { payment, ticket, input }) = op {
+                let (coin, watermark) =
+                    (input.coin, state.shards[state.shard(op.prefix())].state().watermark());
+                let grant = Grant { payment, ticket, coin, watermark };
+                actions.extend(planted(Bug::EarlyGrant).then_some(Action::LoseEntry(grant)));
+                let was_granted = state.grants.iter().any(|it| (it.ticket, it.coin) == (ticket, coin));
+                actions.extend(was_granted.then_some(Action::Resolve(coin, payment, ticket)));
+            }
+            if let Op::Write(Write::Commit { ref payment, ticket, .. })
+            | Op::Offer(Write::Commit { ref payment, ticket, .. }) = op
+            {
                 actions.push(Action::RaiseFloor(payment.id(), ticket));
             }
             actions.push(Action::Arrive(op));
@@ -313,22 +394,25 @@ impl Model for ModelCase {
         match action {
             Action::Arrive(op) => _ = state.perform(&op),
             Action::Reply(validator, call, op) => {
-                let reply = state.perform(&op);
-                self.act(&mut state, validator, |attempt, world| attempt.hear(call, reply, world));
+                let reply = state.perform(&op)?;
+                self.hear(&mut state, validator, call, reply);
             }
+            Action::Hear(validator, call, reply) => self.hear(&mut state, validator, call, reply),
+            Action::LoseEntry(grant) => _ = state.grants.insert(grant),
             Action::Refuse(validator, call) => {
-                let busy = ShardReply::Busy(RetryReason::Overloaded);
-                self.act(&mut state, validator, |attempt, world| attempt.hear(call, busy, world));
+                self.hear(&mut state, validator, call, ShardReply::Busy(RetryReason::Overloaded))
             }
             Action::Contest(validator, call) => {
                 let refusal = ShardReply::Refused { input: 0, obstacle: Obstacle::Contested };
-                self.act(&mut state, validator, |attempt, world| attempt.hear(call, refusal, world));
+                self.hear(&mut state, validator, call, refusal);
             }
-            Action::GiveUp(validator) => self
-                .act(&mut state, validator, |attempt, world| attempt.give_up(RetryReason::Overloaded, world)),
+            Action::GiveUp(validator) => self.act(&mut state, validator, None, |attempt, world| {
+                attempt.give_up(RetryReason::Overloaded, world)
+            }),
             Action::Resolve(coin, payment, ticket) => {
                 let write = match state.write(payment.prefix(), &Write::Abort { payment, ticket }) {
                     ShardReply::Accepted => Write::Settle { coin },
+                    ShardReply::TooOld => return None,
                     _ => Write::Release { coin, ticket },
                 };
                 state.sent.insert(encode(&Op::Write(write)));

@@ -1,0 +1,182 @@
+//! The Offers at a home's leader: Commits that wait until every input that they claim has been granted.
+//!
+//! This table is only a cache. An Offer reserves nothing, and any entry may be dropped without a reply, because the
+//! validator asks for its Offer to be committed once it has the grants itself, and sends the whole Commit if the
+//! Offer is gone. The one rule that bears on safety is that a Commit leaves here only when each of its claimed inputs
+//! has been granted to its own ticket.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use smallvec::SmallVec;
+use tollgate_payment::{CoinId, PaymentId};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{ClientId, Now, Timestamp};
+
+use crate::{Grant, Ticket, Write};
+
+/// The most inputs that an offered ticket may claim. Matching grants to inputs takes quadratic time, and a wider
+/// payment gains little from one hop.
+pub const MAX_OFFERED_CLAIMS: usize = 16;
+/// What each entry costs beyond the bytes of its Commit.
+const OVERHEAD_BYTES: usize = 384;
+
+/// `T` is what the leader needs to screen and answer the Commit.
+pub struct Offers<T> {
+    attempts: HashMap<(Ticket, PaymentId), Gathering<T>>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+/// What has arrived for one ticket.
+struct Gathering<T> {
+    since: Now,
+    client: ClientId,
+    /// The coins granted so far. A grant may overtake its Offer, since the two take different routes.
+    granted: SmallVec<[CoinId; 2]>,
+    watermark: Timestamp,
+    offer: OfferStage<T>,
+}
+
+enum OfferStage<T> {
+    Absent,
+    Waiting(Write, T),
+    /// The Commit has left. The entry stays, so that the validator is not asked to send it again.
+    Taken,
+}
+
+/// The validator asked for an Offer that never arrived here, or has been dropped.
+#[derive(Debug)]
+pub struct NoOffer;
+
+impl<T> Offers<T> {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { attempts: HashMap::new(), bytes: 0, max_bytes }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Keeps an offered Commit, or returns it if its grants are here already. A copy changes nothing.
+    pub fn offer(&mut self, now: Now, client: ClientId, commit: Write, context: T) -> Option<(Write, T)> {
+        let Write::Commit { payment, ticket, claimed, .. } = &commit else {
+            panic!("{commit:?} cannot be offered to a home")
+        };
+        assert!((1..=MAX_OFFERED_CLAIMS).contains(&claimed.len()), "an Offer claims a few inputs");
+        self.update(now, client, key(*ticket, payment.id()), |gathering| {
+            if matches!(gathering.offer, OfferStage::Absent) {
+                gathering.offer = OfferStage::Waiting(commit, context);
+            }
+        })
+    }
+
+    /// Returns the Commit if this was the last grant that it needed.
+    pub fn grant(&mut self, now: Now, client: ClientId, grant: Grant) -> Option<(Write, T)> {
+        self.update(now, client, key(grant.ticket, grant.payment), |gathering| {
+            let is_new = !gathering.granted.contains(&grant.coin) || planted(Bug::AnyCoin);
+            if is_new && gathering.granted.len() < MAX_OFFERED_CLAIMS {
+                gathering.granted.push(grant.coin);
+                gathering.watermark = gathering.watermark.max(grant.watermark);
+            }
+        })
+    }
+
+    /// Takes the validator's word that every claim is granted. Returns the Commit, unless it has left already.
+    pub fn commit(
+        &mut self,
+        payment: PaymentId,
+        ticket: Ticket,
+        after: Timestamp,
+    ) -> Result<Option<(Write, T)>, NoOffer> {
+        let mut gathering = self.attempts.remove(&key(ticket, payment)).ok_or(NoOffer)?;
+        self.bytes -= gathering.size_bytes();
+        if matches!(gathering.offer, OfferStage::Absent) {
+            return Err(NoOffer);
+        }
+        Ok(gathering.take(after))
+    }
+
+    /// Drops the entries that were made before `since`.
+    pub fn expire(&mut self, since: Now) {
+        self.retain(|gathering| gathering.since >= since);
+        self.attempts.shrink_to(2 * self.attempts.len() + 256);
+    }
+
+    fn update(
+        &mut self,
+        now: Now,
+        client: ClientId,
+        key: (Ticket, PaymentId),
+        change: impl FnOnce(&mut Gathering<T>),
+    ) -> Option<(Write, T)> {
+        let gathering = match self.attempts.entry(key) {
+            Entry::Occupied(entry) => {
+                self.bytes -= entry.get().size_bytes();
+                entry.into_mut()
+            }
+            Entry::Vacant(entry) => {
+                let (granted, watermark, offer) = (SmallVec::new(), Timestamp::ZERO, OfferStage::Absent);
+                entry.insert(Gathering { since: now, client, granted, watermark, offer })
+            }
+        };
+        change(gathering);
+        let watermark = if planted(Bug::IgnoreGrants) { Timestamp::ZERO } else { gathering.watermark };
+        let commit = if gathering.is_granted() { gathering.take(watermark) } else { None };
+        self.bytes += gathering.size_bytes();
+        if self.bytes > self.max_bytes {
+            self.evict();
+        }
+        commit
+    }
+
+    /// Frees half of the room, by dropping all entries of the clients that use the most.
+    fn evict(&mut self) {
+        reached("offers: evicted");
+        let mut used = BTreeMap::<ClientId, usize>::new();
+        self.attempts.values().for_each(|it| *used.entry(it.client).or_default() += it.size_bytes());
+        let mut ranking = Vec::from_iter(used.iter().map(|(&client, &bytes)| (bytes, client)));
+        ranking.sort_unstable();
+        let mut left = self.bytes;
+        while left > self.max_bytes / 2 {
+            let (bytes, greediest) = ranking.pop().expect("every byte belongs to a client");
+            left -= bytes;
+            used.remove(&greediest);
+        }
+        self.retain(|gathering| used.contains_key(&gathering.client));
+    }
+
+    fn retain(&mut self, stays: impl Fn(&Gathering<T>) -> bool) {
+        let dropped = self.attempts.extract_if(|_, gathering| !stays(gathering));
+        self.bytes -= dropped.map(|(_, gathering)| gathering.size_bytes()).sum::<usize>();
+    }
+}
+
+fn key(ticket: Ticket, payment: PaymentId) -> (Ticket, PaymentId) {
+    (if planted(Bug::AnyTicket) { Ticket::default() } else { ticket }, payment)
+}
+
+impl<T> Gathering<T> {
+    fn is_granted(&self) -> bool {
+        let OfferStage::Waiting(Write::Commit { payment, claimed, .. }, _) = &self.offer else {
+            return false;
+        };
+        let is_granted = |&input: &u16| self.granted.contains(&payment.input(input).coin);
+        self.granted.len() >= claimed.len() && (claimed.iter().all(is_granted) || planted(Bug::AnyCoin))
+    }
+
+    fn take(&mut self, watermark: Timestamp) -> Option<(Write, T)> {
+        match std::mem::replace(&mut self.offer, OfferStage::Taken) {
+            OfferStage::Waiting(Write::Commit { payment, ticket, claimed, .. }, context) => {
+                Some((Write::Commit { payment, ticket, claimed, after: watermark }, context))
+            }
+            _ => None,
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        OVERHEAD_BYTES
+            + if let OfferStage::Waiting(commit, _) = &self.offer { commit.size_bytes() } else { 0 }
+    }
+}
