@@ -50,6 +50,12 @@ impl NetworkConditions {
         self.latency + self.jitter
     }
 
+    /// One hop is always quicker than two.
+    pub fn steady() -> Self {
+        let (latency, jitter) = (Duration::from_millis(2), Duration::from_millis(1));
+        Self { latency, jitter, lost_share: 0.0, copied_share: 0.0, late_share: 0.0, relayed: false }
+    }
+
     pub fn make_reliable(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }
@@ -95,6 +101,17 @@ impl World {
             let decoded: LaneMessage = borsh::from_slice(&bytes).expect("a message can be read back");
             assert_eq!(borsh::to_vec(&decoded).ok(), Some(bytes), "a message changed on the wire");
             message = decoded;
+        }
+        if self.is_scrambling
+            && let Some(parts) = one_by_one(&message)
+        {
+            for message in parts {
+                for _ in 0..self.rng.pick(&[0, 1, 1, 1, 2, 2, 3]) {
+                    let packet = Packet { from, to, via: None, message: message.clone() };
+                    self.event_queue.plan(self.rng.millis(1.0..=1_500.0), Event::Arrive(packet));
+                }
+            }
+            return;
         }
         let via =
             if self.mix.conditions.relayed && message.may_relay() { self.relay(from, to) } else { None };
@@ -147,6 +164,21 @@ impl World {
             }),
         }
     }
+}
+
+/// A batch of requests or of replies, as one message for each.
+fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
+    Some(match *message {
+        LaneMessage::Requests { group, from, ref requests } => requests
+            .iter()
+            .map(|it| LaneMessage::Requests { group, from, requests: vec![it.clone()] })
+            .collect(),
+        LaneMessage::Replies { group, to, ref replies, has_backpressure } => replies
+            .iter()
+            .map(|&it| LaneMessage::Replies { group, to, replies: vec![it], has_backpressure })
+            .collect(),
+        _ => return None,
+    })
 }
 
 fn holds_claim(message: &LaneMessage) -> bool {

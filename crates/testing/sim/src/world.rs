@@ -59,6 +59,8 @@ pub struct World {
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
     pub tap: Option<Tap>,
+    /// While this is set, each request to a shard and each reply is lost, copied or delayed by itself.
+    pub is_scrambling: bool,
     pub workload: SimWorkload,
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
@@ -121,6 +123,7 @@ impl World {
             joining: BTreeMap::new(),
             cuts: Vec::new(),
             tap: None,
+            is_scrambling: false,
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
             horizon_checker: HorizonChecker::default(),

@@ -8,6 +8,9 @@ use tollgate_probe::Bug;
 /// Names the attack for each bug that random faults would take too long to find.
 fn attack_for(bug: Bug) -> Option<&'static str> {
     match bug {
+        Bug::TrustRefusal => Some("late-offer"),
+        Bug::TrustSpent => Some("scrambled"),
+        Bug::EarlyGrant => Some("lost-claim"),
         Bug::VoteTwice => Some("second-vote"),
         Bug::SkipPromoted => Some("hidden-promotion"),
         Bug::SkipNewcomer => Some("hidden-swap"),

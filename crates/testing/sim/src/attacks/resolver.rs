@@ -3,14 +3,14 @@
 use std::{iter::repeat_with, time::Duration};
 
 use tollgate_lane::LedgerTuning;
-use tollgate_payment::{Amount, ClientRequest, Draft, Output, Payment, PublicKey};
+use tollgate_payment::{Amount, ClientRequest, Draft, Input, Output, Payment, PublicKey};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
 use super::script::{AttackScript, MOMENT, SHARD};
-use crate::{disk::DiskQueue, network::Cut};
+use crate::network::Cut;
 
 const RESOLVE_AFTER: Duration = Duration::from_millis(250);
-const INPUTS: u16 = 12;
+pub const INPUTS: u16 = 12;
 
 pub fn impatient() -> LedgerTuning {
     LedgerTuning { resolve_after: RESOLVE_AFTER, ..LedgerTuning::default() }
@@ -52,10 +52,7 @@ pub fn stuck_rival(script: &mut AttackScript) {
     // By then the rival's oldest attempts are as senior as attempts can be.
     let owner_starts = script.world.event_queue.now() + Duration::from_secs(3);
     for node in script.outsiders::<3>() {
-        let server = script.world.server_of(node).expect("the node exists");
-        for lane in &mut script.world.servers[server].process.as_mut().expect("it is running").threads {
-            lane.disk_busy_until[DiskQueue::Log as usize] = owner_starts + CLAIM_LIMIT;
-        }
+        script.stall_log(node, owner_starts + CLAIM_LIMIT);
     }
     let (server, mut call) = (script.world.server_of(other).expect("the node exists"), None);
     while !script.world.ledger_checker.was_accepted(own.id(), script.world.ledger_checker.moment()) {
@@ -72,11 +69,58 @@ pub fn stuck_rival(script: &mut AttackScript) {
     script.world.wake_clients();
 }
 
+/// Every disk of one shard takes half a second to sync, so its leadership has nowhere to go. For each coin there is a
+/// rival, which most often can never succeed, and the owner sends a copy of its payment twice a second.
+pub fn slow_contest(script: &mut AttackScript) {
+    const SYNC: Duration = Duration::from_millis(500);
+    const CLIENT_TURN: Duration = Duration::from_millis(10);
+    // The even ones are on the slow shard.
+    let mints = [mint(script, true), mint(script, false), mint(script, true), mint(script, false)];
+    let mut contests = Vec::new();
+    for case in 0..8 {
+        let [home, place, rivals_home] = [0, 1, 2].map(|bit| usize::from(case >> bit & 1));
+        let (coin, own_first) = (mints[place].spend(case), mints[2 + home].spend(case));
+        let own = merge(vec![own_first, coin, mints[3 - home].spend(case)]);
+        let first = mints[rivals_home].spend(8 + case % 4);
+        let rival =
+            merge(vec![if script.world.rng.chance(0.7) { unseen_beside(first) } else { first }, coin]);
+        contests.push((rival, own, script.world.rng.number(0..=49), script.world.rng.chance(0.5)));
+    }
+    script.silence_directory();
+    script.world.clients.paused = true;
+
+    let (began, nodes) = (script.world.event_queue.now(), script.world.nodes());
+    for turn in 0.. {
+        let now = script.world.event_queue.now();
+        contests.retain(|(rival, own, ..)| !script.is_accepted(own.id()) && !script.is_accepted(rival.id()));
+        if contests.is_empty() {
+            break;
+        }
+        assert!(now < began + CLAIM_LIMIT, "{} owners were kept waiting for {CLAIM_LIMIT:?}", contests.len());
+        // A write waits for the sync that is under way, and then for its own.
+        if turn % 50 == 0 {
+            script.members::<3>().into_iter().for_each(|node| script.stall_log(node, now + 2 * SYNC));
+        }
+        for (rival, own, phase, is_resent) in &contests {
+            if turn % 50 == *phase && (*is_resent || turn < 50) {
+                let node = script.world.rng.pick(&nodes);
+                script.ask(node, ClientRequest::Submit(rival.clone()));
+            } else if turn > *phase && (turn - phase) % 50 == 1 {
+                let node = script.world.rng.pick(&nodes);
+                script.ask(node, ClientRequest::Submit(own.clone()));
+            }
+        }
+        script.wait(CLIENT_TURN);
+    }
+    script.wait(2 * SYNC);
+    script.world.wake_clients();
+}
+
 fn writes(script: &AttackScript) -> u64 {
     script.world.replicas().map(|(_, replica)| replica.shard.writes).sum()
 }
 
-fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
+pub fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
     let range = script.world.raft_checker.groups[&SHARD].range;
     let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); INPUTS.into()]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
@@ -86,6 +130,18 @@ fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
     mint
 }
 
-fn output(amount: u64) -> Output {
+/// A payment with one output, whose home is that of its first input.
+pub fn merge(inputs: Vec<Input>) -> Payment {
+    let sum = output(inputs.iter().map(|input| input.amount.get()).sum());
+    Draft::transfer(inputs, vec![sum]).seal().expect("the sums agree")
+}
+
+/// An input on the same shard as this one, whose parent nobody will ever send.
+pub fn unseen_beside(mut input: Input) -> Input {
+    input.coin.payment.0[8..16].fill(0);
+    input
+}
+
+pub fn output(amount: u64) -> Output {
     Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).expect("it is positive") }
 }

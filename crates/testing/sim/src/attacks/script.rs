@@ -7,6 +7,7 @@ use tollgate_multiraft::ReplicaStatus;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
 
+use crate::disk::DiskQueue;
 use crate::network::{Cut, Packet, Tap};
 use crate::server::SimInput;
 use crate::world::World;
@@ -235,6 +236,14 @@ impl<'a> AttackScript<'a> {
     pub fn slow_down(&mut self, node: NodeId) {
         let (server, now) = (self.server(node), self.world.event_queue.now());
         self.world.servers[server].process.as_mut().expect("the server is running").clock.set_pace(now, 1);
+    }
+
+    /// No write to the node's log that begins from now on is synced before this time.
+    pub fn stall_log(&mut self, node: NodeId, until: Duration) {
+        let server = self.server(node);
+        for lane in &mut self.world.servers[server].process.as_mut().expect("the server is running").threads {
+            lane.disk_busy_until[DiskQueue::Log as usize] = until;
+        }
     }
 
     pub fn back_up(&mut self, node: NodeId) -> usize {

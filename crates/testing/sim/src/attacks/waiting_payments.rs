@@ -8,9 +8,10 @@ use std::{iter::repeat_with, ops::RangeInclusive, time::Duration};
 
 use tollgate_lane::{LaneMessage, LedgerTuning};
 use tollgate_ledger::{Op, ShardReply, Write};
-use tollgate_payment::{Amount, ClientRequest, Draft, Input, Output, Payment, PaymentId, PublicKey};
+use tollgate_payment::{ClientRequest, Draft, Input, Payment, PaymentId};
 use tollgate_topology::{ChangeKind, NodeId};
 
+use super::resolver::{merge, output};
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
 use crate::network::{Cut, Tap};
@@ -156,16 +157,6 @@ fn chain(mut tip: Input, links: usize, receipts: &mut impl Iterator<Item = Input
         link
     };
     (0..links).map(link).collect()
-}
-
-/// Returns a payment with one output, whose home is that of its first input.
-fn merge(inputs: Vec<Input>) -> Payment {
-    let sum = output(inputs.iter().map(|input| input.amount.get()).sum());
-    Draft::transfer(inputs, vec![sum]).seal().expect("the sums agree")
-}
-
-fn output(amount: u64) -> Output {
-    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).expect("it is positive") }
 }
 
 /// Submits all the payments at once, to the nodes in turn.

@@ -3,6 +3,7 @@
 //! There are three slots. Coin A lies in the first and coin B in the second.
 
 mod model;
+mod offers;
 mod shard;
 
 use stateright::{Checker, HasDiscoveries, Model};
@@ -41,11 +42,13 @@ fn pay_by(expiry: Expiry, coins: &[u16], home: u16) -> Payment {
     in_slot(home, Draft::transfer(inputs, output(coins.len())).expiring(expiry))
 }
 
-/// Checks one case, with first attempts offered and not.
+/// Checks one case without Offers. Offers multiply its states by two to five, so it is checked with them too only if
+/// `TOLLGATE_FULL_MODEL` is set. The cases in [`offers`] always are.
 fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
-    for offers in [true, false] {
-        explore(submissions.clone(), spare_tickets, offers);
+    if std::env::var_os("TOLLGATE_FULL_MODEL").is_some() {
+        explore(submissions.clone(), spare_tickets, true);
     }
+    explore(submissions, spare_tickets, false);
 }
 
 /// If any validator believes that the first two slots are one shard, they start as one, which may

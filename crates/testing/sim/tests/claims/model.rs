@@ -409,6 +409,9 @@ impl Model for ModelCase {
             Action::GiveUp(validator) => self.act(&mut state, validator, None, |attempt, world| {
                 attempt.give_up(RetryReason::Overloaded, world)
             }),
+            Action::Resolve(coin, _, ticket) if planted(Bug::Timer) => {
+                state.sent.insert(encode(&Op::Write(Write::Release { coin, ticket })));
+            }
             Action::Resolve(coin, payment, ticket) => {
                 let write = match state.write(payment.prefix(), &Write::Abort { payment, ticket }) {
                     ShardReply::Accepted => Write::Settle { coin },

@@ -1,0 +1,132 @@
+//! Attacks on Offers, by which a home commits a payment without waiting for its validator.
+
+use std::time::Duration;
+
+use tollgate_lane::{LaneMessage, LedgerTuning, Phase};
+use tollgate_ledger::{OfferStats, Op, Write};
+use tollgate_payment::ClientRequest;
+use tollgate_topology::{GroupId, NodeId};
+
+use super::resolver::{INPUTS, merge, mint, unseen_beside};
+use super::script::{AttackScript, MOMENT, SHARD};
+use crate::network::{Cut, NetworkConditions, Tap};
+
+/// The resolver overtakes validators, and a leader soon forgets who spent a coin.
+pub fn forgetful() -> LedgerTuning {
+    LedgerTuning { resolve_after: 2 * MOMENT, remembered_spenders: 1, ..LedgerTuning::default() }
+}
+
+/// On a sound network every Offer is committed by its grants, and the loss of either costs no timeout.
+pub fn lost_offers(script: &mut AttackScript) {
+    script.world.clients.paused = true;
+    script.world.mix.conditions = NetworkConditions::steady();
+    let (near, far) = (mint(script, true), mint(script, false));
+    let mut payments = (0..INPUTS).map(|index| merge(vec![near.spend(index), far.spend(index)]));
+    let ([home, validator, _], (_, input)) = (script.members(), other_shard(script));
+    let mut pay = |script: &mut AttackScript, lost: Option<(NodeId, NodeId, Duration)>| {
+        let (payment, before) = (payments.next().expect("there are enough coins"), offer_stats(script));
+        script.ask(validator, ClientRequest::Submit(payment));
+        if let Some((from, to, time)) = lost {
+            script.cut_one_way(from, to);
+            script.wait(time);
+            script.world.cuts.clear();
+        }
+        script.expect_within(MOMENT, "the answer", |script| script.world.clients.calls.is_empty());
+        script.wait(MOMENT);
+        let after = offer_stats(script);
+        [
+            after.granted - before.granted,
+            after.by_validator - before.by_validator,
+            after.missing - before.missing,
+        ]
+    };
+
+    let granted: u64 = (0..10).map(|_| pay(script, None)[0]).sum();
+    assert_eq!(granted, 10, "Offers that were committed by their grants");
+    assert_eq!(
+        pay(script, Some((input, home, MOMENT))),
+        [0, 1, 0],
+        "the validator must stand in for a lost grant"
+    );
+    let first_poll = script.world.mix.poll_lag;
+    assert_eq!(
+        pay(script, Some((validator, home, first_poll))),
+        [0, 0, 1],
+        "a lost Offer must be sent again"
+    );
+}
+
+/// A leader proposes an offered Claim, and is lost before any follower has the entry.
+pub fn lost_claim(script: &mut AttackScript) {
+    let payment = merge(vec![mint(script, true).spend(0), mint(script, false).spend(0)]);
+    let ([_, validator, _], (group, leader)) = (script.members(), other_shard(script));
+    script.world.cuts.push(Cut { from: vec![leader], to: script.world.nodes(), only: Some(group) });
+    script.ask(validator, ClientRequest::Submit(payment.clone()));
+    script.wait(MOMENT);
+    assert!(!script.is_accepted(payment.id()), "a payment was accepted before its input was claimed");
+    script.world.crash(script.server(leader));
+}
+
+/// An offered ticket is granted one input and refused the other. Long afterwards, when nobody else wants that coin,
+/// the refused Claim arrives again, and so do the Offer and the first grant.
+pub fn late_offer(script: &mut AttackScript) {
+    script.world.clients.paused = true;
+    let (near, far) = (mint(script, true), mint(script, false));
+    let ([home, validator, other], (_, input)) = (script.members(), other_shard(script));
+    let (granted, refused) = (far.spend(0), far.spend(1));
+    script.ask(other, ClientRequest::Submit(merge(vec![unseen_beside(near.spend(0)), refused])));
+    script.wait(MOMENT);
+
+    let way = Cut { from: vec![validator, input], to: vec![home, input], only: None };
+    script.world.tap = Some(Tap { way, copies: Vec::new() });
+    script.cut_one_way(validator, home);
+    script.ask(validator, ClientRequest::Submit(merge(vec![near.spend(1), granted, refused])));
+    script.wait(3 * MOMENT);
+    let mut packets = script.untap();
+    script.world.crash(script.server(validator));
+    script.wait(Duration::from_secs(21));
+
+    packets.retain_mut(|packet| {
+        let LaneMessage::Requests { requests, .. } = &mut packet.message else { return false };
+        requests.retain(|it| !matches!(it.op, Op::Offer(Write::Claim { input, .. }) if input == granted));
+        true
+    });
+    script.deliver(packets);
+    script.wait(MOMENT);
+}
+
+/// Small groups of rivals, whose every request and reply is lost, copied or delayed by itself. Nothing else fails.
+pub fn scrambled(script: &mut AttackScript) {
+    let mints: Vec<_> =
+        (0..8).map(|_| [true, true, false, false].map(|is_near| mint(script, is_near))).collect();
+    let nodes = script.world.nodes();
+    script.world.is_scrambling = true;
+    for (mints, index) in mints.iter().flat_map(|mints| (0..INPUTS).map(move |index| (mints, index))) {
+        let [near, other, a, b] = mints.each_ref().map(|mint| mint.spend(index));
+        let own = merge(vec![near, a, b]);
+        let others =
+            [own.clone(), merge(vec![unseen_beside(other), b]), merge(vec![other, b]), merge(vec![b, near])];
+        let others = others.into_iter().filter(|_| script.world.rng.chance(0.3)).collect();
+        for payment in [others, vec![own]].concat() {
+            let node = script.world.rng.pick(&nodes);
+            script.ask(node, ClientRequest::Submit(payment));
+        }
+        script.wait(MOMENT / 3);
+    }
+    script.wait(Duration::from_secs(3));
+    script.world.is_scrambling = false;
+    script.wait(Duration::from_secs(2));
+}
+
+/// The shard that is not [`SHARD`], and its leader.
+fn other_shard(script: &AttackScript) -> (GroupId, NodeId) {
+    let leaders = script.world.replicas().filter(|(_, it)| it.status.phase == Phase::Leading);
+    let mut leaders = leaders.map(|(node, it)| (it.status.group, node));
+    leaders.find(|(group, _)| ![SHARD, GroupId::DIRECTORY].contains(group)).expect("it has a leader")
+}
+
+fn offer_stats(script: &AttackScript) -> OfferStats {
+    let mut sum = OfferStats::default();
+    script.world.replicas().for_each(|(_, replica)| sum += replica.shard.offers);
+    sum
+}

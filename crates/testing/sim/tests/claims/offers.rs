@@ -1,0 +1,65 @@
+//! The cases in which first attempts offer their Commits, and the shortcuts that they must catch.
+
+use crate::{A, B, ELSEWHERE, SOON, explore, pay, pay_by};
+
+#[test]
+fn two_claims_race_a_rival() {
+    explore(vec![(pay(&[A, B], ELSEWHERE), false), (pay(&[B], A), false)], 0, true);
+}
+
+#[test]
+fn two_validators_race_a_rival() {
+    let payment = pay(&[A], ELSEWHERE);
+    explore(vec![(payment.clone(), false), (payment, false), (pay(&[A], A), false)], 0, true);
+}
+
+#[test]
+fn crossed_inputs() {
+    explore(vec![(pay(&[A, B], A), false), (pay(&[A, B], B), false)], 0, true);
+}
+
+#[test]
+fn a_split_under_an_offer() {
+    explore(vec![(pay(&[A, B], B), true), (pay(&[A], ELSEWHERE), false)], 0, true);
+}
+
+#[test]
+fn a_second_ticket_follows_an_offer() {
+    explore(vec![(pay(&[A], ELSEWHERE), false), (pay(&[A], A), false)], 1, true);
+}
+
+#[test]
+fn an_offer_races_the_expiry() {
+    explore(vec![(pay_by(SOON, &[A], ELSEWHERE), false), (pay(&[A], A), false)], 0, true);
+}
+
+/// Runs a case in a new process with each bug planted, and expects it to fail. Run this through `plant-bugs.sh`.
+#[cfg(feature = "planted")]
+#[test]
+fn every_shortcut_is_caught() {
+    let shortcuts = [
+        ("trust-refusal", "two_claims_race_a_rival"),
+        ("trust-spent", "two_claims_race_a_rival"),
+        ("late-grant", "a_second_ticket_follows_an_offer"),
+        ("early-answer", "a_second_ticket_follows_an_offer"),
+        ("trust-drop", "a_second_ticket_follows_an_offer"),
+        ("any-ticket", "two_validators_race_a_rival"),
+        ("any-coin", "two_claims_race_a_rival"),
+        ("early-grant", "a_second_ticket_follows_an_offer"),
+        ("own-range", "a_split_under_an_offer"),
+        ("timer", "a_second_ticket_follows_an_offer"),
+        ("no-tickets", "two_validators_race_a_rival"),
+        ("trust-busy", "a_second_ticket_follows_an_offer"),
+        ("no-floor", "a_second_ticket_follows_an_offer"),
+        ("recreate", "a_second_ticket_follows_an_offer"),
+        ("ignore-grants", "a_second_ticket_follows_an_offer"),
+    ];
+    for (bug, case) in shortcuts {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output =
+            command.args(["--exact", &format!("offers::{case}")]).env("TOLLGATE_PLANT", bug).output();
+        let output = String::from_utf8(output.unwrap().stdout).unwrap();
+        let violation = output.lines().find(|line| line.starts_with("Unexpected"));
+        println!("{bug:<15} {}", violation.unwrap_or_else(|| panic!("{bug} was not caught: {output}")));
+    }
+}
