@@ -32,8 +32,11 @@ pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
-/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin.
+/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin, unless the holder has passed a
+/// dry run.
 pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
+/// A leader whose log has applied nothing for this long refuses dry runs.
+pub const LOG_HUNG_AFTER: Duration = Duration::from_millis(1500);
 /// How often a replica checks the ages of its claims.
 pub const CLAIM_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -54,6 +57,8 @@ pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
 
 /// A validator answers every client request within this time, if only with `retry`.
 pub const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+/// An attempt that has passed a dry run may go on for this long after its client has been told to retry.
+pub const TIME_TO_FINISH: Duration = Duration::from_secs(3);
 /// A shard is told to stop waiting this long before the deadline, so that the client learns what it waited for.
 pub const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
 /// A request to a shard is sent again if it has had no final reply for this long.
@@ -110,6 +115,11 @@ const _: () = {
     assert!(
         ms(REQUEST_DEADLINE) <= ms(RESOLVE_AFTER),
         "a live attempt that blocks nobody must not be aborted"
+    );
+
+    assert!(
+        ms(REQUEST_DEADLINE) + ms(TIME_TO_FINISH) + ms(RESOLVE_AFTER) < ms(CLAIM_LIMIT),
+        "even an attempt's last claim must be resolved within the promised time"
     );
 
     assert!(5 * heartbeat <= ms(CLOCK_READING_LIFE), "a few lost heartbeats must not stop ledger time");

@@ -300,12 +300,22 @@ impl Attempt {
         }
     }
 
-    /// Ends the attempt with the outcome open. Claims that may yet be committed are left to the resolver.
-    pub fn give_up(&mut self, reason: RetryReason, world: &mut impl AttemptContext) {
-        let reason = match reason {
+    /// Whether the ticket has passed a dry run, and is now claiming or committing.
+    pub(crate) fn has_its_turn(&self) -> bool {
+        self.seniority.is_some() && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
+    }
+
+    /// What to tell the client of an attempt that has run out of time.
+    pub(crate) fn cause_of_delay(&self, reason: RetryReason) -> RetryReason {
+        match reason {
             RetryReason::Overloaded if self.met_holder => RetryReason::InputHeld,
             reason => reason,
-        };
+        }
+    }
+
+    /// Ends the attempt with the outcome open. Claims that may yet be committed are left to the resolver.
+    pub fn give_up(&mut self, reason: RetryReason, world: &mut impl AttemptContext) {
+        let reason = self.cause_of_delay(reason);
         match self.stage {
             AttemptStage::DryRun { .. } | AttemptStage::Claiming if !self.is_offered => {
                 self.let_go(retry(reason), world)

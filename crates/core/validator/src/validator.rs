@@ -8,10 +8,10 @@ use tollgate_flow::{Cause, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientRequest, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus,
-    RetryReason,
+    RetryReason, Verdict,
 };
 use tollgate_probe::reached;
-use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
+use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY, TIME_TO_FINISH};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
@@ -71,7 +71,8 @@ pub struct Validator {
 struct Task {
     /// Tells this task from earlier ones that had the same slab index.
     number: u64,
-    tag: u64,
+    /// The tag of the request, until it has been answered.
+    tag: Option<u64>,
     client: ClientId,
     began: Now,
     /// The number of the call that carries the task's Offer, if it made one.
@@ -144,7 +145,7 @@ impl Validator {
         if let Err(reason) = self.admit(&client_request) {
             return self.output.responses.push((tag, client_request.deferred(retry_later(reason))));
         }
-        self.start(now, tag, client, |world| match client_request {
+        self.start(now, Some(tag), client, |world| match client_request {
             ClientRequest::Submit(payment) => TaskKind::Submit(Attempt::begin(payment, world)),
             ClientRequest::Status(payment) => world.read(Read::Status(payment), TaskKind::Status(payment)),
             ClientRequest::Coin(coin) => world.read(Read::Coin(coin), TaskKind::Coin),
@@ -170,7 +171,7 @@ impl Validator {
             coins.insert(coin);
         } else if !self.shard_client.is_down(now, payment.prefix()) {
             self.resolving.insert((payment, ticket), self.tasks.vacant_key());
-            self.start(now, 0, ClientId(0), |world| {
+            self.start(now, None, ClientId(0), |world| {
                 let op = Op::Write(Write::Abort { payment, ticket });
                 world.emit(Effect::Ask {
                     call: CallKind::Abort(ticket),
@@ -191,7 +192,7 @@ impl Validator {
     fn start(
         &mut self,
         now: Now,
-        tag: u64,
+        tag: Option<u64>,
         client: ClientId,
         begin: impl FnOnce(&mut TaskContext) -> TaskKind,
     ) {
@@ -276,8 +277,9 @@ impl Validator {
             work.turn_to_archive(&mut self.archive_queries, &mut world);
         }
         let over = is_over || world.answer.is_some();
-        responses.extend(world.answer.map(|answer| (*tag, answer)));
+        responses.extend(world.answer.and_then(|answer| Some((tag.take()?, answer))));
         if over {
+            assert_eq!(*tag, None, "a request must be answered before its task ends");
             match self.tasks.remove(place).work {
                 TaskKind::Submit(attempt) => {
                     commit_order.step_aside(attempt.payment(), |it| shard_client.ask(now, it))
@@ -350,7 +352,8 @@ impl Validator {
             if let TaskKind::Submit(attempt) = &task.work {
                 self.commit_order.step_aside(attempt.payment(), |it| self.shard_client.ask(now, it));
             }
-            late.extend((task.began + self.tuning.deadline <= now).then_some(place));
+            let is_finishing = task.tag.is_none() && task.may_finish(now, self.tuning.deadline);
+            late.extend((task.began + self.tuning.deadline <= now && !is_finishing).then_some(place));
         }
         if !late.is_empty() {
             self.give_up(now, late);
@@ -365,8 +368,19 @@ impl Validator {
             reached("validator: a deadline passed");
             let reason =
                 if stranded.contains(&place) { RetryReason::NoMajority } else { RetryReason::Overloaded };
-            self.refusals.count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded));
-            self.advance(now, place, |work, world| work.give_up(reason, world));
+            let task = &mut self.tasks[place];
+            self.refusals
+                .count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded && task.tag.is_some()));
+            match &task.work {
+                TaskKind::Submit(attempt) if task.may_finish(now, self.tuning.deadline) => {
+                    reached("validator: an attempt went on after its deadline");
+                    let verdict = Verdict::Retry(retry_later(attempt.cause_of_delay(reason)));
+                    self.output
+                        .responses
+                        .extend(task.tag.take().map(|tag| (tag, ClientResponse::Submit(verdict))));
+                }
+                _ => self.advance(now, place, |work, world| work.give_up(reason, world)),
+            }
         }
     }
 
@@ -384,6 +398,15 @@ fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
             _ => true,
         }
     })
+}
+
+impl Task {
+    /// Whether the task may go on after its deadline. A contested coin goes to the oldest attempt, which is the one
+    /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
+    fn may_finish(&self, now: Now, deadline: Duration) -> bool {
+        matches!(&self.work, TaskKind::Submit(attempt) if attempt.has_its_turn())
+            && now < self.began + deadline + TIME_TO_FINISH
+    }
 }
 
 impl TaskKind {
@@ -486,7 +509,9 @@ impl TaskContext<'_> {
     }
 
     fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>) -> Waiting {
-        let limit = self.deadline.saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
+        // Only an attempt that has its turn holds claims and has a seniority.
+        let extra = if seniority.is_some() && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
+        let limit = (self.deadline + extra).saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
         Waiting { empty_handed, seniority, limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX) }
     }
 }

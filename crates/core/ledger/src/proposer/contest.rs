@@ -18,7 +18,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now};
 
 use super::parking::Awaited;
-use super::{PendingWrite, Proposer, coin_at, coins_taken};
+use super::{PendingWrite, Proposer, coin_at, coins_taken, payment_of};
 use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
 
 /// Contested coins are kept in two generations, which last this long each. So a coin stays contested for one to two
@@ -44,6 +44,15 @@ impl Contests {
         self.get(coin).is_some()
     }
 
+    pub fn holder_passed_dry_run(&self, coin: &CoinId) -> bool {
+        self.get(coin).flatten().is_some()
+    }
+
+    /// Whether this seniority is above that of every Claim on the coin, applied or queued.
+    pub fn is_most_senior(&self, coin: &CoinId, seniority: Option<Ticket>) -> bool {
+        seniority.is_some_and(|own| self.get(coin).flatten().is_none_or(|holder| own < holder))
+    }
+
     fn get(&self, coin: &CoinId) -> Option<Option<Ticket>> {
         self.newer.get(coin).or_else(|| self.older.get(coin)).copied()
     }
@@ -56,15 +65,16 @@ impl Contests {
         self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).flatten())
     }
 
-    /// Records the holder's seniority. Call it only once the write is applied, or the release of an earlier
-    /// claim could erase the record.
-    pub fn note_holder(&mut self, pending: &PendingWrite, reply: ShardReply) {
-        if let (Write::Claim { input, .. }, Some(seniority), ShardReply::Claimed { .. }) =
-            (&pending.write, pending.waiting.seniority, reply)
-        {
-            let holder = self.mark(input.coin);
-            *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
-        }
+    /// Records the seniority of a Claim that has passed a dry run, and returns its coin. Call it when the Claim is
+    /// queued, and again when it is granted, since the release of an earlier claim may have erased the record.
+    pub fn note_holder(&mut self, pending: &PendingWrite) -> Option<CoinId> {
+        let (Write::Claim { input, .. }, Some(seniority)) = (&pending.write, pending.waiting.seniority)
+        else {
+            return None;
+        };
+        let holder = self.mark(input.coin);
+        *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
+        Some(input.coin)
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -109,7 +119,10 @@ impl Proposer {
         let is_contested = self.contests.has(&coin);
         // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
         // resolver. A junior copy of the holder waits too, or copies could fill the log with Claims and Releases.
-        let is_behind = || self.parking.has(Awaited::Coin(coin)) || !self.is_senior(pending, coin);
+        // Those copies are no rivals, and must not keep a senior one waiting.
+        let has_rival =
+            || self.parking.waiting_for(Awaited::Coin(coin)).any(|it| payment_of(&it.write) != Some(payment));
+        let is_behind = || !self.is_senior(pending, coin) || has_rival();
         let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged

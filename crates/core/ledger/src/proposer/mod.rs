@@ -182,6 +182,8 @@ pub(crate) struct Proposer {
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
+    /// Since when writes have been queued and no entry has been applied.
+    stalled_since: Option<Now>,
     last_claim: Option<Ticket>,
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
     taking: HashMap<CoinId, PaymentId>,
@@ -216,6 +218,7 @@ impl Proposer {
             entries: VecDeque::new(),
             proposed: 0,
             queued_bytes: 0,
+            stalled_since: None,
             last_claim: None,
             taking: HashMap::new(),
             accepting: HashSet::new(),
@@ -307,16 +310,27 @@ impl Proposer {
         let patience = self.patience(&pending);
         let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
             Ok(()) if pending.is_dry_run => {
-                let reply =
-                    self.refusal(state, &pending.write, is_new).map_or(ShardReply::Granted, ShardReply::Busy);
+                // The attempt would hold its other coins while it waited for this log.
+                let is_hung = self
+                    .stalled_since
+                    .is_some_and(|since| since + timeouts::LOG_HUNG_AFTER <= pending.arrived);
+                let refusal = self
+                    .refusal(state, &pending.write, is_new)
+                    .or(is_hung.then_some(RetryReason::Overloaded));
+                let reply = refusal.map_or(ShardReply::Granted, ShardReply::Busy);
                 return pending.caller.reply(&mut self.replies, reply);
             }
             Ok(()) => {
-                // Claims for one payment share the coin, so neither has anything to wait for. But a contested coin
-                // takes one Claim at a time, since the next is judged by the holder's seniority.
-                let is_rival = |coin: &CoinId, taker| {
-                    !matches!(&pending.write, Write::Claim { payment, .. } if payment == taker)
-                        || self.contests.has(coin)
+                // Claims for one payment share the coin, so neither has anything to wait for. But copies must not
+                // fill the log, so on a contested coin only a more senior one goes on. A Commit waits for a copy of
+                // itself, and never for its own payment's Claims.
+                let is_rival = |coin: &CoinId, taker: &PaymentId| match &pending.write {
+                    write if payment_of(write) != Some(*taker) => true,
+                    Write::Claim { .. } => {
+                        self.contests.has(coin)
+                            && !self.contests.is_most_senior(coin, pending.waiting.seniority)
+                    }
+                    _ => self.accepting.contains(taker),
                 };
                 let contested = coins_taken(range, &pending.write)
                     .find(|(_, coin)| self.taking.get(coin).is_some_and(|taker| is_rival(coin, taker)));
@@ -431,6 +445,7 @@ impl Proposer {
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
         if let Write::Claim { ticket, .. } = pending.write {
+            self.contests.note_holder(&pending);
             self.last_claim = Some(ticket);
         }
         self.queued_bytes += pending.write.size_bytes();
@@ -470,7 +485,7 @@ impl Proposer {
     /// Applies this leader's oldest entry, from the writes that it was made of.
     pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
         let (time, count) = self.entries.pop_front().expect("the entry is ours");
-        self.proposed -= count;
+        (self.proposed, self.stalled_since) = (self.proposed - count, None);
         if let Some(time) = time {
             state.apply(&Write::AdvanceTime(time));
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
@@ -487,7 +502,13 @@ impl Proposer {
                     self.backlog.push(pending);
                 }
                 reply => {
-                    self.contests.note_holder(&pending, reply);
+                    // The ticket may have joined a claim that first attempts began, and must not be resolved for their
+                    // age. This cannot go on for long, since only one that is at least as senior may join after it.
+                    if let ShardReply::Claimed { .. } = reply
+                        && let Some(coin) = self.contests.note_holder(&pending)
+                    {
+                        state.restart_claim_age(&coin);
+                    }
                     self.grant(&pending, reply);
                     pending.caller.reply(&mut self.replies, reply);
                 }
@@ -555,6 +576,9 @@ impl Proposer {
     }
 
     pub fn expire(&mut self, now: Now) {
+        if !self.queue.is_empty() {
+            self.stalled_since.get_or_insert(now);
+        }
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
@@ -600,10 +624,12 @@ impl Proposer {
         self.replies
     }
 
-    /// Whether the coin's claim is to be resolved at this `age`.
+    /// Whether the coin's claim is to be resolved at this `age`. A holder that has passed a dry run is not hurried: it
+    /// is no worse than those who wait, and on a slow log each of them would be aborted in turn before it could commit.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
-        age >= self.tuning.resolve_after
-            || (age >= self.tuning.resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
+        let is_hurried =
+            || self.parking.has(Awaited::Coin(coin)) && !self.contests.holder_passed_dry_run(&coin);
+        age >= self.tuning.resolve_after || (age >= self.tuning.resolve_awaited_after && is_hurried())
     }
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.

@@ -40,6 +40,10 @@ impl Parking {
         self.waiting.contains_key(&awaited)
     }
 
+    pub fn waiting_for(&self, awaited: Awaited) -> impl Iterator<Item = &PendingWrite> {
+        self.waiting.get(&awaited).into_iter().flatten().map(|parked| &parked.pending)
+    }
+
     /// The coins that requests are waiting for. They come first in the map, since coins sort before parents.
     pub fn coins(&self) -> impl Iterator<Item = CoinId> {
         self.waiting.keys().map_while(|awaited| match awaited {
