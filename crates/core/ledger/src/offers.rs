@@ -180,3 +180,54 @@ impl<T> Gathering<T> {
             + if let OfferStage::Waiting(commit, _) = &self.offer { commit.size_bytes() } else { 0 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Draft, Output, PublicKey};
+
+    use super::*;
+
+    /// An Offer that claims two inputs, and their grants.
+    fn offered(time_us: u64) -> (Write, [Grant; 2]) {
+        let output = |amount| Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() };
+        let parent = Draft::mint(0, vec![output(1); 2]).seal().unwrap();
+        let payment =
+            Draft::transfer(vec![parent.spend(0), parent.spend(1)], vec![output(2)]).seal().unwrap();
+        let ticket = Ticket { time_us, validator: 1 };
+        let grant = |(index, watermark)| Grant {
+            payment: payment.id(),
+            ticket,
+            coin: parent.id().coin(index),
+            watermark,
+        };
+        let grants = [(0, Timestamp(7)), (1, Timestamp(5))].map(grant);
+        (Write::Commit { payment, ticket, claimed: vec![0, 1], after: Timestamp::ZERO }, grants)
+    }
+
+    #[test]
+    fn grants_that_overtake_their_offer_are_kept_and_the_commit_leaves_once() {
+        let (mut offers, now, client) = (Offers::new(1 << 20), Now::ZERO, ClientId(1));
+        let (commit, grants) = offered(1);
+        assert!(grants.iter().all(|&grant| offers.grant(now, client, grant).is_none()));
+        let taken = offers.offer(now, client, commit.clone(), ());
+        assert!(matches!(taken, Some((Write::Commit { after: Timestamp(7), .. }, ()))));
+        assert!(offers.offer(now, client, commit, ()).is_none());
+        assert!(matches!(offers.commit(grants[0].payment, grants[0].ticket, Timestamp(7)), Ok(None)));
+        assert_eq!(offers.bytes(), 0);
+    }
+
+    #[test]
+    fn a_flood_of_offers_is_bounded_and_displaces_no_other_client() {
+        let (mut offers, now, max_bytes) = (Offers::new(20_000), Now::ZERO, 20_000);
+        let (commit, [first, second]) = offered(0);
+        offers.offer(now, ClientId(1), commit, ());
+        for time_us in 1..1000 {
+            offers.offer(now, ClientId(2), offered(time_us).0, ());
+            assert!(offers.bytes() <= max_bytes);
+        }
+        assert!(offers.grant(now, ClientId(1), first).is_none());
+        assert!(offers.grant(now, ClientId(1), second).is_some());
+        offers.expire(Now::from_secs(1));
+        assert_eq!(offers.bytes(), 0);
+    }
+}

@@ -167,9 +167,9 @@ mod tests {
     use super::*;
     use crate::SpanId;
 
-    /// A payment with two claims. Node `n`'s clock is ahead by `n` times `skew_us`.
-    fn spans(skew_us: u64) -> Vec<Span> {
-        let span = |(id, parent, kind, node, start_us, end_us): (u64, u64, SpanKind, u32, u64, u64)| Span {
+    /// Node `n`'s clock is ahead by `n` times `skew_us`.
+    fn skewed(spans: &[(u64, u64, SpanKind, u32, u64, u64)], skew_us: u64) -> Vec<Span> {
+        let span = |&(id, parent, kind, node, start_us, end_us): &(u64, u64, SpanKind, u32, u64, u64)| Span {
             payment: PaymentId([0; 32]),
             id: SpanId(id),
             parent: (parent > 0).then_some(SpanId(parent)),
@@ -179,6 +179,11 @@ mod tests {
             start_us: start_us + u64::from(node) * skew_us,
             end_us: end_us + u64::from(node) * skew_us,
         };
+        spans.iter().map(span).collect()
+    }
+
+    /// A payment with two claims.
+    fn spans(skew_us: u64) -> Vec<Span> {
         let spans = [
             (1, 0, SpanKind::Submission { accepted: true }, 1, 0, 100),
             (2, 1, SpanKind::Admission, 1, 0, 4),
@@ -193,7 +198,34 @@ mod tests {
             // A resubmission, which was answered at once.
             (11, 0, SpanKind::Submission { accepted: true }, 2, 500, 505),
         ];
-        spans.map(span).into()
+        skewed(&spans, skew_us)
+    }
+
+    #[test]
+    fn an_offer_that_waits_for_its_grant_is_explained_by_the_claim() {
+        let spans = [
+            (1, 0, SpanKind::Submission { accepted: true }, 1, 0, 100),
+            (2, 1, SpanKind::Commit, 1, 0, 100),
+            (3, 2, SpanKind::Serve, 3, 10, 90),
+            (4, 2, SpanKind::Grant, 3, 50, 50),
+            (5, 2, SpanKind::LeaderSync, 3, 52, 72),
+            (6, 1, SpanKind::Claim, 1, 0, 51),
+            (7, 6, SpanKind::Serve, 2, 10, 40),
+            (8, 6, SpanKind::LeaderSync, 2, 13, 33),
+        ];
+        let expected = Breakdown::from([
+            (Stage::Client, 0),
+            (Stage::Validator, 0),
+            (Stage::ClaimHop, 10),
+            (Stage::ClaimQueue, 3),
+            (Stage::ClaimSync, 20),
+            (Stage::ClaimReplication, 7),
+            (Stage::CommitHop, 20),
+            (Stage::CommitQueue, 2),
+            (Stage::CommitSync, 20),
+            (Stage::CommitReplication, 18),
+        ]);
+        assert_eq!(explain(&skewed(&spans, 1_000_000), 100), Some(expected));
     }
 
     #[test]

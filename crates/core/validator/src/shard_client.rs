@@ -477,6 +477,30 @@ mod tests {
         assert!(admits_after_slow_writes(true));
     }
 
+    #[test]
+    fn a_slow_input_does_not_make_the_home_look_slow() {
+        let (mut shard_client, group) = to_one_shard();
+        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+        let (payment, ticket, after) =
+            (Draft::mint(0, vec![output]).seal().unwrap(), Ticket::default(), Timestamp::ZERO);
+        let offer = Op::Offer(Write::Commit { payment, ticket, claimed: vec![0], after });
+        (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(offer.clone())));
+        let calls = calls_sent(&mut shard_client);
+        let granted = Duration::from_millis(900);
+        [Now::ZERO, granted].into_iter().for_each(|now| shard_client.review(now, true, |()| true));
+        assert_eq!(shard_client.dispatch().count(), 0, "the home was probed, or sent a copy");
+
+        calls.iter().for_each(|&call| shard_client.commit_offer(granted, call, after, Waiting::default()));
+        assert!(shard_client.outbox[&group].iter().all(|it| matches!(it.op, Op::CommitOffer { .. })));
+        let answered = granted + Duration::from_millis(10);
+        calls[..10]
+            .iter()
+            .for_each(|&call| _ = shard_client.take_reply(answered, call, &ShardReply::Accepted));
+        shard_client.heard(answered, group);
+        shard_client.review(answered, true, |()| true);
+        assert_eq!(shard_client.admit([0].into_iter()), Ok(()));
+    }
+
     fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
         let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
         shard_client.ask(Duration::from_millis(at_ms), call(Op::Write(write)));
