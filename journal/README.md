@@ -65,6 +65,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [one-machine.md](one-machine.md): where a payment's microseconds go, and which settings matter.
 - [many-small-machines.md](many-small-machines.md): packets, hops and the slowest percent on separate machines.
 - [slow-machines.md](slow-machines.md): why one starved machine sets the p99 of 64, and how to avoid it.
+- [slowness.md](slowness.md): one measure of a slow node for endpoints, relays and leaders, and what a handover costs.
 - [traces.md](traces.md): tracing a payment across nodes whose clocks differ, and where its time goes.
 - [validation-at-the-home.md](validation-at-the-home.md): sending a payment to the leader of its home, and a generator that routes as the clients do.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.

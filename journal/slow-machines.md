@@ -1,7 +1,7 @@
 # The slowest percent belongs to the slowest machine
 
 - **Decision:** A node whose syncs are slow hands over its leaderships, and relays and the load generator avoid slow nodes.
-- **Status:** In use, except that [the generator no longer does](validation-at-the-home.md). Over five minutes p99 is still 115 ms, against an aim of 100.
+- **Status:** The finding stands, but [one measure of slowness](slowness.md) has replaced all three mechanisms.
 - **Key figure:** On 64 machines at 500,000 a second, p99 fell from 135 ms to 101 ms in short runs.
 - **What lost:** Another congestion control, spinning idle cores, and fewer packets or syncs.
 
