@@ -39,7 +39,8 @@ payments a second, in one run on a machine that was busy with other work:
 | four | 0.23 ms | 0.50 ms | 0.44 ms | 3.54 ms | 1.9 to 3.5 ms |
 
 So a7a23dc added the three middle columns, from `/proc/self/task/*/schedstat`. The price is that the measure now rises with a node's own load once
-its processors are full.
+its processors are full. In one more such run, the node with four loops measured 4.3 to 5.0 ms against its peers' 1.8 to 4.3, and handed over after 4 s.
+Two loops still did not show. The node needed less than the one core that they left it, and its peers were sharing their cores with other work too.
 
 The figure is the median of five windows of 250 ms. An average would let one stall of 200 ms move leaders after it was over. Windows with no sync
 are left out, or an idle node with a bad disk would seem to have recovered. A node states no figure until it has five windows. At first it began at zero,
