@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tollgate_node::DataDir;
 use tollgate_node::config::{LogFormat, NodeConfig};
 use tracing_subscriber::EnvFilter;
 
@@ -45,6 +46,17 @@ enum NodeCommand {
     Undrain(NodeArgs),
     /// Remove a node that is drained or permanently dead, and revoke its certificate
     Remove(NodeArgs),
+    MoveDisk(MoveDiskArgs),
+}
+
+/// Let a node keep its data after its disk has moved to this machine or path
+///
+/// Run it here, before the node starts. Without it the node takes the data for a copy, and joins as a new node. Run it
+/// only if no process can ever again run on the data at its old place.
+#[derive(clap::Args)]
+struct MoveDiskArgs {
+    /// The node's data directory, at its new place
+    data_dir: PathBuf,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -55,7 +67,16 @@ pub fn run(args: Args) -> Result<()> {
         Some(NodeCommand::Drain(args)) => block_on(operate::drain(args)),
         Some(NodeCommand::Undrain(args)) => block_on(operate::undrain(args)),
         Some(NodeCommand::Remove(args)) => block_on(operate::remove(args)),
+        Some(NodeCommand::MoveDisk(args)) => move_disk(args),
     }
+}
+
+fn move_disk(MoveDiskArgs { data_dir }: MoveDiskArgs) -> Result<()> {
+    let (data, path) = (DataDir(data_dir.clone()), data_dir.display());
+    let node = data.load()?.with_context(|| format!("{path} holds no node's data"))?.node;
+    data.bind()?;
+    println!("{path} now holds the data of {node}. Start the node.");
+    Ok(())
 }
 
 fn serve(args: Args) -> Result<()> {

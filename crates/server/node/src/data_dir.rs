@@ -1,4 +1,4 @@
-//! The files that a node keeps beside its replicas: its identity, and its last view of the cluster.
+//! The files that a node keeps beside its replicas: its identity, its place, and its last view of the cluster.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -7,17 +7,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{JoinInfo, View};
 use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_file};
 
-use crate::{config::NodeConfig, process};
+use crate::{config::NodeConfig, place::Place, process};
 
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const IDENTITY: &str = "identity";
+const PLACE: &str = "place";
 const VIEW: &str = "view";
 
 #[derive(Clone)]
 pub struct DataDir(pub PathBuf);
+
+/// What a node finds in its data directory.
+pub(crate) enum Found {
+    Own(Box<JoinInfo>, Storage),
+    /// Nothing, or damaged data that has now been set aside.
+    Nothing,
+    /// Data that belongs at this other place, where a process may still be using the original.
+    Copy(Place),
+}
 
 impl DataDir {
     /// Assigns the directory to one node of one cluster. The identity file is written last, as the commit
@@ -31,23 +41,37 @@ impl DataDir {
         Ok(std::fs::set_permissions(identity, PermissionsExt::from_mode(0o600))?)
     }
 
-    /// `None` if the node must join: the directory is empty, or was damaged and has now been set aside.
-    pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Option<(JoinInfo, Storage)>, Failure> {
+    pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Found, Failure> {
         self.take_over(&Self(config.founding_data.clone()))?;
-        let opened =
-            self.load().and_then(|join_info| join_info.map(|it| Ok((it, self.open(config)?))).transpose());
-        match opened {
+        match self.find(config) {
             Err(failure) if failure.kind == FailureKind::Corrupt => {
                 let aside = tollgate_storage::set_aside(&self.0)?;
                 tracing::error!(aside = %aside.display(), "{failure}. Setting it aside, and joining as a new node");
-                Ok(None)
+                Ok(Found::Nothing)
             }
-            opened => opened,
+            found => found,
+        }
+    }
+
+    fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
+        let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
+        match load(&self.0.join(PLACE))? {
+            Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(place)),
+            None if has_been_opened(&self.0) => Err(damaged("the place file is missing")),
+            _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
         }
     }
 
     pub(crate) fn open(&self, config: &NodeConfig) -> Result<Storage, Failure> {
+        if !has_been_opened(&self.0) {
+            self.bind()?;
+        }
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
+    }
+
+    /// Records that the directory belongs where it is now. The caller answers for there being no other copy in use.
+    pub fn bind(&self) -> Result<(), Failure> {
+        save(&self.0.join(PLACE), &Place::of(&self.0)?)
     }
 
     /// `tollgate init` cannot write to the disk where a founding node will keep its data. So at the first

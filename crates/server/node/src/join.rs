@@ -16,23 +16,23 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Longer than the seed keeps retrying a command to the directory.
 const SEED_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Tries the seeds in turn until the cluster accepts or refuses this node.
+/// Tries the seeds in turn until the cluster accepts or refuses this node. `reason` says why it has to join.
 pub async fn join(
     identity: &Identity,
     from: IpAddr,
     seeds: &[String],
     profile: NodeProfile,
     starting: &Starting,
+    reason: &str,
 ) -> Result<JoinInfo> {
     ensure!(
         !seeds.is_empty(),
-        "the data directory is empty and there are no `seeds` to join through. \
+        "this node {reason}, and there are no `seeds` to join through. \
          A new cluster is formed with `tollgate init`"
     );
     let request = borsh::to_vec(&PeerCall::Join(profile, rand::random()))?;
     let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(LONGEST_PAUSE);
-    let explain =
-        |why| starting.explain(format!("has an empty data directory, and waits to join the cluster: {why}"));
+    let explain = |why| starting.explain(format!("{reason}, and waits to join the cluster: {why}"));
     explain("no seed has answered yet");
     for pause in backoff.without_max_times().build() {
         for seed in seeds {

@@ -35,6 +35,7 @@ mod meters;
 mod metrics;
 mod node;
 mod party_queues;
+mod place;
 mod process;
 mod rate_limit;
 mod restartable;

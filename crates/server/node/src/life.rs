@@ -19,6 +19,7 @@ use tollgate_topology::Incarnation;
 
 use crate::archive::{self, NodeArchive};
 use crate::config::NodeConfig;
+use crate::data_dir::Found;
 use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
 use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
@@ -107,12 +108,23 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
 
     let data_dir = DataDir(config.data_dir.clone());
     let (JoinInfo { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
-        Some(opened) => opened,
-        None => {
+        Found::Own(join_info, storage) => (*join_info, storage),
+        found => {
+            let mut reason = "has an empty data directory".to_owned();
+            if let Found::Copy(place) = &found {
+                reason = format!(
+                    "has a copy of the data at {place} (if that was moved here, stop and run `tollgate node move-disk`)"
+                );
+                tracing::warn!("this node {reason}. It joins as a new node, and then sets the copy aside");
+            }
             let starting = Starting::serve(&config, &identity, &api_listener, api_runtime.handle())?;
             let profile = config.profile(&identity.certificate().name);
             let from = peer_listener.local_addr()?.ip();
-            let join_info = join(&identity, from, &config.seeds, profile, &starting).await?;
+            let join_info = join(&identity, from, &config.seeds, profile, &starting, &reason).await?;
+            // Not before: if every node's disk was moved, none can join, and their data is all that there is.
+            if let Found::Copy(_) = found {
+                tollgate_storage::set_aside(&data_dir.0)?;
+            }
             data_dir.stamp(&join_info)?;
             (join_info, data_dir.open(&config)?)
         }

@@ -14,7 +14,7 @@ use crate::support::{PATIENCE, TestCluster, eventually, with_home};
 const A_WHILE: Duration = Duration::from_secs(8);
 
 /// A cluster folder with a copy of one node, which listens elsewhere and is not started.
-async fn back_up(cluster: &mut TestCluster, node: usize) -> (TempDir, LocalCluster) {
+async fn copy_node(cluster: &mut TestCluster, node: usize) -> (TempDir, LocalCluster) {
     let dir = tempfile::tempdir().unwrap();
     cluster.local.node_mut(node).kill();
     fs::copy(cluster.local.dir().join("local.json"), dir.path().join("local.json")).unwrap();
@@ -29,12 +29,62 @@ async fn back_up(cluster: &mut TestCluster, node: usize) -> (TempDir, LocalClust
     (dir, copy)
 }
 
+/// A copy that passes for the node itself, as that of a cloned machine would.
+async fn back_up(cluster: &mut TestCluster, node: usize) -> (TempDir, LocalCluster) {
+    let (dir, copy) = copy_node(cluster, node).await;
+    move_disk(&copy, node);
+    (dir, copy)
+}
+
+fn move_disk(cluster: &LocalCluster, node: usize) {
+    let node = cluster.node(node);
+    let moved = Command::new(&node.binary).args(["node", "move-disk"]).arg(node.data_dir()).status();
+    assert!(moved.unwrap().success());
+}
+
 async fn wait_for_a_stalled_rejoin(cluster: &TestCluster, node: usize) {
     let is_stalled = async || {
         let alarms = cluster.admin(node).own_alarms().await.ok()?;
         alarms.iter().all(|it| it.kind == AlarmKind::RejoinStalled).then_some(alarms.first()?.kind)
     };
     eventually("a stalled rejoin", is_stalled).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_is_opened_elsewhere_joins_as_a_new_node() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(12).await;
+    let (_dir, mut copy) = copy_node(&mut cluster, 2).await;
+    cluster.local.node_mut(2).kill();
+    copy.node_mut(2).settings.clone_from(&cluster.local.node(2).settings);
+    copy.node_mut(2).start().unwrap();
+    copy.wait_until_ready().await.unwrap();
+    assert_eq!(cluster.admin(2).stats().await.unwrap().id, 4);
+    assert!(copy.node(2).data_dir().join("set-aside/identity").exists());
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_cluster_whose_disks_have_all_moved_keeps_them_and_waits_for_the_command() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(12).await;
+    cluster.local.kill_all();
+    for node in cluster.local.nodes_mut() {
+        fs::rename(node.data_dir(), node.dir().join("moved")).unwrap();
+        std::os::unix::fs::symlink("moved", node.data_dir()).unwrap();
+        node.start().unwrap();
+    }
+    for node in 0..3 {
+        let says_why = async || {
+            cluster.admin(node).own_alarms().await.err()?.to_string().contains("move-disk").then_some(())
+        };
+        eventually("an explanation", says_why).await;
+    }
+    cluster.local.kill_all();
+    (0..3).for_each(|node| move_disk(&cluster.local, node));
+    cluster.local.start().await.unwrap();
+    assert_eq!(cluster.admin(2).stats().await.unwrap().id, 3);
+    cluster.assert_spendable(&coins).await;
 }
 
 #[tokio::test]
