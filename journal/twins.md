@@ -2,7 +2,8 @@
 
 - **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every message. A vouch
   names the process that it is for. Neither a vouch nor a node's own alarms need the directory.
-- **Status:** In use since aef098a.
+- **Status:** In use since aef098a, now as the second defence. [A later entry](naming-starts.md) has three more bugs, and removes what this one says a
+  new shard inherits, with the planted bugs `trust-unsplit` and `adopt-own-generation`.
 - **Key figure:** Each of five twin attacks gives a wrong answer in 50 seeds of 50 with the rule taken out, and in none with it.
 - **What lost:** Ordering starts by a clock, a counter on disk or the directory; remembering old starts only in memory. These were argued, not built.
 

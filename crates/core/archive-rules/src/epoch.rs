@@ -1,4 +1,5 @@
-//! Epochs. A restore or a forced recovery begins a new one, so that a position in a stream is never reused for a
+//! Epochs. No command begins a second one yet. A restore or a forced recovery would,
+//! so that a position in a stream is never reused for a
 //! different record.
 
 use std::collections::BTreeMap;
