@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "The archive disagrees with a shard of {{ $labels.instance }}, which has stopped archiving."
 
+      - alert: TollgateArchiveDamaged
+        expr: tollgate_archive_alarm{kind="damaged"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found a file of the archive lost or damaged."
+
       - alert: TollgateArchiveUnusable
         expr: tollgate_archive_alarm{kind="unusable"} == 1
         for: 1m

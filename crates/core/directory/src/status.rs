@@ -134,6 +134,8 @@ pub enum AlarmKind {
     NoLeader,
     /// The archive and a shard disagree about what was accepted.
     ArchiveMismatch,
+    /// A file that a shard has archived is no longer there, or is damaged.
+    ArchiveDamaged,
     /// Payments are refused, because the disk has no room for more of the spool.
     DiskNearlyFull,
     NodeDown,

@@ -1,6 +1,8 @@
 //! Creating and opening an archive, its epochs, and the checked reads that the other modules share.
 
 use borsh::BorshDeserialize;
+use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
@@ -19,6 +21,19 @@ use crate::{
 const FIRST_READ_BYTES: u64 = 16 << 10;
 /// An index that claims to be longer than this has a damaged length. The largest sealed file needs under 600 KiB.
 const MAX_INDEX_BYTES: usize = 4 << 20;
+
+/// The test of a store makes this many races, each between this many creates of this size.
+const RACES: usize = 4;
+const RACERS: u8 = 8;
+const RACE_BYTES: usize = 128 << 10;
+
+/// How a store was seen to treat racing creates of one name. The archive is safe with either kind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Creates {
+    Atomic,
+    /// Several were told that they had succeeded.
+    MayRace,
+}
 
 /// What is fixed for the life of an archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,11 +86,33 @@ impl Archive {
         let epoch = Epoch::first(shards.iter().copied());
         epoch.check(manifest.period_seconds)?;
         create_json(store, names::MANIFEST, manifest.ledger, &manifest).await?;
-        let twice = names::probe("create-only");
-        if store.create(&twice, "1".into()).await? & store.create(&twice, "2".into()).await? {
-            return Err(Error::Unsuitable("it overwrites an object that it was told only to create".into()));
-        }
         create_json(store, &names::epoch(0), manifest.ledger, &epoch).await
+    }
+
+    /// Races creates against each other, to refuse a store that could lose a record. It leaves a few probes behind.
+    pub async fn test_store(store: &Store) -> Result<Creates> {
+        let unsuitable = |why: &str| Err(Error::Unsuitable(why.into()));
+        let mut creates = Creates::Atomic;
+        for _ in 0..RACES {
+            let name = names::probe(&format!("race-{:016x}", rand::random::<u64>()));
+            let contents = Vec::from_iter((0..RACERS).map(|racer| Bytes::from(vec![racer; RACE_BYTES])));
+            let outcomes = join_all(contents.iter().map(|bytes| store.create(&name, bytes.clone()))).await;
+            // S3 may refuse every one of several racing creates, and a store may fail a create that it has made.
+            let winners = outcomes.iter().filter(|outcome| matches!(outcome, Ok(true))).count();
+            if winners == 0 {
+                store.create(&name, contents[0].clone()).await?;
+            }
+            if store.get(&name).await?.is_none_or(|stored| !contents.contains(&stored)) {
+                return unsuitable("after racing writes of one object, it holds none of them whole");
+            }
+            if store.create(&name, Bytes::new()).await? {
+                return unsuitable("it overwrites an object that it was told only to create");
+            }
+            if winners > 1 {
+                creates = Creates::MayRace;
+            }
+        }
+        Ok(creates)
     }
 
     /// Says whose archive this is and which epochs it has, for a tool that runs with no cluster.
@@ -147,6 +184,11 @@ impl Archive {
     /// quietly fill an empty mount point.
     pub async fn check_present(&self) -> Result<()> {
         read_json::<ArchiveManifest>(&self.store, names::MANIFEST, Some(self.ledger())).await.map(drop)
+    }
+
+    pub async fn check_writable(&self) -> Result<()> {
+        self.check_present().await?;
+        self.store.replace(&names::probe("writable"), Bytes::new()).await
     }
 
     /// Writes a fresh random number, which replaces this node's last. It also shows that writing works.

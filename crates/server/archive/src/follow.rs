@@ -110,7 +110,7 @@ impl Archive {
     }
 
     /// The last segment that starts at or before this position and serial, unless it is too early to reach them.
-    async fn last_segment_from(
+    pub(crate) async fn last_segment_from(
         &self,
         epoch: u32,
         shard: u32,

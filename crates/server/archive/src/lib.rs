@@ -10,6 +10,7 @@
 //! | a founder | [`Archive::create`] |
 //! | every node | [`Archive::open`], [`Archive::leave_probe`], [`Archive::check_probe`] |
 //! | a shard's uploader | [`Archive::append`], [`Archive::seal`] |
+//! | its other replicas | [`Archive::holds`], [`Archive::verify`] |
 //! | a query | [`Archive::lookup`], [`Archive::fetch`] |
 //! | the feed | [`Archive::segment_holding`], [`Archive::read_records`], [`Archive::skip_until`] |
 //! | export and audit | [`Archive::describe`], [`Archive::survey`], [`Archive::segment_at`], [`Archive::payments_until`] |
@@ -29,8 +30,9 @@ mod scan;
 mod store;
 mod table;
 mod upload;
+mod verify;
 
-pub use archive::{Archive, ArchiveLimits, ArchiveManifest, Probe};
+pub use archive::{Archive, ArchiveLimits, ArchiveManifest, Creates, Probe};
 pub use error::{Error, Result};
 pub use follow::OpenSegment;
 pub use lookup::Lookup;
@@ -38,3 +40,4 @@ pub use scan::{Depth, StreamSurvey, Survey};
 pub use store::Store;
 pub use tollgate_archive_rules::*;
 pub use upload::{Appended, IdleMark, MAX_SEALED_IDS};
+pub use verify::{DueFile, Extent, Walk};

@@ -40,7 +40,7 @@ impl Archive {
         Ok(row.map_or(Lookup::NeverAccepted, Lookup::Accepted))
     }
 
-    async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
+    pub(crate) async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
         let epoch = self.lineage.iter().find(|epoch| epoch.ids_from() <= expiry(id));
         let epoch = epoch.expect("epoch 0 answers from time 0").number;
         let spans = || ExpirySpan::containing(expiry(id), self.manifest.period_seconds);

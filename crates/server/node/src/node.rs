@@ -172,7 +172,7 @@ impl Service for Node {
 pub enum PeerCall {
     /// The number is the same in every repetition of the request.
     Join(NodeProfile, u64),
-    CheckProbe(Probe),
+    CheckProbe(Option<Probe>),
     SoundReplicas,
     ReadSpool(SpoolQuery),
 }

@@ -1,7 +1,7 @@
 //! The archive, as a running cluster writes it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -213,6 +213,42 @@ async fn a_node_writes_no_payment_to_a_copy_of_the_directory() {
     let alarm = cluster.alarm(AlarmKind::ArchiveUnusable).await;
     assert!(alarm.message.starts_with("node-2") && alarm.message.contains("does not share"), "{alarm:?}");
     assert!(!private.join("epochs/000000/streams").exists());
+}
+
+/// Every file under `folder` whose name ends in `.parquet`, in the order of their names.
+fn tables(folder: &Path) -> Vec<PathBuf> {
+    let mut entries = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    entries.sort();
+    let within = |path: PathBuf| if path.is_dir() { tables(&path) } else { vec![path] };
+    entries.into_iter().flat_map(within).filter(|path| path.extension().is_some_and(|it| it == "parquet")).collect()
+}
+
+#[tokio::test]
+async fn a_lost_or_damaged_file_raises_an_alarm_until_it_is_restored() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    for _ in 0..3 {
+        cluster.coins(20).await;
+        cluster.wait_until_archived().await;
+    }
+    let has_horizons = async || cluster.shards().await.iter().all(|shard| shard.horizon > 0).then_some(());
+    eventually("every shard to seal", has_horizons).await;
+    let epoch = cluster.local.archive_dir().join("epochs/000000");
+    let (segments, sealed) = (tables(&epoch.join("streams")), tables(&epoch.join("ids")));
+
+    // No later file shows that the last segment of a stream ever existed.
+    for (file, is_lost) in [(segments.last().unwrap(), true), (&segments[0], false), (&sealed[0], true)] {
+        let sound = fs::read(file).unwrap();
+        let mut damaged = sound.clone();
+        damaged[sound.len() - 20] ^= 1;
+        if is_lost { fs::remove_file(file) } else { fs::write(file, damaged) }.unwrap();
+        cluster.alarm(AlarmKind::ArchiveDamaged).await;
+        fs::write(file, sound).unwrap();
+        let is_over = async || {
+            let alarms = cluster.admin(0).status().await.ok()?.alarms;
+            alarms.iter().all(|alarm| alarm.kind != AlarmKind::ArchiveDamaged).then_some(())
+        };
+        eventually("the alarm to end", is_over).await;
+    }
 }
 
 #[test]

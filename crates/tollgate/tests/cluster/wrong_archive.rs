@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tollgate_local::Spec;
+use tollgate_payment::{Draft, Expiry};
 
 use crate::support::*;
 
@@ -66,4 +67,38 @@ async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
         "{lost} of 200 acked payments cannot be read back; {spooled} records are in spools; alarms: {alarms:?}"
     );
     assert_eq!(lost, 0);
+}
+
+#[tokio::test]
+async fn one_node_without_the_archive_stops_neither_uploads_nor_horizons() {
+    let settings = vec![("archive_interval_s".into(), "0.2".into())];
+    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let mount = cluster.local.dir().join("mount");
+    cluster.local.stop().await;
+    symlink(cluster.local.archive_dir(), &mount).unwrap();
+    cluster.local.node_mut(1).set("archive", mount.display());
+    cluster.local.start().await.unwrap();
+    let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
+    settings.horizon_grace_s = 0;
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    sleep(Duration::from_secs(5)).await;
+
+    // node-2 reboots without its mount. The other two replicas of every shard still have theirs.
+    cluster.local.node_mut(1).kill();
+    fs::remove_file(&mount).unwrap();
+    cluster.local.start().await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    let mint = |_| {
+        Draft::mint(rand::random(), vec![to(&cluster.alice, 1)])
+            .expiring(Expiry::after(Duration::from_secs(3)))
+    };
+    cluster.accept_all(&Vec::from_iter((0..100).map(mint).map(|draft| cluster.sign(&draft)))).await;
+    sleep(Duration::from_secs(60)).await;
+    let newest = cluster.shards().await.iter().map(|shard| shard.horizon).max().unwrap();
+    let (lag_s, spooled) =
+        (Expiry::after(Duration::ZERO).0 - newest, cluster.admin(0).stats().await.unwrap().spool_records);
+    assert!(
+        spooled == 0 && lag_s < 30,
+        "{spooled} payments are not archived, and every horizon is {lag_s} s old"
+    );
 }

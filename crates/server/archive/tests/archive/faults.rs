@@ -126,6 +126,13 @@ async fn a_paused_server_is_slow_and_a_dead_one_is_unreadable() {
 }
 
 #[tokio::test]
+async fn the_test_of_a_store_passes_a_directory_and_s3() {
+    assert_eq!(Archive::test_store(&TestArchive::directory().await.store).await.unwrap(), Creates::Atomic);
+    // Whether two creates overlap there depends on timing, so either finding is right.
+    println!("{:?}", Archive::test_store(&TestArchive::s3().await.store).await.unwrap());
+}
+
+#[tokio::test]
 async fn a_look_alike_directory_is_not_shared() {
     let (site, look_alike) = (TestArchive::directory().await, TestArchive::directory().await);
     let stranger = look_alike.open().await;

@@ -35,6 +35,8 @@ struct HealthRecord {
     /// The last failure to seal or to answer that will not pass by itself, and when it happened. Uploads may succeed
     /// meanwhile, so it is kept apart from their troubles.
     damage: Option<(Instant, AlarmKind, String)>,
+    /// What is wrong with a file that this node has read back, until that file is restored.
+    lost_file: Option<String>,
     figures: ArchiveFigures,
 }
 
@@ -54,6 +56,7 @@ pub struct ArchiveFigures {
     pub failed_seals: u64,
     pub answered_queries: u64,
     pub unanswered_queries: u64,
+    pub verified_files: u64,
     pub disk_free_bytes: u64,
     pub disk_reserve_bytes: u64,
     pub alarms: Vec<Alarm>,
@@ -66,6 +69,18 @@ impl ArchiveHealth {
 
     pub(super) fn note_connected(&self) {
         self.0.lock().troubles.remove(&None);
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        !self.0.lock().troubles.contains_key(&None)
+    }
+
+    pub(super) fn note_verified(&self) {
+        self.0.lock().figures.verified_files += 1;
+    }
+
+    pub(super) fn set_lost_file(&self, why: Option<String>) {
+        self.0.lock().lost_file = why;
     }
 
     pub(super) fn note_success(&self, group: GroupId, payments: u64) {
@@ -156,6 +171,11 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
     let mut raise = |kind, group, message| alarms.push(Alarm { kind, node: Some(node.id), group, message });
     let led = || replicas.iter().filter(|replica| replica.status.phase == Phase::Leading);
 
+    let lost_file = node.archive.health.0.lock().lost_file.clone();
+    if let Some(why) = lost_file.filter(|_| node.archive.health.is_connected()) {
+        let message = format!("{me} cannot read back an archived file: {why}. Restore it from the store's backup");
+        raise(AlarmKind::ArchiveDamaged, None, message);
+    }
     let damage = node.archive.health.0.lock().damage.clone();
     let troubles = &mut node.archive.health.0.lock().troubles;
     troubles.retain(|group, _| group.is_none_or(|group| led().any(|replica| replica.status.group == group)));

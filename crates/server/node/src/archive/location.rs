@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tollgate_archive::{Archive, ArchiveManifest, Store};
+use tollgate_archive::{Archive, ArchiveManifest, Creates, Store};
 use tollgate_directory::Genesis;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -55,8 +55,20 @@ impl ArchiveLocation {
         if let Self::Directory(path) = self {
             std::fs::create_dir_all(path).with_context(|| format!("cannot create {self}"))?;
         }
-        let founding = async { found(&self.store()?, genesis).await };
-        founding.await.map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))
+        let founding = async {
+            let store = self.store()?;
+            found(&store, genesis).await?;
+            Archive::test_store(&store).await
+        };
+        let creates =
+            founding.await.map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))?;
+        if creates == Creates::MayRace {
+            eprintln!(
+                "Note: {self} lets two racing creates of one object both succeed. No payment can be lost by that, \
+                 since nodes that race for a name write the same records."
+            );
+        }
+        Ok(())
     }
 }
 

@@ -11,15 +11,15 @@ mod records;
 mod seal;
 mod sharing;
 mod upload;
+mod verify;
 
 use std::future::Future;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Archive, ArchiveLimits, Error, Store};
@@ -45,6 +45,8 @@ const READS_AT_ONCE: usize = 16;
 const SPOOL_READS_AT_ONCE: usize = 2;
 const CONNECT_EVERY: Duration = Duration::from_millis(250);
 const RECONNECT_AT_MOST_EVERY: Duration = Duration::from_secs(5);
+/// Without a limit, a mount that hangs would never count as lost.
+const PROBE_WITHIN: Duration = Duration::from_secs(30);
 /// A first start waits this long to learn that the archive is wrong, and then goes on as through any outage.
 const FIRST_LOOK: Duration = Duration::from_secs(5);
 
@@ -55,6 +57,7 @@ pub struct NodeArchive {
     opened: OnceLock<Arc<Archive>>,
     /// Set once other nodes have seen what this one wrote.
     shared: OnceLock<Arc<Archive>>,
+    doubted: Notify,
     uploads: Semaphore,
     witnessing: Semaphore,
     reads: ReadRation<ClientId>,
@@ -81,6 +84,7 @@ impl NodeArchive {
             runtime: runtime.handle().clone(),
             opened: OnceLock::new(),
             shared: OnceLock::new(),
+            doubted: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
@@ -114,6 +118,11 @@ impl NodeArchive {
         self.shared.get()
     }
 
+    /// Has the node check again that it reaches the archive which the others use.
+    pub fn doubt(&self) {
+        self.doubted.notify_one();
+    }
+
     /// Runs a task on the archive's runtime, where every call to the archive belongs.
     pub fn spawn<T: Send + 'static>(
         &self,
@@ -143,30 +152,58 @@ impl NodeArchive {
 pub fn start(node: &Arc<Node>, genesis: Arc<Genesis>) {
     node.archive.spawn(connect(node.clone(), genesis));
     node.archive.spawn(health::watch(node.clone()));
+    if node.archive.location.is_some() {
+        node.archive.spawn(verify::run(node.clone()));
+    }
 }
 
 async fn connect(node: Arc<Node>, genesis: Arc<Genesis>) {
-    let (NodeArchive { location, shared, health, .. }, data_dir): (_, &Path) =
-        (&*node.archive, &node.config.data_dir);
-    let attempt = async || {
-        let archive = node.archive.open(&genesis).await?;
-        if let Some(location) = location.as_ref().filter(|location| !sharing::is_known(data_dir, location)) {
-            sharing::check(&node, &archive).await?;
-            sharing::remember(data_dir, location);
-        }
-        Ok(archive)
-    };
-    let mut pause = CONNECT_EVERY;
+    let (mut pause, mut was_alone) = (CONNECT_EVERY, false);
     loop {
-        match attempt().await {
-            Ok(archive) => {
-                health.note_connected();
-                shared.get_or_init(|| archive);
-                return;
+        let (result, is_alone) = check_connection(&node, &genesis).await;
+        // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
+        // ended during the check.
+        node.lanes.set_unfit_to_lead(is_alone && was_alone);
+        was_alone = is_alone;
+        match result {
+            Ok(()) => {
+                node.archive.health.note_connected();
+                sleep(RECONNECT_AT_MOST_EVERY).await;
+                node.archive.doubted.notified().await;
+                pause = CONNECT_EVERY;
             }
-            Err(error) => health.note_failure(None, &error),
+            Err(error) => {
+                node.archive.health.note_failure(None, &error);
+                sleep(pause).await;
+                pause = (pause * 3 / 2).min(RECONNECT_AT_MOST_EVERY);
+            }
         }
-        sleep(pause).await;
-        pause = (pause * 3 / 2).min(RECONNECT_AT_MOST_EVERY);
     }
+}
+
+/// Also returns whether the other nodes have an archive that this one does not reach.
+async fn check_connection(node: &Node, genesis: &Genesis) -> (Result<(), Error>, bool) {
+    let (NodeArchive { location, shared, .. }, data_dir) = (&*node.archive, &node.config.data_dir);
+    let is_known = location.as_ref().is_none_or(|location| sharing::is_known(data_dir, location));
+    let probing = async {
+        let archive = node.archive.open(genesis).await?;
+        if is_known {
+            shared.get_or_init(|| archive.clone());
+        }
+        Ok((archive.leave_probe(node.id).await?, archive))
+    };
+    let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
+    let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    let Some(location) = location else { return (probed.map(drop), false) };
+    let answers = sharing::ask_panel(node, probed.as_ref().ok().map(|(probe, _)| *probe)).await;
+    let is_alone = answers.has_other_archive();
+    let result = probed.and_then(|(_, archive)| match answers.into_result() {
+        // Nodes that are down are no reason to distrust an archive that has passed before.
+        Err(Error::Unconfirmed { .. }) if is_known => Ok(()),
+        answer => answer.map(|()| _ = shared.get_or_init(|| archive)),
+    });
+    if result.is_ok() && !is_known {
+        sharing::remember(data_dir, location);
+    }
+    (result, is_alone)
 }

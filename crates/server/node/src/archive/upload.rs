@@ -18,6 +18,7 @@ pub fn start_upload(node: &Arc<Node>, group: GroupId, upload: Upload) {
         let outcome = match node.archive.get() {
             Some(archive) => run(&node, archive, group, upload).await.unwrap_or_else(|error| {
                 node.archive.health.note_failure(Some(group), &error);
+                node.archive.doubt();
                 UploadOutcome::Failed
             }),
             None => UploadOutcome::Failed,
@@ -59,8 +60,9 @@ pub fn start_witnessing(node: &Arc<Node>, request: WitnessRequest) {
         else {
             return;
         };
-        if let Ok(true) = archive.holds(&request.written).await {
-            node.lanes.bear_witness(request);
+        match archive.holds(&request.written).await {
+            Ok(true) => node.lanes.bear_witness(request),
+            _ => node.archive.doubt(),
         }
     });
 }

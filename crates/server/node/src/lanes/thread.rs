@@ -184,6 +184,9 @@ impl LaneThread<'_> {
             .drain(..)
             .for_each(|(group, upload)| archive::start_upload(self.node, group, upload));
         self.output.witness_requests.drain(..).for_each(|it| archive::start_witnessing(self.node, it));
+        if std::mem::take(&mut self.output.lacked_witnesses) {
+            self.node.archive.doubt();
+        }
         self.output.seals.drain(..).for_each(|rows| archive::start_seal(self.node, rows));
         self.output
             .archive_queries

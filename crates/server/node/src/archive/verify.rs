@@ -1,0 +1,118 @@
+//! Reading back the archived files of this node's shards, slowly and for ever, and raising an alarm about any that is
+//! lost or damaged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+use tollgate_archive::{Archive, Depth, DueFile, Extent, Walk};
+use tollgate_lane::ReplicaStats;
+use tollgate_topology::GroupId;
+
+use crate::node::Node;
+
+/// A shard adds one segment in each interval between uploads, so tying the pace to that keeps the walk ahead of it.
+const FILES_PER_INTERVAL: u32 = 50;
+/// A walk jumps to a random place after about this many files, so that the loss of a long stretch is found early.
+const FILES_PER_JUMP: u32 = 64;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+/// A file is read whole while the node is within this rate. Of the others, only the index is checked.
+const BYTES_PER_S: f64 = (256 << 10) as f64;
+/// This bounds the cost of a damaged file, which is read whole each time.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// The alarm needs only one, and the rest are found again once these have been restored.
+const MAX_FAULTS: usize = 16;
+
+struct Verifier {
+    node: Arc<Node>,
+    /// For each shard, a place in its stream and one among its sealed files.
+    walks: BTreeMap<GroupId, [Option<Walk>; 2]>,
+    /// The files that failed. One is read again in each round, and only a second failure raises the alarm.
+    faults: Vec<(Walk, Extent)>,
+    next_whole_read: Instant,
+}
+
+pub(super) async fn run(node: Arc<Node>) {
+    let mut verifier =
+        Verifier { node: node.clone(), walks: BTreeMap::new(), faults: Vec::new(), next_whole_read: Instant::now() };
+    loop {
+        sleep(verifier.pause()).await;
+        // A node that has a copy in the archive's place would report every newer file as lost.
+        if let Some(archive) = node.archive.get().filter(|_| node.archive.health.is_connected()) {
+            verifier.round(archive, &node.lanes.stats().await.replicas).await;
+        }
+    }
+}
+
+impl Verifier {
+    fn pause(&self) -> Duration {
+        (self.node.config.archive_interval() / FILES_PER_INTERVAL).max(SHORTEST_PAUSE)
+    }
+
+    async fn round(&mut self, archive: &Archive, replicas: &[ReplicaStats]) {
+        let mut walks = std::mem::take(&mut self.walks);
+        for ReplicaStats { status, horizon, shard, .. } in replicas {
+            let Some(route) = status.route.as_ref().filter(|it| it.group != GroupId::DIRECTORY) else { continue };
+            let extent = Extent { range: route.range, archived: shard.spool.archived, horizon: *horizon };
+            let [stream, sealed] = walks.remove(&route.group).unwrap_or_default();
+            let stream = match stream {
+                None => archive.stream_walk(&extent).await.unwrap_or_default(),
+                begun => begun,
+            };
+            let sealed = sealed.or_else(|| archive.sealed_walk(&extent));
+            let next = [self.step(archive, stream, extent).await, self.step(archive, sealed, extent).await];
+            self.walks.insert(route.group, next);
+        }
+        self.look_again(archive).await;
+    }
+
+    /// Returns the next place, or `None` if the walk must begin anew elsewhere.
+    async fn step(&mut self, archive: &Archive, walk: Option<Walk>, extent: Extent) -> Option<Walk> {
+        let walk = walk?;
+        sleep(self.pause()).await;
+        match self.verify(archive, walk, &extent, self.may_read_whole()).await {
+            Ok(next) => (!rand::random_ratio(1, FILES_PER_JUMP)).then_some(next),
+            Err(error) if error.is_transient() => Some(walk),
+            Err(_) => {
+                let is_known = |file: DueFile| self.faults.iter().any(|(known, _)| known.file == file);
+                if self.faults.len() < MAX_FAULTS && !is_known(walk.file) {
+                    self.faults.push((walk, extent));
+                }
+                self.node.archive.doubt();
+                None
+            }
+        }
+    }
+
+    async fn look_again(&mut self, archive: &Archive) {
+        let Some(&(walk, extent)) = self.faults.first() else {
+            return self.node.archive.health.set_lost_file(None);
+        };
+        sleep(self.next_whole_read.saturating_duration_since(Instant::now()).max(LOOK_AGAIN_AFTER)).await;
+        match self.verify(archive, walk, &extent, Depth::Everything).await {
+            Ok(_) => _ = self.faults.remove(0),
+            Err(error) if error.is_transient() => {}
+            Err(error) => self.node.archive.health.set_lost_file(Some(error.to_string())),
+        }
+    }
+
+    fn may_read_whole(&self) -> Depth {
+        if Instant::now() >= self.next_whole_read { Depth::Everything } else { Depth::Headers }
+    }
+
+    async fn verify(
+        &mut self,
+        archive: &Archive,
+        walk: Walk,
+        extent: &Extent,
+        depth: Depth,
+    ) -> tollgate_archive::Result<Walk> {
+        let (next, bytes) = archive.verify(walk, extent, depth).await?;
+        self.node.archive.health.note_verified();
+        if bytes > 0 {
+            self.next_whole_read = Instant::now() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);
+        }
+        Ok(next)
+    }
+}
