@@ -141,14 +141,8 @@ fn load_cursor(path: &Path) -> Result<Option<FeedCursor>> {
 
 /// A crash leaves the old cursor or the new one.
 fn save_cursor(path: &Path, cursor: &FeedCursor) -> Result<()> {
-    let save = || {
-        let pending = path.with_added_extension("new");
-        let mut file = std::fs::File::create(&pending)?;
-        file.write_all(&cursor.to_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(pending, path)
-    };
-    save().with_context(|| format!("cannot save the cursor in {}", path.display()))
+    tollgate_durable::write(path, tollgate_durable::Readers::Anyone, cursor.to_bytes())
+        .with_context(|| format!("cannot save the cursor in {}", path.display()))
 }
 
 fn unix_us(time: SystemTime) -> u64 {

@@ -91,7 +91,12 @@ pub fn write_node(folder: &Path, settings: &Table, credentials: &Credentials) ->
     let path = folder.join(NODE_SETTINGS);
     ensure!(!path.exists(), "{} already exists", path.display());
     credentials.save(folder)?;
-    fs::write(&path, settings.to_string()).with_context(|| format!("cannot write {}", path.display()))
+    write_text(&path, &settings.to_string())
+}
+
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
+    tollgate_durable::write(path, tollgate_durable::Readers::Anyone, text)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn read_table(path: &Path) -> Result<Table> {

@@ -1,6 +1,5 @@
 //! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -15,7 +14,7 @@ use tollgate_pki::{Authority, write_private};
 use toml::{Table, Value};
 
 use crate::block_on;
-use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node};
+use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node, write_text};
 
 const ADMIN: &str = "admin";
 const ARCHIVE: &str = "archive";
@@ -132,9 +131,9 @@ pub fn run(args: Args) -> Result<()> {
     if args.issuer.is_none() {
         write_private(&admin.join("issuer.key"), &format!("{}\n", hex::encode(issuer_seed)))?;
     }
-    fs::write(admin.join("ledger.json"), serde_json::to_string_pretty(&ledger)?)?;
+    write_text(&admin.join("ledger.json"), &serde_json::to_string_pretty(&ledger)?)?;
     plan.shared.entry("seeds").or_insert_with(|| seeds(&genesis, None));
-    fs::write(admin.join(SHARED_SETTINGS), plan.shared.to_string())?;
+    write_text(&admin.join(SHARED_SETTINGS), &plan.shared.to_string())?;
     write_founders(&args.out, founders, &genesis, &authority)?;
     explain(&args.out, &genesis, archive);
     Ok(())

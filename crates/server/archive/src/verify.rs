@@ -22,7 +22,9 @@ pub struct Extent {
 /// A file that the archive must have.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DueFile {
-    Origin { shard: u32 },
+    Origin {
+        shard: u32,
+    },
     Segment(StreamCursor),
     /// Any sealed file that covers this ID.
     Sealed(PaymentId),
@@ -68,7 +70,8 @@ impl Archive {
         let result = match walk.file {
             DueFile::Origin { shard } => {
                 let name = names::origin(self.epoch().number, shard);
-                let origin = self.read_small(&name).await.and_then(|it| it.ok_or_else(|| Error::missing(&name)));
+                let origin =
+                    self.read_small(&name).await.and_then(|it| it.ok_or_else(|| Error::missing(&name)));
                 origin.map(|origin| (Walk::at(DueFile::Segment(origin)), 0))
             }
             DueFile::Segment(start) => self.verify_segment(start, extent, depth).await,
@@ -81,7 +84,12 @@ impl Archive {
         result
     }
 
-    async fn verify_segment(&self, start: StreamCursor, extent: &Extent, depth: Depth) -> Result<(Walk, usize)> {
+    async fn verify_segment(
+        &self,
+        start: StreamCursor,
+        extent: &Extent,
+        depth: Depth,
+    ) -> Result<(Walk, usize)> {
         let name = names::segment(&start);
         let found = match depth {
             Depth::Headers => self.read_index::<Accepted>(&name).await?.map(|index| (index.header, 0)),
@@ -90,10 +98,16 @@ impl Archive {
         };
         let (header, bytes) = found.ok_or_else(|| Error::missing(&name))?;
         let last = extent.archived.filter(|last| last.position <= header.end.position);
-        if header.start != start || last.is_some_and(|it| it.position == header.end.position && it != header.end) {
+        if header.start != start
+            || last.is_some_and(|it| it.position == header.end.position && it != header.end)
+        {
             return Err(Error::damaged(&name, "it is not a part of the shard's hash chain"));
         }
-        let next = if last.is_some() { DueFile::Origin { shard: start.shard() } } else { DueFile::Segment(header.end) };
+        let next = if last.is_some() {
+            DueFile::Origin { shard: start.shard() }
+        } else {
+            DueFile::Segment(header.end)
+        };
         Ok((Walk::at(next), bytes))
     }
 

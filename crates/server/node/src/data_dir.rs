@@ -33,12 +33,14 @@ impl DataDir {
     /// Assigns the directory to one node of one cluster. The identity file is written last, as the commit
     /// point.
     pub fn stamp(&self, join_info: &JoinInfo) -> Result<(), Failure> {
-        std::fs::create_dir_all(&self.0)?;
+        tollgate_durable::create_folder(&self.0)?;
         self.save_view(&join_info.view)?;
         let identity = self.0.join(IDENTITY);
         save(&identity, &(join_info.node, &join_info.genesis))?;
         // The genesis holds the key of the coins' tags.
-        Ok(std::fs::set_permissions(identity, PermissionsExt::from_mode(0o600))?)
+        let identity = std::fs::File::open(identity)?;
+        identity.set_permissions(PermissionsExt::from_mode(0o600))?;
+        Ok(identity.sync_all()?)
     }
 
     pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Found, Failure> {
@@ -83,7 +85,9 @@ impl DataDir {
             && let Some(join_info) = founding.load()?
         {
             self.stamp(&join_info)?;
-            if let Err(error) = std::fs::remove_file(founding.0.join(IDENTITY)) {
+            // Were it back after a power cut, a later empty disk would start under this node's old ID.
+            let old = founding.0.join(IDENTITY);
+            if let Err(error) = std::fs::remove_file(&old).and_then(|()| tollgate_durable::sync_name(&old)) {
                 tracing::warn!(%error, dir = %founding.0.display(), "cannot remove the identity file after copying it; delete this directory by hand");
             }
         }

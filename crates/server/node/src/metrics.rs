@@ -267,7 +267,11 @@ impl Snapshot {
         let attempts = [("succeeded", archive.uploads), ("failed", archive.failures)];
         page.family("archive_uploads", "Attempts to write to the archive", "outcome", attempts.map(counted))?;
         page.counter("archived_payments", "Payments that this node has archived", archive.archived_payments)?;
-        page.counter("archive_verified_files", "Archived files that it has read back", archive.verified_files)?;
+        page.counter(
+            "archive_verified_files",
+            "Archived files that it has read back",
+            archive.verified_files,
+        )?;
         let fed = self.node.feed.read_bytes().map(counted);
         page.family("feed_read_bytes", "What this node has read for the feed", "source", fed)?;
         let seals = [("succeeded", archive.seals), ("failed", archive.failed_seals)];

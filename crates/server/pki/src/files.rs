@@ -1,11 +1,8 @@
 //! PEM files in a folder.
 
-use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
-};
+use std::{fs, path::Path};
+
+use tollgate_durable::Readers;
 
 use crate::Error;
 
@@ -21,25 +18,17 @@ pub const API_KEY_FILE: &str = "api.key";
 
 /// Replaces a file atomically. The new file is readable only by its owner from the moment that it is created.
 pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
-    write(path, text, 0o600)
+    write(path, text, Readers::Owner)
 }
 
 pub(crate) fn write_public(path: &Path, text: &str) -> Result<(), Error> {
-    write(path, text, 0o644)
+    write(path, text, Readers::Anyone)
 }
 
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(|cause| Error::File { path: path.into(), cause })
 }
 
-fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
-    let replace = || -> io::Result<()> {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let draft = path.with_extension(format!("{:08x}.tmp", rand::random::<u32>()));
-        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)
-    };
-    replace().map_err(|cause| Error::File { path: path.into(), cause })
+fn write(path: &Path, text: &str, readers: Readers) -> Result<(), Error> {
+    tollgate_durable::write(path, readers, text).map_err(|cause| Error::File { path: path.into(), cause })
 }

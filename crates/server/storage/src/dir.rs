@@ -24,16 +24,12 @@ pub fn lock(dir: &Path) -> Result<File> {
 
 /// Creates the directory, durably, unless it exists.
 pub fn create(dir: &Path) -> Result<()> {
-    if dir.is_dir() {
-        return Ok(());
-    }
-    fs::create_dir_all(dir).at(dir)?;
-    sync_parent(dir)
+    tollgate_durable::create_folder(dir).at(dir)
 }
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub fn sync_parent(path: &Path) -> Result<()> {
-    sync(path.parent().filter(|parent| *parent != "").unwrap_or(Path::new(".")))
+    tollgate_durable::sync_name(path).at(path)
 }
 
 pub fn sync(dir: &Path) -> Result<()> {

@@ -220,7 +220,11 @@ fn tables(folder: &Path) -> Vec<PathBuf> {
     let mut entries = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
     entries.sort();
     let within = |path: PathBuf| if path.is_dir() { tables(&path) } else { vec![path] };
-    entries.into_iter().flat_map(within).filter(|path| path.extension().is_some_and(|it| it == "parquet")).collect()
+    entries
+        .into_iter()
+        .flat_map(within)
+        .filter(|path| path.extension().is_some_and(|it| it == "parquet"))
+        .collect()
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 //! always give the same mints, and two different sets never share one. A [`Ladder`] chooses their expiries so that
 //! each is accepted once.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 use tokio::task::spawn_blocking;
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
+use tollgate_durable::Readers;
 use tollgate_payment::{Address, Draft, Expiry, Output};
 
 use crate::minting::Minter;
@@ -72,19 +73,13 @@ pub async fn run(args: Args) -> Result<()> {
         let same_file = coins_out.canonicalize().ok() == Some(args.file.canonicalize()?);
         ensure!(!same_file, "the coin IDs would overwrite the file that is being imported");
         let (issuer, ledger) = (args.issuer.key()?, args.connect.client()?.ledger().await?);
-        // Two imports at once must not write into one file.
-        let unfinished = coins_out.with_added_extension(format!("{:08x}.partial", rand::random::<u32>()));
         let progress = bar("Importing", set.coins);
         let minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
-        let ids =
-            File::create(&unfinished).with_context(|| format!("cannot write {}", coins_out.display()))?;
-        let minted =
-            mint(&args.file, set.fingerprint, minter, Ladder::of(ledger.id), BufWriter::new(ids)).await;
-        if minted.is_err() {
-            let _ = fs::remove_file(&unfinished);
-        }
-        minted?;
-        fs::rename(unfinished, &coins_out)?;
+        let cannot_write = || format!("cannot write {}", coins_out.display());
+        let ids = tollgate_durable::Draft::new(&coins_out, Readers::Anyone).with_context(cannot_write)?;
+        let writer = BufWriter::new(ids.file().try_clone()?);
+        mint(&args.file, set.fingerprint, minter, Ladder::of(ledger.id), writer).await?;
+        ids.replace().with_context(cannot_write)?;
     }
 
     let (CoinSet { coins, total, .. }, seconds) = (set, started.elapsed().as_secs_f64());
@@ -209,7 +204,7 @@ mod tests {
 
     fn check_text(text: &str) -> Result<CoinSet> {
         let file = tempfile::NamedTempFile::new()?;
-        fs::write(&file, text.replace("KEY", &"ab".repeat(32)))?;
+        std::fs::write(&file, text.replace("KEY", &"ab".repeat(32)))?;
         check(file.path())
     }
 

@@ -35,7 +35,7 @@ impl LocalCluster {
     /// Forms a new cluster in `dir`, and starts nothing.
     pub fn create(dir: &Path, spec: Spec) -> Result<Self> {
         ensure!(spec.nodes > 0 && spec.zones > 0, "a cluster needs at least one node and one zone");
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        tollgate_durable::create_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let cluster = Self::describe(dir, SavedCluster { nodes: spec.nodes + spec.validators, spec })?;
         let plan = cluster.dir.join("cluster.toml");
         fs::write(&plan, cluster.plan()?)?;
@@ -209,7 +209,8 @@ impl LocalCluster {
 
     fn save(&self) -> Result<()> {
         let saved = SavedCluster { spec: self.spec.clone(), nodes: self.nodes.len() };
-        Ok(fs::write(self.dir.join(SAVED), serde_json::to_vec_pretty(&saved)?)?)
+        let json = serde_json::to_vec_pretty(&saved)?;
+        Ok(tollgate_durable::write(&self.dir.join(SAVED), tollgate_durable::Readers::Anyone, json)?)
     }
 
     /// The file that `tollgate init` reads.

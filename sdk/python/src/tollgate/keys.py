@@ -47,6 +47,13 @@ class SecretKey:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
             print(self._key.private_bytes_raw().hex(), file=file, flush=True)
             os.fsync(file)
+        # The file's name survives a power cut only once its folder is synced. Windows cannot open a folder.
+        if os.name == "posix":
+            folder = os.open(Path(path).parent, os.O_RDONLY)
+            try:
+                os.fsync(folder)
+            finally:
+                os.close(folder)
 
     @property
     def address(self) -> str:

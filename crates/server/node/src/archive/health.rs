@@ -173,7 +173,8 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
 
     let lost_file = node.archive.health.0.lock().lost_file.clone();
     if let Some(why) = lost_file.filter(|_| node.archive.health.is_connected()) {
-        let message = format!("{me} cannot read back an archived file: {why}. Restore it from the store's backup");
+        let message =
+            format!("{me} cannot read back an archived file: {why}. Restore it from the store's backup");
         raise(AlarmKind::ArchiveDamaged, None, message);
     }
     let damage = node.archive.health.0.lock().damage.clone();

@@ -53,15 +53,16 @@ impl ArchiveLocation {
     /// Creates the archive of a new ledger. Nodes never do, so one that finds none knows that something is wrong.
     pub async fn found(&self, genesis: &Genesis) -> Result<()> {
         if let Self::Directory(path) = self {
-            std::fs::create_dir_all(path).with_context(|| format!("cannot create {self}"))?;
+            tollgate_durable::create_folder(path).with_context(|| format!("cannot create {self}"))?;
         }
         let founding = async {
             let store = self.store()?;
             found(&store, genesis).await?;
             Archive::test_store(&store).await
         };
-        let creates =
-            founding.await.map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))?;
+        let creates = founding
+            .await
+            .map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))?;
         if creates == Creates::MayRace {
             eprintln!(
                 "Note: {self} lets two racing creates of one object both succeed. No payment can be lost by that, \

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use tollgate_archive::{Error, Probe};
 use tollgate_directory::NodeRecord;
+use tollgate_durable::Readers;
 
 use super::{ArchiveLocation, NodeArchive};
 use crate::node::{Node, PeerCall};
@@ -29,9 +30,12 @@ pub(super) fn is_known(data_dir: &Path, location: &ArchiveLocation) -> bool {
     std::fs::read_to_string(data_dir.join(CHECKED)).is_ok_and(|checked| checked == format!("{location:?}"))
 }
 
-/// If the file is lost, the check is only repeated.
+/// Without the file, the node would refuse to start during an outage of the archive.
 pub(super) fn remember(data_dir: &Path, location: &ArchiveLocation) {
-    let _ = std::fs::write(data_dir.join(CHECKED), format!("{location:?}"));
+    let path = data_dir.join(CHECKED);
+    if let Err(error) = tollgate_durable::write(&path, Readers::Anyone, format!("{location:?}")) {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
 }
 
 /// The names of the panel's nodes, by their answer.

@@ -34,8 +34,12 @@ struct Verifier {
 }
 
 pub(super) async fn run(node: Arc<Node>) {
-    let mut verifier =
-        Verifier { node: node.clone(), walks: BTreeMap::new(), faults: Vec::new(), next_whole_read: Instant::now() };
+    let mut verifier = Verifier {
+        node: node.clone(),
+        walks: BTreeMap::new(),
+        faults: Vec::new(),
+        next_whole_read: Instant::now(),
+    };
     loop {
         sleep(verifier.pause()).await;
         // A node that has a copy in the archive's place would report every newer file as lost.
@@ -53,7 +57,9 @@ impl Verifier {
     async fn round(&mut self, archive: &Archive, replicas: &[ReplicaStats]) {
         let mut walks = std::mem::take(&mut self.walks);
         for ReplicaStats { status, horizon, shard, .. } in replicas {
-            let Some(route) = status.route.as_ref().filter(|it| it.group != GroupId::DIRECTORY) else { continue };
+            let Some(route) = status.route.as_ref().filter(|it| it.group != GroupId::DIRECTORY) else {
+                continue;
+            };
             let extent = Extent { range: route.range, archived: shard.spool.archived, horizon: *horizon };
             let [stream, sealed] = walks.remove(&route.group).unwrap_or_default();
             let stream = match stream {

@@ -19,7 +19,6 @@ use crossbeam_channel::Receiver;
 use rustix::fs::{major, minor};
 
 use crate::{
-    dir,
     failure::{At, Failure, Result},
 };
 
@@ -45,8 +44,8 @@ pub struct LastSynced {
 impl SyncedFile {
     pub fn open(path: &Path, is_new: bool) -> Result<(Self, LastSynced)> {
         if is_new && read(path, 0).is_err() {
-            fs::write(path, [slot(0, 0); 2].as_flattened()).at(path)?;
-            dir::sync_parent(path)?;
+            let slots = [slot(0, 0); 2];
+            tollgate_durable::write(path, tollgate_durable::Readers::Anyone, slots.as_flattened()).at(path)?;
         }
         let cache = cache_id(path).unwrap_or_else(rand::random);
         let last_synced = read(path, cache).at(path)?;

@@ -1,11 +1,11 @@
 //! The wallet's files. Only their owner can read them, and they appear whole or not at all.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::{Serialize, de::DeserializeOwned};
-use tempfile::NamedTempFile;
+use tollgate_durable::{Draft, Readers};
 use tollgate_payment::SecretKey;
 
 use super::WalletError;
@@ -14,7 +14,7 @@ use super::WalletError;
 pub fn create_key(path: &Path) -> Result<SecretKey, WalletError> {
     let seed: [u8; 32] = rand::random();
     let text = hex::encode(seed) + "\n";
-    at(path, || write(path, text.as_bytes(), |draft| Ok(draft.persist_noclobber(path)?)))?;
+    at(path, || Draft::new(path, Readers::Owner)?.with(text)?.create())?;
     Ok(SecretKey::from_seed(&seed))
 }
 
@@ -47,23 +47,7 @@ pub(super) fn load<T: Default + DeserializeOwned>(path: &Path) -> Result<T, Wall
 }
 
 pub(super) fn save(path: &Path, value: &impl Serialize) -> Result<(), WalletError> {
-    at(path, || write(path, &serde_json::to_vec_pretty(value)?, |draft| Ok(draft.persist(path)?)))
-}
-
-/// Writes and syncs a private temporary file, has `rename` put it in place, and syncs the folder.
-fn write(
-    path: &Path,
-    bytes: &[u8],
-    rename: impl FnOnce(NamedTempFile) -> io::Result<File>,
-) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
-    fs::create_dir_all(folder)?;
-    let mut draft = NamedTempFile::new_in(folder)?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    rename(draft)?;
-    File::open(folder)?.sync_all()
+    at(path, || tollgate_durable::write(path, Readers::Owner, serde_json::to_vec_pretty(value)?))
 }
 
 fn at<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> Result<T, WalletError> {
