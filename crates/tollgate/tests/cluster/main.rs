@@ -21,6 +21,7 @@ mod races;
 #[cfg(target_os = "linux")]
 mod scattered_expiries;
 mod setting_up;
+mod soak;
 mod support;
 mod traces;
 mod twins;
