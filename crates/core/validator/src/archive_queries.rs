@@ -11,6 +11,9 @@ use crate::attempt::retry_later;
 /// The most queries that may be with the archive. Any more are refused at once, so that a slow archive cannot fill
 /// the validator with waiting tasks. A client may have only as many as are still free, which leaves room for others.
 const MAX_QUERIES: usize = 1024;
+/// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
+/// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
+const SHORT_OF_ROOM: u64 = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ArchiveAnswer {
@@ -48,7 +51,10 @@ pub(crate) struct ArchiveQueries {
 impl ArchiveQueries {
     /// Returns whether there was room.
     pub fn ask(&mut self, (place, number): (usize, u64), client: ClientId, payment: PaymentId) -> bool {
-        let has_room = self.by_client.get(&client).unwrap_or(&0) + self.places.len() < MAX_QUERIES;
+        // Fibonacci hashing of the task's number stands in for a random draw.
+        let margin = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % SHORT_OF_ROOM;
+        let taken = self.by_client.get(&client).unwrap_or(&0) + self.places.len();
+        let has_room = taken + (margin as usize) < MAX_QUERIES;
         if has_room {
             self.places.insert(number, (place, client));
             *self.by_client.entry(client).or_default() += 1;
@@ -75,11 +81,30 @@ mod tests {
         let mut fill = |client| {
             numbers
                 .by_ref()
-                .take_while(|&it| queries.ask((0, it), ClientId(client), PaymentId([0; 32])))
+                .take(20_000)
+                .filter(|&it| queries.ask((0, it), ClientId(client), PaymentId([0; 32])))
                 .count()
         };
         assert_eq!([fill(1), fill(2), fill(1)], [512, 256, 0]);
-        (0..1000).for_each(|number| _ = queries.finish(number));
+        (0..60_000).for_each(|number| _ = queries.finish(number));
         assert!(queries.by_client.is_empty());
+    }
+
+    /// Four times as much is asked as the archive can answer, and new queries always come right after the answers.
+    #[test]
+    fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
+        let (mut queries, mut numbers, mut admitted) = (ArchiveQueries::default(), 0.., [0; 2]);
+        for _ in 0..5000 {
+            for (number, ..) in queries.unsent.drain(..queries.unsent.len().min(8)).collect::<Vec<_>>() {
+                queries.finish(number);
+            }
+            for (kind, count) in [8, 24].into_iter().enumerate() {
+                let asked = numbers.by_ref().take(count);
+                admitted[kind] +=
+                    asked.filter(|&it| queries.ask((0, it), ClientId(0), PaymentId([0; 32]))).count();
+            }
+        }
+        let [new, retried] = admitted;
+        assert!(retried > 2 * new, "{new} new queries and {retried} retries were admitted");
     }
 }

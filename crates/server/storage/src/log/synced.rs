@@ -18,9 +18,7 @@ use std::{
 use crossbeam_channel::Receiver;
 use rustix::fs::{major, minor};
 
-use crate::{
-    failure::{At, Failure, Result},
-};
+use crate::failure::{At, Failure, Result};
 
 const SYNC_AFTER: Duration = Duration::from_millis(250);
 
@@ -45,7 +43,8 @@ impl SyncedFile {
     pub fn open(path: &Path, is_new: bool) -> Result<(Self, LastSynced)> {
         if is_new && read(path, 0).is_err() {
             let slots = [slot(0, 0); 2];
-            tollgate_durable::write(path, tollgate_durable::Readers::Anyone, slots.as_flattened()).at(path)?;
+            tollgate_durable::write(path, tollgate_durable::Readers::Anyone, slots.as_flattened())
+                .at(path)?;
         }
         let cache = cache_id(path).unwrap_or_else(rand::random);
         let last_synced = read(path, cache).at(path)?;
