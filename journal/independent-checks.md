@@ -40,7 +40,7 @@ It did not cover five replicas, clock jumps or full disks. It also found several
 **The missing payment.** The segment was written as leadership changed. s3s-fs tests whether a name exists and renames later, without a lock, and we
 reproduced two overlapping create-only puts that both succeeded. We did not see both puts in the failed run itself. With the same faults on a store whose put is
 atomic, 222 conflicting uploads left no gap. So we blame the store, and [the guarantees](../docs/guarantees.md#known-limits) now state the requirement. What remains our
-fault is that no alarm rose: nodes do not reread what they have archived.
+fault is that no alarm rose: nodes do not reread what they have archived. ([Both have since been mended](archive-evidence.md).)
 
 ## Long simulator runs
 

@@ -1,7 +1,7 @@
 # Holding payments until they are archived
 
 - **Decision:** Each replica appends accepted payments to a spool of pages whose ends the log decides. A page is written at most once, and checkpoints only name it. The leader uploads, and a log entry trims.
-- **Status:** In use. [costs.md](costs.md) has the CPU cost against the first version.
+- **Status:** In use. [archive-evidence.md](archive-evidence.md) has since changed how a segment's end is chosen, and what a trim waits for. [costs.md](costs.md) has the CPU cost against the first version.
 - **Key figure:** In a 50 s outage a node's spools grew to 195 MB, of which 17 MB were in memory, and it wrote 178 MB for them. With the archive up it wrote 23 MB.
 - **What lost:** Reading the Raft log instead, copying the spool into each checkpoint, and letting nodes create the archive. All lost on argument, and none was built.
 

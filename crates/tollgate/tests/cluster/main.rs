@@ -21,6 +21,8 @@ mod races;
 #[cfg(target_os = "linux")]
 mod scattered_expiries;
 mod setting_up;
+#[cfg(target_os = "linux")]
+mod small_files;
 mod soak;
 mod support;
 mod traces;
