@@ -10,10 +10,10 @@ use crate::attempt::retry_later;
 
 /// The most queries that may be with the archive. Any more are refused at once, so that a slow archive cannot fill
 /// the validator with waiting tasks. A client may have only as many as are still free, which leaves room for others.
-const MAX_QUERIES: usize = 1024;
+const MAX_QUERIES: usize = 4096;
 /// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
 /// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
-const SHORT_OF_ROOM: u64 = 256;
+const SHORT_OF_ROOM: u64 = 2048;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ArchiveAnswer {
@@ -81,12 +81,12 @@ mod tests {
         let mut fill = |client| {
             numbers
                 .by_ref()
-                .take(20_000)
+                .take(100_000)
                 .filter(|&it| queries.ask((0, it), ClientId(client), PaymentId([0; 32])))
                 .count()
         };
-        assert_eq!([fill(1), fill(2), fill(1)], [512, 256, 0]);
-        (0..60_000).for_each(|number| _ = queries.finish(number));
+        assert_eq!([fill(1), fill(2), fill(1)], [2048, 1024, 0]);
+        (0..300_000).for_each(|number| _ = queries.finish(number));
         assert!(queries.by_client.is_empty());
     }
 

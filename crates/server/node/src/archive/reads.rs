@@ -19,15 +19,15 @@ use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 use crate::{node::Node, party_queues::PartyQueues};
 
 /// The longest that a read may take, with its wait for a turn.
-const READ_WITHIN: Duration = Duration::from_secs(2);
+const READ_WITHIN: Duration = Duration::from_millis(2500);
 const _: () = assert!(READ_WITHIN.as_millis() + TIME_FOR_REPLY.as_millis() <= REQUEST_DEADLINE.as_millis());
 /// The longest wait for a turn. Were it all of [`READ_WITHIN`], then under overload every read would get its turn just
 /// before its time ran out, and none would finish.
-const TURN_WITHIN: Duration = Duration::from_millis(500);
+const TURN_WITHIN: Duration = Duration::from_millis(1500);
 /// A read keeps its turn for at least this long.
 const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It is more than can have a turn within [`TURN_WITHIN`].
-const MAX_WAITING_READS: usize = 2048;
+const MAX_WAITING_READS: usize = 8192;
 
 /// Runs a few reads at a time. The parties that want some take turns.
 pub struct ReadRation<P> {

@@ -177,7 +177,6 @@ impl Lanes {
         self.tell_all(|| LaneInput::Slowness(slowness));
     }
 
-    #[expect(dead_code)]
     pub fn set_unfit_to_lead(&self, is_unfit: bool) {
         self.tell_all(|| LaneInput::UnfitToLead(is_unfit));
     }
