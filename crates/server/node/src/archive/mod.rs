@@ -162,8 +162,10 @@ async fn connect(node: Arc<Node>, genesis: Arc<Genesis>) {
     loop {
         let (result, is_alone) = check_connection(&node, &genesis).await;
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
-        // ended during the check.
-        node.lanes.set_unfit_to_lead(is_alone && was_alone);
+        // ended during the check, and a panel that then falls silent changes nothing.
+        if result.is_ok() || (is_alone && was_alone) {
+            node.lanes.set_unfit_to_lead(result.is_err());
+        }
         was_alone = is_alone;
         match result {
             Ok(()) => {
