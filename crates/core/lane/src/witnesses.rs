@@ -14,9 +14,12 @@ use tollgate_topology::{GroupId, Membership, NodeId, Now};
 
 use crate::{LaneMessage, SealOutcome, UploadOutcome};
 
-const ASK_EVERY: Duration = Duration::from_secs(1);
-/// After this long the write counts as failed, and is made again.
-const WITNESSED_WITHIN: Duration = Duration::from_secs(4);
+/// The pause before a voter is asked again. It doubles, since the voter may only be slow.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// After this long an upload counts as failed, and is made again. A late answer counts for the next attempt.
+const SEGMENT_WITHIN: Duration = Duration::from_secs(4);
+/// A seal may have hundreds of files, and its next attempt may cover other expiries, so it waits longer.
+const SEAL_WITHIN: Duration = Duration::from_secs(20);
 
 /// A leader's request that this node look for a file in the archive.
 #[derive(Debug, Clone)]
@@ -38,6 +41,7 @@ struct Awaited {
     outcome: HeldOutcome,
     seen_by: BTreeSet<NodeId>,
     ask_at: Now,
+    pause: Duration,
     give_up_at: Now,
 }
 
@@ -51,8 +55,9 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn hold(&mut self, now: Now, me: NodeId, group: GroupId, written: Written, outcome: HeldOutcome) {
-        let (seen_by, give_up_at) = ([me].into(), now + WITNESSED_WITHIN);
-        self.awaited.push(Awaited { group, written, outcome, seen_by, ask_at: now, give_up_at });
+        let patience = if matches!(outcome, HeldOutcome::Seal(_)) { SEAL_WITHIN } else { SEGMENT_WITHIN };
+        let (seen_by, pause, give_up_at) = ([me].into(), FIRST_PAUSE, now + patience);
+        self.awaited.push(Awaited { group, written, outcome, seen_by, ask_at: now, pause, give_up_at });
     }
 
     pub fn hear(&mut self, witness: NodeId, written: &Written) {
@@ -78,7 +83,7 @@ impl Witnesses {
                 ended.push((group, awaited.outcome, false));
             } else {
                 if now >= awaited.ask_at {
-                    awaited.ask_at = now + ASK_EVERY;
+                    (awaited.ask_at, awaited.pause) = (now + awaited.pause, 2 * awaited.pause);
                     let silent = membership.voters().filter(|voter| !awaited.seen_by.contains(&voter.node));
                     let request = LaneMessage::Witness(group, Box::new(awaited.written.clone()));
                     outbox.extend(silent.map(|voter| (voter.node, request.clone())));

@@ -6,6 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use tollgate_archive_rules::{
     Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Record, Segment, StreamCursor, Written, expiry,
     names,
@@ -14,6 +15,8 @@ use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, Result, archive::compute, frame, table};
 
+/// A shard's first seal has about a hundred files.
+const INDEXES_AT_ONCE: usize = 8;
 /// The most IDs in one call of [`Archive::seal`]. To seal more, divide the range of IDs.
 pub const MAX_SEALED_IDS: usize = 1 << 24;
 
@@ -99,13 +102,12 @@ impl Archive {
                 Ok(has_origin && index.is_some_and(|it| (it.header.start, it.header.end) == (*start, *end)))
             }
             &Written::Sealed { range, ref expiries } => {
-                for span in ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)? {
+                let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
+                let is_there = |span| async move {
                     let name = names::sealed(&Coverage { epoch: self.epoch().number, range, span });
-                    if self.read_index::<AcceptedId>(&name).await?.is_none() {
-                        return Ok(false);
-                    }
-                }
-                Ok(true)
+                    self.read_index::<AcceptedId>(&name).await.map(|index| index.is_some())
+                };
+                stream::iter(spans).map(is_there).buffered(INDEXES_AT_ONCE).try_all(future::ready).await
             }
         }
     }

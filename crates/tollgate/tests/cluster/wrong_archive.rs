@@ -18,7 +18,17 @@ fn copy(from: &Path, to: &Path) {
 }
 
 #[tokio::test]
-async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
+async fn a_node_whose_mount_has_become_an_old_copy_raises_an_alarm_and_loses_no_payment() {
+    restart_on_an_old_copy(false).await;
+}
+
+/// The copy shares the true archive's probes, so the node notices nothing and leads. Only its witnesses save the records.
+#[tokio::test]
+async fn a_node_whose_mount_is_a_copy_that_it_cannot_detect_loses_no_payment() {
+    restart_on_an_old_copy(true).await;
+}
+
+async fn restart_on_an_old_copy(shares_probes: bool) {
     let settings = vec![("archive_interval_s".into(), "0.2".into())];
     let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
     let (shared, folder) = (cluster.local.archive_dir(), cluster.local.dir().to_owned());
@@ -32,6 +42,10 @@ async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
     };
     cluster.local.stop().await;
     copy(&shared, &old_copy);
+    if shares_probes {
+        fs::remove_dir_all(old_copy.join("probes")).unwrap();
+        symlink(shared.join("probes"), old_copy.join("probes")).unwrap();
+    }
     symlink(&shared, &mount).unwrap();
     cluster.local.node_mut(1).set("archive", mount.display());
     cluster.local.start().await.unwrap();
@@ -49,7 +63,17 @@ async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
         let id = me.nodes.iter().find(|node| node.name == "node-2")?.id;
         me.shards.iter().any(|shard| shard.leader == Some(id)).then_some(())
     };
-    eventually("node-2 to lead a shard", leads).await;
+    let is_noticed = async || {
+        let alarms = cluster.admin(0).status().await.ok()?.alarms;
+        alarms
+            .iter()
+            .any(|it| it.message.starts_with("node-2") && it.message.contains("does not share"))
+            .then_some(())
+    };
+    match shares_probes {
+        true => eventually("node-2 to lead a shard", leads).await,
+        false => eventually("node-2's alarm", is_noticed).await,
+    }
     sleep(Duration::from_secs(3)).await;
     coins.extend(cluster.coins(100).await);
     wait_until_archived(&cluster).await;
@@ -67,6 +91,7 @@ async fn a_node_whose_mount_has_become_an_old_copy_loses_no_payment() {
         "{lost} of 200 acked payments cannot be read back; {spooled} records are in spools; alarms: {alarms:?}"
     );
     assert_eq!(lost, 0);
+    assert!(shares_probes || spooled == 0, "the other nodes have not taken over the uploads");
 }
 
 #[tokio::test]
