@@ -8,7 +8,8 @@ use tollgate_topology::timeouts;
 pub struct ReplicaTuning {
     pub tick: Duration,
     pub heartbeat_ticks: usize,
-    /// A follower that hears from no leader campaigns after this many ticks, or up to 50% more.
+    /// A follower that hears from no leader campaigns after this many ticks. After a failed election it waits up to 50%
+    /// longer, at random.
     pub election_ticks: usize,
     /// The least time between a leader's entries. An idle leader proposes at once; a busy one batches.
     pub proposal_gap: Duration,
@@ -25,6 +26,9 @@ pub struct ReplicaTuning {
     pub max_replay_bytes: u64,
     /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
     pub max_horizon_lag_s: u32,
+    /// A leader's checkpoint spares the entries that a follower lacks, unless it has been silent for this long. A node
+    /// that only reboots then catches up from the log, and does not have to copy each shard with its history.
+    pub keep_log_for: Duration,
     pub piece_bytes: usize,
     /// The highest rate of writing a checkpoint. One that nothing waits for is written more slowly.
     pub checkpoint_bytes_per_s: u64,
@@ -44,6 +48,7 @@ impl Default for ReplicaTuning {
             log_to_state_ratio: 2.0,
             max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,
+            keep_log_for: Duration::from_secs(60),
             piece_bytes: 256 << 10,
             checkpoint_bytes_per_s: 32 << 20,
             snapshot_bytes_per_s: 48 << 20,

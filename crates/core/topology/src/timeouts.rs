@@ -19,7 +19,8 @@ pub const CLAIM_LIMIT: Duration = Duration::from_secs(10);
 pub const RAFT_TICK: Duration = Duration::from_millis(50);
 /// A leader sends heartbeats at intervals of this many ticks.
 pub const HEARTBEAT_TICKS: usize = 2;
-/// A follower stands for election after hearing no leader for between 1 and 1.5 times this many ticks.
+/// A follower stands for election after hearing no leader for this many ticks. If that election fails, it waits
+/// between 1 and 1.5 times as long.
 pub const ELECTION_TICKS: usize = 14;
 
 // A shard's leader.

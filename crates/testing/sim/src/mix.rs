@@ -113,6 +113,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
         min_checkpoint_log_bytes: rng.pick(&[1_000, 4_000, 16_000, 1 << 20]),
         max_horizon_lag_s: rng.pick(&[3, 10, u32::MAX]),
         log_to_state_ratio: rng.pick(&[0.0, 0.5]),
+        keep_log_for: rng.pick(&[Duration::from_secs(1), ReplicaTuning::default().keep_log_for]),
         piece_bytes: rng.pick(&[500, 2_000, 1 << 20]),
         checkpoint_bytes_per_s: rng.pick(&[20_000, 1 << 20]),
         snapshot_bytes_per_s: rng.pick(&[50_000, 1 << 20]),

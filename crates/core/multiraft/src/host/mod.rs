@@ -165,8 +165,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub fn poll(&mut self, now: Now) -> impl Iterator<Item = (NodeId, ReplicaMessage)> {
         self.io.now = now;
         // Ticks that were missed are not made up: after a pause, a follower first listens for its leader.
+        // A small delay is made up, or a busy lane, which polls once a round, would stretch every timeout.
         if now >= self.next_tick {
-            self.next_tick = now + self.io.tuning.tick;
+            self.next_tick = (self.next_tick + self.io.tuning.tick).max(now + self.io.tuning.tick / 2);
             self.io.recent_log_bytes /= 1.0 + self.io.tuning.tick.as_secs_f64();
             self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.io));
             self.close_splits();

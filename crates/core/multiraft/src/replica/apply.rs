@@ -10,6 +10,7 @@ use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
 use crate::io::{HostContext, decode, encode};
 use crate::starts::ReplicaStarts;
+use crate::timeouts::ALIVE_FOR;
 
 /// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -80,7 +81,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.advance_apply_to(entry.index);
         }
         let applied = self.raft.applied_index();
-        let copied = self.slowest_live_follower(io).unwrap_or(applied);
+        let copied = self.slowest_follower(io, ALIVE_FOR).unwrap_or(applied);
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }
 

@@ -159,8 +159,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
         let outdated = header.range != state.range;
 
-        // Keep the entries that a live follower still lacks, though only until the next checkpoint.
-        let needed = self.slowest_live_follower(io).unwrap_or(u64::MAX);
+        // Keep the entries that a follower still lacks, though only until the next checkpoint.
+        let needed = self.slowest_follower(io, io.tuning.keep_log_for).unwrap_or(u64::MAX);
         let log = self.raft.mut_store();
         let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);
         let cut = needed.clamp(previous.index, header.position.index);

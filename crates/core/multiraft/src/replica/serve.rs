@@ -9,12 +9,12 @@ use tollgate_topology::{GroupChange, Now, ReplicaId};
 use super::{Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
-use crate::timeouts::ALIVE_FOR;
 use crate::{ReplicaTuning, StateMachine};
 
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
 pub(super) struct Serving {
     term: u64,
+    since: Now,
     next_proposal: Now,
     read: Option<ReadBatch>,
     /// When each member was last heard from.
@@ -92,8 +92,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && state.applied.term == term
         {
             tracing::info!(group = %self.group, term, "leading");
-            let serving =
-                Serving { term, next_proposal: io.now, read: None, heard: BTreeMap::new(), order: None };
+            let serving = Serving {
+                term,
+                since: io.now,
+                next_proposal: io.now,
+                read: None,
+                heard: BTreeMap::new(),
+                order: None,
+            };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
         }
     }
@@ -127,11 +133,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.serving().is_some()
     }
 
-    /// The last index that all of a leader's live followers have stored.
-    pub(super) fn slowest_live_follower(&self, io: &HostContext<D>) -> Option<u64> {
+    /// The last index that all of a leader's followers have stored, but for those that have been silent for `limit`.
+    pub(super) fn slowest_follower(&self, io: &HostContext<D>, limit: Duration) -> Option<u64> {
         let serving = self.lifecycle.serving()?;
-        let live =
-            self.membership()?.members.iter().filter(|it| serving.heard_within(it.id, io.now, ALIVE_FOR));
-        live.map(|member| self.raft.matched(member.id)).min()
+        // One that this leader has never heard is often its predecessor, which has only just gone down.
+        let is_recent = |id: &ReplicaId| io.now <= *serving.heard.get(id).unwrap_or(&serving.since) + limit;
+        let followers = self.membership()?.members.iter().map(|it| it.id).filter(|&id| id != self.id);
+        followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
     }
 }

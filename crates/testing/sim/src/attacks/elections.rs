@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
@@ -82,6 +83,20 @@ pub fn late_heartbeats(script: &mut AttackScript) {
     script.wait(Duration::from_secs(1));
     script.world.crash(script.server(leader));
     expect_an_election_despite(script, &heartbeats);
+}
+
+/// The followers last hear the leader at different moments and may have different logs, but one timeout must be enough.
+pub fn quick_failover(script: &mut AttackScript) {
+    let [leader, follower, other] = script.members();
+    script.pay(leader);
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint));
+    let (unheard, wait) =
+        (script.world.rng.pick(&[leader, follower, other]), script.world.rng.millis(0.1..=100.0));
+    script.cut_one_way(leader, unheard);
+    script.wait(wait);
+    script.world.crash(script.server(leader));
+    script.expect_within(Duration::from_secs(1), "the election", |script| script.has_leader(SHARD));
 }
 
 /// Removes one of five voters, since only with an even number of voters does a removal lower the size of a majority.

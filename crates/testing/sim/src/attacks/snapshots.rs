@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
@@ -122,6 +123,27 @@ pub fn pinned_snapshot(script: &mut AttackScript) {
     expect_payment_after_snapshot(script, leader);
 
     script.world.crash(server);
+}
+
+/// A snapshot brings all of a shard's history, and takes many times as long as the entries of a few seconds.
+pub fn short_outage(script: &mut AttackScript) {
+    let [rebooted, one, other] = script.members();
+    script.silence_directory();
+    let server = script.server(rebooted);
+    script.world.crash(server);
+    script.wait_for("a successor", |script| script.has_leader(SHARD));
+    let leader = if script.leads(one) { one } else { other };
+    let submit = |script: &mut AttackScript| {
+        let mint = script.new_mint();
+        script.ask(leader, ClientRequest::Submit(mint));
+    };
+    script.repeat("a checkpoint", submit, |script| is_writing(script, leader));
+    script.wait_for("its end", |script| !is_writing(script, leader));
+
+    script.world.start(server);
+    script.link_only(&[(leader, rebooted), (one, rebooted), (other, rebooted)]);
+    script.pay(leader);
+    assert!(!script.has_reached("snapshot: replaced a state"), "the log was not kept");
 }
 
 fn expect_payment_after_snapshot(script: &mut AttackScript, leader: NodeId) {
