@@ -77,6 +77,8 @@ pub struct StoredGroup {
     pub state: Vec<u8>,
     /// The index of the log's last entry, if it has any.
     pub last_index: Option<u64>,
+    /// The first entry of each term in the log, in order. The earliest may lie before the log's first entry.
+    pub terms: Vec<Position>,
     pub checkpoint: Option<CheckpointHeader>,
 }
 

@@ -48,6 +48,12 @@ impl<D> RaftLog<D> {
         }
     }
 
+    /// Takes note of entries without reading them. `terms` is [`crate::disk::StoredGroup::terms`].
+    pub fn on_disk_up_to(self, last_index: u64, terms: &[Position]) -> Self {
+        let after_base = terms.iter().map(|it| Position { index: it.index.max(self.base.index + 1), ..*it });
+        Self { terms: after_base.filter(|it| it.index <= last_index).collect(), last_index, ..self }
+    }
+
     pub fn starting_with(self, hard_state: HardState, membership: &Membership) -> Self {
         Self { initial: RaftState::new(hard_state, conf_state(membership)), ..self }
     }

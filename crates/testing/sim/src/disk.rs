@@ -356,7 +356,11 @@ impl Disk for SimDisk {
         let ours =
             image.logs.iter().filter(|(group, _)| usize::from(group.lane_key()) % self.lanes == self.lane);
         let stored = ours.filter_map(|(&group, log)| {
+            let mut terms =
+                Vec::from_iter(log.entries.values().map(|it| Position { term: it.term, index: it.index }));
+            terms.dedup_by_key(|it| it.term);
             Some(StoredGroup {
+                terms,
                 group,
                 state: log.state.clone()?,
                 last_index: log.entries.keys().next_back().copied(),

@@ -30,6 +30,7 @@ pub struct FoundingGroup<M> {
 struct StoredLog {
     saved: SavedReplica,
     last_index: Option<u64>,
+    terms: Vec<Position>,
 }
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
@@ -96,7 +97,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 SavedGroup::Removed(tombstone) => drop(self.tombstones.insert(group, tombstone)),
                 SavedGroup::Alive(saved) => {
                     let own = stored.checkpoint.filter(|header| header.membership.includes(saved.id));
-                    let log = StoredLog { saved, last_index: stored.last_index };
+                    let log = StoredLog { saved, last_index: stored.last_index, terms: stored.terms };
                     if let Some(header) = own {
                         let state = self.load(group, &header)?;
                         new_groups
@@ -151,7 +152,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     fn restore_replica(
         &mut self,
         group: GroupId,
-        StoredLog { mut saved, last_index }: StoredLog,
+        StoredLog { mut saved, last_index, terms }: StoredLog,
         state: AppliedState<M>,
         checkpoint: Option<CheckpointHeader>,
     ) -> Result<&mut Replica<M, D>, Corrupt> {
@@ -159,14 +160,14 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if state.applied.index < saved.base.index || saved.commit >= end {
             return Err(Corrupt(format!("the log and the checkpoint of {group} do not meet")));
         }
-        let mut log = RaftLog::new(group, self.io.disk.clone(), saved.base);
-        let mut next = saved.base.index + 1;
+        // Committed entries are read only by the replay below, since reading is a third of a restart's work.
+        let settled = state.applied.index.max(saved.commit).min(end - 1);
+        let mut log = RaftLog::new(group, self.io.disk.clone(), saved.base).on_disk_up_to(settled, &terms);
+        let mut next = settled + 1;
         while next < end {
             let entries = self.io.disk.entries(group, next, end, REPLAY_BYTES);
             next += entries.len() as u64;
             log.append(&entries);
-            // Replay reads committed entries again. Together they can be larger than the state.
-            log.evict(state.applied.index.max(saved.commit), u64::MAX, 0);
         }
         if log.position(state.applied.index) != Some(state.applied) {
             reached("restart: a snapshot was in place, and the old log not yet cleared");

@@ -35,7 +35,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use raft_engine::{Config, Error, MessageExt, ReadableSize, RecoveryMode};
-use tollgate_multiraft::disk::{Corrupt, Entry, StoredGroup};
+use tollgate_multiraft::disk::{Corrupt, Entry, Position, StoredGroup};
 use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
 
@@ -170,10 +170,17 @@ impl LogReader {
     pub fn stored(&self) -> std::result::Result<Vec<StoredGroup>, Corrupt> {
         let mut stored = Vec::new();
         for (&group, &region) in &self.region_table.read().regions {
-            if let Some(RegionSummary { state: Some(state), indexes, .. }) =
+            if let Some(RegionSummary { state: Some(state), indexes, terms, .. }) =
                 load(&self.engine, region, SUMMARY)?
             {
-                stored.push(StoredGroup { group, state, last_index: indexes.last(), checkpoint: None });
+                let terms = terms.into_iter().map(|(index, term)| Position { term, index }).collect();
+                stored.push(StoredGroup {
+                    group,
+                    state,
+                    last_index: indexes.last(),
+                    terms,
+                    checkpoint: None,
+                });
             }
         }
         Ok(stored)

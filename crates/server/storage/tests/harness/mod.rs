@@ -112,6 +112,10 @@ impl TestStorage {
         let outlines =
             model.0.iter().map(|(group, (state, log))| (group, state, log.last().map(|e| e.index)));
         stored.iter().map(|stored| (&stored.group, &stored.state, stored.last_index)).eq(outlines)
+            && stored.iter().all(|stored| {
+                let term_at = |index| stored.terms.iter().rfind(|it| it.index <= index).map(|it| it.term);
+                model.0[&stored.group].1.iter().all(|entry| term_at(entry.index) == Some(entry.term))
+            })
             && model.0.iter().filter(|(_, (_, log))| !log.is_empty()).all(|(&group, (_, log))| {
                 self.disk.entries(group, log[0].index, log[0].index + log.len() as u64, usize::MAX) == *log
             })
