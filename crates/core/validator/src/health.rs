@@ -15,6 +15,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 /// A shard is congested if, over one period, three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);
+/// Two routes to a shard seldom differ by this much.
+const PASSED_OVER_BY: Duration = Duration::from_millis(250);
 /// A congested shard may have as many calls outstanding as it answered in the last period, plus this many.
 const SPARE_CALLS: usize = 32;
 
@@ -138,6 +140,12 @@ impl ShardHealth {
     /// the shard is congested, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
         self.is_congested() && self.reached <= sent
+    }
+
+    /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,
+    /// and has answered a write that was sent much later. TCP's fast retransmission reasons in the same way.
+    pub fn has_passed_over(&self, sent: Now) -> bool {
+        !self.is_congested() && self.reached >= sent + PASSED_OVER_BY
     }
 
     fn is_congested(&self) -> bool {

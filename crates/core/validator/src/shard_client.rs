@@ -318,7 +318,11 @@ impl<T> ShardClient<T> {
             // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the
             // queue.
             let is_overdue = || call.owed_since.is_some_and(|since| !is(&|it| it.has_queued(since)));
-            let lost = now >= call.resend_at && (is_overdue() || !wanted(&call.purpose));
+            let is_passed_over = || call.owed_since.is_some_and(|since| is(&|it| it.has_passed_over(since)));
+            let lost = match now >= call.resend_at {
+                true => is_overdue() || !wanted(&call.purpose),
+                false => !call.copied && !call.parked && is_passed_over(),
+            };
             if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {
                 due.push((call.request.call, place));
             }
@@ -519,6 +523,19 @@ mod tests {
         shard_client.take_reply(Now::ZERO, orphan, &ShardReply::Parked { for_parent: true });
         shard_client.review(RESEND_AFTER, true, |()| true);
         assert_eq!(calls_sent(&mut shard_client), [rival]);
+    }
+
+    #[test]
+    fn a_call_is_sent_again_once_as_soon_as_a_much_later_one_is_answered() {
+        let (mut shard_client, group) = to_one_shard();
+        let lost = ask_to_abort(&mut shard_client, 0);
+        for (sent_ms, expected) in [(100, vec![]), (300, vec![lost]), (600, vec![])] {
+            let (call, now) = (ask_to_abort(&mut shard_client, sent_ms), Duration::from_millis(sent_ms + 20));
+            shard_client.take_reply(now, call, &ShardReply::Accepted);
+            shard_client.heard(now, group);
+            shard_client.review(now, true, |()| true);
+            assert_eq!(calls_sent(&mut shard_client), expected);
+        }
     }
 
     #[test]
