@@ -2,7 +2,7 @@
 
 - **Decision:** A claim that somebody waits for is resolved after 700 ms, rival candidates settle a split vote at once, and lost requests
   are resent sooner.
-- **Status:** In use.
+- **Status:** In use. [A second look](#a-second-look-for-a-limit-of-15-s) shortened elections, resends and restarts.
 - **Key figure:** The slowest payment in `leader-kill` fell from 3.38 s to 1.39 s.
 - **What lost:** Resolving every claim at 3 s, at 300 ms, or once the rival has waited 300 ms.
 
@@ -67,3 +67,37 @@ dies with a relay, 2.5 s. `bench --json` now has `max_ms` for each second.
 
 On 64 machines at 500,000 a second (da19d43, one run), the slowest payment took 1.8 s when one lost power, and 2.7 s when a zone did.
 [That zone's return](slow-machines.md#a-zone-that-comes-back) was worse than its loss.
+
+## A second look, for a limit of 1.5 s
+
+On 63 machines at 3d41e86, the slowest payment took 1.4 to 2.0 s after a power cut, and a node was ready 2 to 18 s after its start. We worked from
+the code, the simulator and one profile. None of the four changes below was measured alone on separate machines.
+
+**The random part of the election timeout was pure delay.** It exists to keep candidates apart, but rivals already settle that in one exchange. A
+follower that loses its leader now stands after exactly 700 ms, and draws a longer timeout only after a failed election. Ticks also no longer slip by
+the time that a busy lane takes to poll. The least silence that can depose a leader is still 700 ms. We did not lower it, since we do not know how long
+machines that lose half their CPU stand still. A leader that stalls for 0.7 to 1 s is now always replaced, where before it sometimes was.
+
+| from the crash to a serving leader, `--attack quick-failover`, 1,000 seeds | p50 | p99 | most |
+| --- | --- | --- | --- |
+| 700 to 1,050 ms, at random | 823 ms | 1,070 ms | 1,165 ms |
+| **700 ms** | 702 ms | 736 ms | 920 ms |
+| the same with five replicas | 701 ms | 722 ms | 731 ms |
+
+We had expected five replicas to split their votes, and saw no case of it.
+
+**A request that died with its relay waited a full second.** The last of those is lost 300 ms after the cut, so it went again at 1.3 s, with a round or two still to
+come. A validator now sends a request again as soon as the shard has answered a write that was sent 250 ms later. It does so once for each
+request, and never to a congested shard.
+
+**A node that was down for a few seconds often needed snapshots.** A leader's checkpoint dropped the entries of any follower that had been silent for
+one second. At full load a shard takes a checkpoint about twice a minute, so a node with several shards seldom escaped, and a snapshot brings all of a
+shard's history at 48 MiB a second. We take this for the cause of the 18 s, but have no log of that run to prove it. Entries are now spared for a minute, though still only
+until the next checkpoint, so a leader's log can be twice as long while a follower is down. The attack `short-outage` fails 20 seeds of 20 with the old second.
+
+**A restart read its log twice for each shard.** The engine reads a whole write to find one entry, and a write holds entries of every shard. Copying and checking
+those bytes was over a third of the profile. The first reading only collected terms, which storage already keeps. Loading 471 MB of log with 12 shards, from memory,
+took 2.8 to 3.4 s of CPU before and 1.9 to 2.1 s after (three alternating runs on a busy machine). Each shard still reads every write once. Replaying all
+shards in the order of the file would end that, and was not built.
+
+We found nothing to remove in the loss of a zone beyond the above. It takes a third of the processors, so what remains is probably a backlog.

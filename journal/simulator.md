@@ -33,8 +33,8 @@ built no rival design. The choices that mattered:
 
 ## What it covers, and what it does not
 
-Disks are rolled back or lost only while every group keeps a majority that remembers. The operator vouches only for
-replicas that are current. A voter that is dropped as dead just as another loses its disk can still leave a group
+Disks are rolled back or lost only while every group keeps a majority that remembers. The operator vouches
+[by the runbook](doubts.md#an-honest-operator-in-the-simulator). A voter that is dropped as dead just as another loses its disk can still leave a group
 without a majority. Such a run is checked for safety but not for progress, and is counted.
 
 It leaves out signatures, admission, the API, TLS, the mesh's pacing and the real storage. Relays follow the mesh's
