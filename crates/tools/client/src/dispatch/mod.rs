@@ -43,6 +43,15 @@ const TEND_EVERY: Duration = Duration::from_millis(20);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
+/// Payments and look-ups have windows and backlogs of their own, since a node serves look-ups first. A status query
+/// then never waits behind payments, and its quick answer is not taken for a sign that the node has room for them.
+type Kind = usize;
+const KINDS: usize = 2;
+
+fn kind_of(request: &ClientRequest<Bytes>) -> Kind {
+    usize::from(!matches!(request, ClientRequest::Submit(_)))
+}
+
 /// The least pause after a call has failed this many times.
 pub(crate) fn backoff(failures: u32) -> Duration {
     Duration::from_millis(500.min(5 << failures.clamp(1, 8).saturating_sub(1)))
@@ -117,7 +126,7 @@ pub struct Dispatcher<P> {
     /// The open calls. A call's key is its tag on the wire.
     calls: Slab<Call<P>>,
     calls_made: u64,
-    backlog: Backlog,
+    backlogs: [Backlog; KINDS],
     replies: Vec<Reply<P>>,
     gathers_until: Instant,
     tend_at: Instant,
@@ -153,7 +162,7 @@ impl<P: Purpose> Dispatcher<P> {
         let ((sender, events), now) = (unbounded_channel(), Instant::now());
         let pool = Pool::new(endpoints, policy, patience, sender);
         Self {
-            backlog: Backlog::new(now, pool.is_balanced),
+            backlogs: std::array::from_fn(|_| Backlog::new(now, pool.is_balanced)),
             pool,
             events,
             calls: Slab::new(),
@@ -190,19 +199,19 @@ impl<P: Purpose> Dispatcher<P> {
     }
 
     pub fn ask(&mut self, purpose: P, request: ClientRequest<Bytes>) {
-        let place = self.insert(purpose, request, Detour::Never);
-        self.backlog.push(place);
+        let (backlog, place) = self.insert(purpose, request, Detour::Never);
+        backlog.push(place);
     }
 
     /// Like [`Dispatcher::ask`], but at another endpoint than the request before it, if there is one.
     pub fn ask_apart(&mut self, purpose: P, request: ClientRequest<Bytes>) {
-        let place = self.insert(purpose, request, Detour::Always);
-        self.backlog.push(place);
+        let (backlog, place) = self.insert(purpose, request, Detour::Always);
+        backlog.push(place);
     }
 
     pub fn ask_at(&mut self, time: Instant, purpose: P, request: ClientRequest<Bytes>) {
-        let place = self.insert(purpose, request, Detour::Never);
-        self.backlog.defer(time, place);
+        let (backlog, place) = self.insert(purpose, request, Detour::Never);
+        backlog.defer(time, place);
     }
 
     /// The final answers that have come since the last call.
@@ -219,21 +228,24 @@ impl<P: Purpose> Dispatcher<P> {
             return;
         }
         let now = Instant::now();
-        self.backlog.advance(now);
+        self.backlogs.iter_mut().for_each(|backlog| backlog.advance(now));
         if now >= self.tend_at {
             self.tend(now);
         }
-        if now >= self.gathers_until || self.backlog.due() >= FULL_BATCH_REQUESTS {
-            self.send_due(now);
+        if now >= self.gathers_until || self.due() >= FULL_BATCH_REQUESTS {
+            let mut chosen = None;
+            (0..KINDS).for_each(|kind| self.send_due(now, kind, &mut chosen));
+            self.pool.flush_all();
         }
     }
 
     /// Waits until there may be something to collect or to dispatch. It is safe to cancel.
     pub async fn ready(&mut self) {
-        let gathering =
-            Some(self.gathers_until).filter(|&until| self.backlog.due() > 0 && Instant::now() < until);
-        let wake_at =
-            gathering.into_iter().chain(self.backlog.next_deferred()).fold(self.tend_at, Instant::min);
+        let gathering = Some(self.gathers_until).filter(|&until| self.due() > 0 && Instant::now() < until);
+        let wake_at = gathering
+            .into_iter()
+            .chain(self.backlogs.iter().filter_map(Backlog::next_deferred))
+            .fold(self.tend_at, Instant::min);
         tokio::select! {
             Some(event) = self.events.recv() => self.handle(event),
             () = tokio::time::sleep_until(wake_at.into()), if !self.calls.is_empty() => {}
@@ -243,18 +255,19 @@ impl<P: Purpose> Dispatcher<P> {
     /// Stops waiting for answers, and tells the observer so.
     pub fn give_up(mut self) -> Setbacks {
         for endpoint in 0..self.pool.peers.len() {
-            if self.pool.peers[endpoint].window.oldest().is_some() {
+            if self.pool.peers[endpoint].oldest_open().is_some() {
                 self.show(endpoint, Instant::now(), self.calls.iter().map(|(key, _)| (key, None)));
             }
         }
         std::mem::take(&mut self.setbacks)
     }
 
-    fn insert(&mut self, purpose: P, request: ClientRequest<Bytes>, detour: Detour) -> Place {
+    fn insert(&mut self, purpose: P, request: ClientRequest<Bytes>, detour: Detour) -> (&mut Backlog, Place) {
         self.calls_made += 1;
         let place = Place { failures: 0, number: self.calls_made, key: self.calls.vacant_key() };
+        let backlog = &mut self.backlogs[kind_of(&request)];
         self.calls.insert(Call { purpose, request, place, out: None, detour });
-        place
+        (backlog, place)
     }
 
     fn tend(&mut self, now: Instant) {
@@ -269,41 +282,47 @@ impl<P: Purpose> Dispatcher<P> {
         if now >= self.purge_at {
             self.purge_at = now + PURGE_EVERY;
             let calls = &mut self.calls;
-            self.backlog.retain(|key| !calls[key].purpose.is_abandoned() || calls.try_remove(key).is_none());
+            for backlog in &mut self.backlogs {
+                backlog.retain(|key| !calls[key].purpose.is_abandoned() || calls.try_remove(key).is_none());
+            }
         }
     }
 
-    fn send_due(&mut self, now: Instant) {
-        let (pool, mut chosen) = (&mut self.pool, None);
-        while let Some(key) = self.backlog.peek() {
+    fn due(&self) -> usize {
+        self.backlogs.iter().map(Backlog::due).sum()
+    }
+
+    /// Fills the batch for the `chosen` endpoint, and chooses again when that batch or its window is full.
+    fn send_due(&mut self, now: Instant, kind: Kind, chosen: &mut Option<usize>) {
+        let (pool, backlog) = (&mut self.pool, &mut self.backlogs[kind]);
+        while let Some(key) = backlog.peek() {
             let call = &mut self.calls[key];
             if call.purpose.is_abandoned() {
-                self.backlog.pop();
+                backlog.pop();
                 self.calls.remove(key);
                 continue;
             }
-            chosen = chosen.filter(|&it| pool.has_room(now, it)).or_else(|| pool.choose(now));
-            let Some(mut endpoint) = chosen else { break };
+            *chosen = chosen.filter(|&it| pool.has_room(now, kind, it)).or_else(|| pool.choose(now, kind));
+            let Some(mut endpoint) = *chosen else { break };
             if call.detour == Detour::Always || call.detour == Detour::From(endpoint) {
-                endpoint = pool.best(now, chosen).unwrap_or(endpoint);
+                endpoint = pool.best(now, kind, *chosen).unwrap_or(endpoint);
             }
-            self.backlog.pop();
+            backlog.pop();
             let peer = &mut pool.peers[endpoint];
-            call.out = Some((endpoint, peer.window.send(now), now));
+            call.out = Some((endpoint, peer.windows[kind].send(now), now));
             peer.outbox.0.push((key as Tag, call.request.clone()));
             if let ClientRequest::Submit(payment) = &call.request {
                 peer.outbox.1 += payment.len();
             }
             if peer.outbox.0.len() >= FULL_BATCH_REQUESTS || peer.outbox.1 >= FULL_BATCH_BYTES {
                 pool.flush(endpoint);
-                chosen = None;
+                *chosen = None;
             }
             if pool.is_balanced && self.gathers_until <= now {
                 self.gathers_until =
                     now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
             }
         }
-        pool.flush_all();
     }
 
     fn handle(&mut self, ((endpoint, serial), event): (LinkId, LinkEvent)) {
@@ -352,8 +371,8 @@ impl<P: Purpose> Dispatcher<P> {
                 continue;
             }
             let Call { purpose, request, place, .. } = self.calls.remove(key);
-            self.pool.peers[endpoint].window.succeed(at, batch);
-            self.backlog.note_final_answer(place.failures);
+            self.pool.peers[endpoint].windows[kind_of(&request)].succeed(at, batch);
+            self.backlogs[kind_of(&request)].note_final_answer(place.failures);
             (finals, waited) = (finals + 1, waited + LONGEST_SAMPLE.min(at - asked));
             self.replies.push(Reply { purpose, request, response, at });
         }
@@ -371,6 +390,8 @@ impl<P: Purpose> Dispatcher<P> {
         jitter: f64,
     ) {
         let (call, pool) = (&mut self.calls[key], &mut self.pool);
+        let kind = kind_of(&call.request);
+        let backlog = &mut self.backlogs[kind];
         *self.setbacks.retries.entry(retry.reason).or_default() += 1;
         call.purpose.set_back(&pool.endpoints[endpoint], &TryError::Retry(retry));
         call.place.failures += 1;
@@ -378,11 +399,11 @@ impl<P: Purpose> Dispatcher<P> {
         // An overloaded shard is no reason to send less to the others, so only the budget holds its retries back.
         let is_full = retry.reason == RetryReason::Overloaded && retry.elsewhere;
         match is_full || retry.reason == RetryReason::RateLimited {
-            true => pool.peers[endpoint].window.refuse(at, batch),
-            false => pool.peers[endpoint].window.release(batch),
+            true => pool.peers[endpoint].windows[kind].refuse(at, batch),
+            false => pool.peers[endpoint].windows[kind].release(batch),
         }
         if !pool.is_balanced {
-            return self.backlog.defer(at + retry.after(), call.place);
+            return backlog.defer(at + retry.after(), call.place);
         }
         call.detour = if retry.elsewhere { Detour::From(endpoint) } else { Detour::Never };
         if retry.elsewhere {
@@ -394,16 +415,16 @@ impl<P: Purpose> Dispatcher<P> {
         }
         // The node's delay is for asking that node again. It holds for the others too once they refuse as well.
         let pause = match retry.elsewhere && pool.has_unshunned(at) {
-            true if call.place.failures == 1 => return self.backlog.push(call.place),
+            true if call.place.failures == 1 => return backlog.push(call.place),
             true => backoff(call.place.failures),
             false => backoff(call.place.failures).max(retry.after()),
         };
-        self.backlog.defer(at + pause.mul_f64(jitter), call.place);
+        backlog.defer(at + pause.mul_f64(jitter), call.place);
     }
 
     /// Closes the endpoint's link, and makes the requests that are out on it due again.
     fn fail(&mut self, endpoint: usize, error: ConnectionError) {
-        let (now, owes) = (Instant::now(), self.pool.peers[endpoint].window.oldest().is_some());
+        let (now, owes) = (Instant::now(), self.pool.peers[endpoint].oldest_open().is_some());
         self.pool.fail(now, endpoint);
         self.tend_at = now;
         // One node may not have heard of a new credential yet, so a denial counts only once it is repeated.
@@ -430,7 +451,7 @@ impl<P: Purpose> Dispatcher<P> {
             if was_out {
                 call.place.failures += 1;
                 call.detour = Detour::From(endpoint);
-                self.backlog.push(call.place);
+                self.backlogs[kind_of(&call.request)].push(call.place);
             }
         }
     }

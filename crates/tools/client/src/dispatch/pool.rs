@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
 
-use super::Policy;
 use super::balancer::Balancer;
 use super::link::{Batch, Link, LinkEvent, LinkId};
 use super::window::Window;
+use super::{KINDS, Kind, Policy};
 use crate::Endpoint;
 
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
@@ -42,7 +42,7 @@ pub(super) struct Pool {
 pub(super) struct Peer {
     pub link: Option<Link>,
     pub is_up: bool,
-    pub window: Window,
+    pub windows: [Window; KINDS],
     /// The batch that is being filled, and the size of its payments.
     pub outbox: (Batch, usize),
     pub heard_at: Instant,
@@ -51,6 +51,13 @@ pub(super) struct Peer {
     pub silences: u32,
     /// When the link was opened, or else when the next one may be.
     opens_at: Instant,
+}
+
+impl Peer {
+    /// When the oldest request that it has not answered was sent.
+    pub fn oldest_open(&self) -> Option<Instant> {
+        self.windows.iter().filter_map(Window::oldest).min()
+    }
 }
 
 impl Pool {
@@ -70,7 +77,7 @@ impl Pool {
         let peer = |_| Peer {
             link: None,
             is_up: false,
-            window: Window::default(),
+            windows: Default::default(),
             outbox: Default::default(),
             heard_at: now,
             failures: 0,
@@ -125,7 +132,7 @@ impl Pool {
                 continue;
             } else if is_short && peer.is_up && !self.balancer.is_shunned(now, position) {
                 self.in_use.push(position);
-            } else if peer.window.oldest().is_none() {
+            } else if peer.oldest_open().is_none() {
                 (peer.link, peer.is_up) = (None, false);
             }
         }
@@ -139,8 +146,8 @@ impl Pool {
 
     /// Whether the endpoint has owed an answer for too long.
     pub fn is_hung(&self, now: Instant, endpoint: usize) -> bool {
-        let Peer { window, heard_at, silences, .. } = &self.peers[endpoint];
-        window.oldest().is_some_and(|sent| match self.is_balanced {
+        let peer @ Peer { heard_at, silences, .. } = &self.peers[endpoint];
+        peer.oldest_open().is_some_and(|sent| match self.is_balanced {
             true => now > sent + self.patience,
             false => now > sent.max(*heard_at) + IN_TURN_SILENCE * (1 << silences.min(&3)),
         })
@@ -150,30 +157,30 @@ impl Pool {
         let peer = &mut self.peers[endpoint];
         (peer.link, peer.is_up, peer.opens_at) = (None, false, now + REOPEN_AFTER);
         peer.failures += 1;
-        peer.window.clear();
+        peer.windows.iter_mut().for_each(Window::clear);
         self.balancer.note_failure(now, endpoint);
     }
 
-    pub fn has_room(&self, now: Instant, endpoint: usize) -> bool {
-        !self.is_balanced || self.peers[endpoint].window.has_room(now)
+    pub fn has_room(&self, now: Instant, kind: Kind, endpoint: usize) -> bool {
+        !self.is_balanced || self.peers[endpoint].windows[kind].has_room(now)
     }
 
     /// The endpoint for the next batch, if any has room.
-    pub fn choose(&mut self, now: Instant) -> Option<usize> {
-        self.last_chosen = self.best(now, None)?;
+    pub fn choose(&mut self, now: Instant, kind: Kind) -> Option<usize> {
+        self.last_chosen = self.best(now, kind, None)?;
         Some(self.last_chosen)
     }
 
-    pub fn best(&self, now: Instant, except: Option<usize>) -> Option<usize> {
+    pub fn best(&self, now: Instant, kind: Kind, except: Option<usize>) -> Option<usize> {
         let rank = |it: usize| {
             if !self.is_balanced {
                 return (it <= self.last_chosen, it as f64);
             }
-            let load = (self.peers[it].window.load() + LOAD_OFFSET) as f64;
+            let load = (self.peers[it].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64;
             let cost = (self.balancer.latency(now, it) + LATENCY_OFFSET_S) * load;
             (self.balancer.is_shunned(now, it), if it == self.last_chosen { LOYALTY * cost } else { cost })
         };
-        let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, it));
+        let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, kind, it));
         let ranked = candidates.map(|it| (rank(it), it));
         ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, it)| it)
     }

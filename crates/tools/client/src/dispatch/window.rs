@@ -17,8 +17,9 @@ const LARGEST_SIZE: usize = 32_768;
 const CUT_GAP: Duration = Duration::from_millis(100);
 /// Until the first cut, each answer adds a place. After it, so many answers do.
 const ANSWERS_PER_PLACE: usize = 16;
-/// A slower answer adds no place. A node may leave requests unread, and then a longer queue is all that growth brings.
-const PROMPT: Duration = Duration::from_millis(500);
+/// An answer that took this much longer than the quickest adds no place. A node queues for a second before it refuses,
+/// and a backlog is better kept in the client, from where it can still go to another node.
+const QUEUEING: Duration = Duration::from_millis(150);
 const OVERTAKEN_BY: Duration = Duration::from_millis(200);
 /// A window that has let nothing pass for so long lets so many requests pass, to find out whether they overtake.
 const TRICKLE: (Duration, usize) = (Duration::from_millis(200), 16);
@@ -37,6 +38,8 @@ pub(super) struct Window {
     cut_at: Option<Instant>,
     refused_since_cut: usize,
     answers: usize,
+    /// The quickest answer since the last cut.
+    quickest: Duration,
     /// When the latest batch was sent, and its size.
     latest: Option<(Instant, usize)>,
     may_trickle: bool,
@@ -53,6 +56,7 @@ impl Default for Window {
             cut_at: None,
             refused_since_cut: 0,
             answers: 0,
+            quickest: Duration::MAX,
             latest: None,
             may_trickle: false,
         }
@@ -98,7 +102,8 @@ impl Window {
     /// Notes a final answer.
     pub fn succeed(&mut self, now: Instant, batch: BatchNumber) {
         let sent = self.batch(batch).0;
-        if 2 * self.counted >= self.size && now < sent + PROMPT && !self.was_just_cut(now) {
+        self.quickest = self.quickest.min(now - sent);
+        if 2 * self.counted >= self.size && now - sent < self.quickest + QUEUEING && !self.was_just_cut(now) {
             self.answers += 1;
             let grows = self.cut_at.is_none() || self.answers.is_multiple_of(ANSWERS_PER_PLACE);
             self.size = LARGEST_SIZE.min(self.size + usize::from(grows));
@@ -116,7 +121,7 @@ impl Window {
             // A window that was far from full is cut to what was in use, but by no more than half.
             let in_use = self.counted.clamp(self.size * 5 / 8, self.size);
             self.size = SMALLEST_SIZE.max(in_use * 4 / 5);
-            (self.cut_at, self.refused_since_cut) = (Some(now), 0);
+            (self.cut_at, self.refused_since_cut, self.quickest) = (Some(now), 0, Duration::MAX);
         }
         self.refused_since_cut += 1;
         self.release(batch);
@@ -169,8 +174,10 @@ mod tests {
 
     #[test]
     fn prompt_answers_widen_a_window_that_is_in_use_and_late_ones_do_not() {
-        for (took, grows) in [(PROMPT / 10, true), (PROMPT, false)] {
+        for (took, grows) in [(QUEUEING / 2, true), (QUEUEING, false)] {
             let (mut window, now) = (Window::default(), Instant::now());
+            let first = window.send(now - took);
+            window.succeed(now - took, first);
             fill(&mut window, now).into_iter().for_each(|batch| window.succeed(now + took, batch));
             assert_eq!(window.size > FIRST_SIZE, grows);
         }

@@ -73,3 +73,22 @@ async fn a_client_whose_links_all_lead_to_nodes_that_are_cut_off_finds_another()
     endpoints.push(cluster.healthy().await);
     Client::new(endpoints).unwrap().status(unknown(0)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_look_up_does_not_wait_behind_payments() {
+    let script = |asked| if asked < 1024 { StubAction::Ignore } else { StubAction::Answer };
+    let timeouts = Timeouts { deadline: Duration::from_secs(60), patience: Duration::from_secs(600) };
+    let (endpoint, node) = StubCluster::default().node(script).await;
+    let (client, payment) =
+        (Client::in_order([endpoint], timeouts).unwrap(), mint(0, vec![output(key(1).public(), 1)]));
+    let submit = || {
+        let (client, payment) = (client.clone(), payment.clone());
+        tokio::spawn(async move { client.submit(&payment).await })
+    };
+    let calls = Vec::from_iter((0..10_000).map(|_| submit()));
+    while asked(&node) < 1024 {
+        tokio::task::yield_now().await;
+    }
+    client.status(unknown(0)).await.unwrap();
+    assert!(!calls[9999].is_finished());
+}
