@@ -68,7 +68,8 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [slow-machines.md](slow-machines.md): why one starved machine sets the p99 of 64, and how to avoid it.
 - [slowness.md](slowness.md): one measure of a slow node for endpoints, relays and leaders, and what a handover costs.
 - [traces.md](traces.md): tracing a payment across nodes whose clocks differ, and where its time goes.
-- [validation-at-the-home.md](validation-at-the-home.md): sending a payment to the leader of its home, and a generator that routes as the clients do.
+- [validation-at-the-home.md](validation-at-the-home.md): sending a payment to the leader of its home, and a generator that routes as the clients do. Superseded.
+- [balancing-clients.md](balancing-clients.md): clients that avoid slow nodes and hold their backlog, and how we came to ship ones that did not.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [rounds.md](rounds.md): one pacing rule in place of six timers, how little that gained, and why leaders change in a healthy cluster.

@@ -1,8 +1,8 @@
 # Many small machines: packets, hops and the slowest percent
 
 - **Decision:** A node sends at most 3,000 packets a second, and uses the grid of relays as soon as direct links would need more.
-- **Status:** The budget and the grid are in use. [Rounds](rounds.md) have replaced the timers of lanes and syncs, and `bench` [no
-  longer chooses endpoints by their load](validation-at-the-home.md). The aim of a p99 within 100 ms at 500,000 a second is still
+- **Status:** The budget and the grid are in use. [Rounds](rounds.md) have replaced the timers of lanes and syncs, and the choice of
+  endpoints is now [made by the SDK](balancing-clients.md). The aim of a p99 within 100 ms at 500,000 a second is still
   missed.
 - **Key figure:** On 64 machines at 500,000 a second, p99 was 132 ms with the grid and 213 ms with direct links.
 - **What lost:** Shorter waits, longer batching in lanes, thread priorities, and five designs that we judged on paper.

@@ -1,7 +1,7 @@
 # Validating a payment at its home
 
 - **Decision:** Clients keep to one endpoint by default. Sending each payment to the leader of its home is an option of both clients.
-- **Status:** Provisional. Each case below was run once, for 10 s, and none at a light load.
+- **Status:** Superseded. [Clients now balance](balancing-clients.md), and routing to homes is deleted. Each case below was run once, for 10 s.
 - **Key figure:** It removes a hop of 15 ms on 63 machines at 270,000 a second, and the median still rises, from 50 ms to 61.
 - **What lost:** Routing to homes as the default, and a generator that prefers quick endpoints.
 
