@@ -56,6 +56,8 @@ opened elsewhere joins as a new node. The price is a snapshot of every shard for
 - **The path counts too,** or a copy on the same machine would be a twin. The inode does not, so putting a backup back in place is still a rollback, which
   rejoining handles. The hardware's UUID would tell clones apart better, but only root can read it.
 - **The copy is set aside only once the join has succeeded.** If every machine's ID changes at once, no directory answers, and all the data stays.
+- **A new risk:** if two disks of one shard move at once while the directory is up, both nodes join afresh and the shard stalls. We did that to six real
+  nodes. Putting the data back as the runbook says ended the stall, and the audit passed.
 - **Refusing to start** would be more cautious still, but a stand-in that a supervisor starts would then wait for a person.
 
 We meant to delete the crash vector in exchange, and did not. Binding cannot see a clone that keeps its machine's ID. Nor can it see a copy of a founder's folder from
