@@ -51,7 +51,7 @@ the other changes up to c16c09a too, none of which should matter at this load.
 | c16c09a | 57, 60, 58 | 59, 70, 61 | 67, 82, 69 | 82, 83, 86 |
 
 We then made the same omission twice more. A step of the horizon deleted all its runs at once, since each is smaller than a step of freeing. And a
-replaced checkpoint went at 16 MiB every 2 ms, which is 8 GB a second, on the thread that writes history. One thread now frees all three kinds of file, at 128 MB
+replaced checkpoint went at 16 MiB every 2 ms, which is 8 GB a second, on the thread that writes history. One thread now frees all three kinds of file (fa57b8f), at 128 MB
 a second, or faster if more than four seconds' worth is waiting. This was found by reading, and its effect on payments has not been measured.
 
 ## How often to sync

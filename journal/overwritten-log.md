@@ -1,7 +1,7 @@
 # A log that overwrites
 
 - **Decision:** A write that passes the zeros ahead of the log's end adds more, for about 64 writes and at most 2 MiB. They share its sync. Old files are not reused.
-- **Status:** In use.
+- **Status:** In use since 7d47fb2.
 - **Key figure:** With writes of 32 kB on ext4, 7 syncs in 100 commit the file system's journal, where every one did.
 - **What lost:** Reusing old files, and spare files that another thread fills. Both were rejected by argument, and not built.
 
@@ -22,7 +22,7 @@ We had [measured this once](disk-io.md) and found little to gain. That disk had 
 | **Write zeros ahead, in the log's own write.** | Chosen. It gains from the second write on, and an idle node writes only kilobytes. A reader sees the same bytes as before, since reserved room reads as zeros too. So no rule of recovery changes. |
 
 The price is that the log's bytes reach the disk twice, and that the sync which carries the zeros is slower than before. So a write of more than 128 KiB
-adds no zeros.
+adds no zeros. That limit is an estimate.
 
 ## What the disk is asked to do
 
