@@ -20,6 +20,12 @@ assert as much of the rule as they can see, which is that the start behind a vot
 The check excuses two receivers, with which no later start has to register: one that has been removed from the group, and one that is itself a replaced twin.
 It also excuses late messages from a process that had ended before its successor began.
 
+The check was wrong once (seed 2935 of `--twins`, at 690f075). A voter came back on a disk from before a member's removal. Its partners had dropped that member from
+their tables, so it never heard of the stand-in. The first process then woke, as the leader of term 4, and wrote to this voter in term 7. Raft discarded the
+message, but the check had counted it. It now ignores messages of an earlier term. In this case it is the term and the fence that keep the twin out, and not the
+table: the voter can neither campaign nor vote for a log that lacks the removal. The model had missed the case, because it never dropped a removed member. It now does,
+and *assumes* that the fence holds there.
+
 ## The sixth and seventh
 
 Both came from listing what a model would have to include, before it ran. Both need a vouch that is **true** when it is given, and has ended

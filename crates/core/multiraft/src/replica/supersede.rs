@@ -38,7 +38,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Asserts the rule itself as Raft is given a message, without relying on the table that [`Self::admit`] keeps.
-    pub(super) fn count(&mut self, from: ReplicaId, start: Start) {
+    pub(super) fn count(&mut self, from: ReplicaId, start: Start, term: u64) {
         let membership = self.lifecycle.state().map(|state| &state.membership);
         let is_voter = |id| membership.is_none_or(|it| it.voters().any(|voter| voter == id));
         if !is_voter(from) {
@@ -50,7 +50,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.counted.retain(is_voter);
             self.counted.set(from, start);
         }
-        Participation::Counted { group: self.group, by: self.id, from, start: start.incarnation }.record();
+        // Raft discards a message of an earlier term. One without a term is a forwarded request.
+        if term == 0 || term >= self.raft.term() {
+            Participation::Counted { group: self.group, by: self.id, from, start: start.incarnation }
+                .record();
+        }
     }
 
     /// Takes a generation above `other`'s, and above the zero of a start that need not rejoin.

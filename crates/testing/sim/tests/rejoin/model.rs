@@ -246,7 +246,12 @@ impl State {
         let is_voter = here.applied.is_none_or(|index| case.members(group, index)[B] == Some(sender.id));
         // No later start registers with a replica that has left the group.
         let has_left = case.has_removed(group, self.last(case, group).unwrap(), node_of(to), id);
-        if node_of(from) == B && is_voter && !has_left && self.has_had_stand_in {
+        // A rolled-back voter may never hear of a removed member's starts. Its fence and its term then keep it from
+        // following or electing that member, until it has applied the removal.
+        let is_fenced = to == A
+            && here.knows_of_rollback
+            && here.heard.is_some_and(|index| case.has_removed(group, index, B, sender.id));
+        if node_of(from) == B && is_voter && !has_left && !is_fenced && self.has_had_stand_in {
             let truth = &mut self.truth[group][slot(sender.id)];
             let is_later = truth.first_is_later == (from == B);
             self.is_broken |= truth.later_has_counted && !is_later;
@@ -272,6 +277,9 @@ impl State {
         }
         self.at(process, group).applied = index;
         self.learn_membership(case, process, group, index);
+        if index.is_some_and(|index| case.has_removed(group, index, B, 0)) {
+            self.at(process, group).starts[0] = None;
+        }
         if group == SOURCE && index == Some(case.split_index()) && self.at(process, group).applied.is_some() {
             if self.replica(process, NEW).is_none() {
                 let inherited =
