@@ -35,6 +35,8 @@ on a loop device. Each write has four entries. The counts are the kernel's, for 
 | 32 kB | 470 → 33 | 955 → 551 | 27 → 33 |
 | 96 kB | 470 → 50 | 957 → 548 | 55 → 93 |
 
+The machine was too busy for times or context switches to mean anything. The example prints both, and they have yet to be taken on a quiet one.
+
 A round costs one `fdatasync`, before and after. In three seconds under load, `strace` showed a node of 3d41e86 making 641 writes and 641 syncs of the log, and 12 syncs of
 the file `synced`, on another thread. The round that begins a new file, once in 32 MiB, costs four more.
 
