@@ -121,8 +121,12 @@ fn writes(script: &AttackScript) -> u64 {
 }
 
 pub fn mint(script: &mut AttackScript, on_the_shard: bool) -> Payment {
+    mint_coins(script, on_the_shard, INPUTS)
+}
+
+pub fn mint_coins(script: &mut AttackScript, on_the_shard: bool, coins: u16) -> Payment {
     let range = script.world.raft_checker.groups[&SHARD].range;
-    let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); INPUTS.into()]);
+    let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); coins.into()]);
     let mut mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
     let mint = mints.find(|it| range.contains(&it.id()) == on_the_shard).expect("the iterator is endless");
     script.ask(script.members::<3>()[0], ClientRequest::Submit(mint.clone()));

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use tollgate_lane::LaneTuning;
-use tollgate_payment::ClientRequest;
+use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::NodeId;
 
+use super::resolver::{merge, mint_coins};
 use super::script::AttackScript;
 use crate::mix::Mix;
 
 const PAYMENT_GAP: Duration = Duration::from_millis(4);
+/// They last for a second.
+const PAYMENTS: u16 = 250;
 
 /// With a tiny queue the payments would be refused, and the test would time their retries.
 pub fn use_shipped_limits(mix: &mut Mix) {
@@ -21,16 +24,17 @@ pub fn use_shipped_limits(mix: &mut Mix) {
 /// over, so the time is that of the handover itself.
 pub fn slow_leader(script: &mut AttackScript) {
     const DELAY: Duration = Duration::from_millis(2);
-    let leader = leader(script);
+    let (leader, [first, second]) = (leader(script), [(); 2].map(|()| payments(script)));
     script.world.delay_syncs(script.server(leader), DELAY);
-    let longest = longest_payment(script, Duration::from_secs(1));
+    let longest = longest_payment(script, first);
     assert!(!script.leads(leader), "the slow node still leads");
 
     // A payment that arrives just as the leader stops proposing goes through these steps in turn:
     // - its own hop there, the successor's last append, and the message that tells the successor to campaign;
     // - the election, and the first append, from which the old leader learns the result;
-    // - the news to the validator, the second copy, its commit and the reply.
-    let (hops, syncs) = (4 + 3 + 5, 1 + 2 + 2);
+    // - the news to the validator, the second copy, its commit and the reply;
+    // - if that was a Claim, the hop to the home, its commit and the reply, and two hops if the Offer must be sent again.
+    let (hops, syncs) = (4 + 3 + 5 + 6, 1 + 2 + 2 + 1);
     let Mix { conditions, poll_lag, log_delay, .. } = script.world.mix;
     let limit =
         hops * (conditions.longest_hop() + poll_lag) + syncs * (log_delay + DELAY + poll_lag) + PAYMENT_GAP;
@@ -42,7 +46,7 @@ pub fn slow_leader(script: &mut AttackScript) {
     // A disk that is far slower loses the leadership as soon.
     let leader = self::leader(script);
     script.world.delay_syncs(script.server(leader), Duration::from_millis(500));
-    longest_payment(script, Duration::from_secs(1));
+    longest_payment(script, second);
     assert!(!script.leads(leader), "the node with the very slow disk still leads");
     (0..script.world.servers.len()).for_each(|server| script.world.delay_syncs(server, Duration::ZERO));
 }
@@ -69,21 +73,30 @@ fn leader(script: &AttackScript) -> NodeId {
     script.members::<3>().into_iter().find(|&node| script.leads(node)).expect("the shard has a leader")
 }
 
-/// Submits mints at all nodes in turn for `time`. Returns the longest that one waited for its answer, rounded down to
-/// the gap between them.
-fn longest_payment(script: &mut AttackScript, time: Duration) -> Duration {
-    let (end, mut open, mut longest) = (script.world.event_queue.now() + time, Vec::new(), Duration::ZERO);
-    for server in (0..script.world.servers.len()).cycle() {
+/// Payments that each have one input on the shard and one on another. The shard is the home of every second one.
+fn payments(script: &mut AttackScript) -> Vec<Payment> {
+    let mints = [true, false].map(|on_the_shard| mint_coins(script, on_the_shard, PAYMENTS));
+    let payment =
+        |index: u16| merge([index % 2, 1 - index % 2].map(|it| mints[usize::from(it)].spend(index)).into());
+    (0..PAYMENTS).map(payment).collect()
+}
+
+/// Submits the payments at a steady rate, each at any node. Returns the longest that one waited to be accepted, rounded down
+/// to the gap between them.
+fn longest_payment(script: &mut AttackScript, payments: Vec<Payment>) -> Duration {
+    let (mut payments, mut open, mut longest) = (payments.into_iter(), Vec::new(), Duration::ZERO);
+    loop {
         let now = script.world.event_queue.now();
-        open.retain(|(call, _)| script.world.clients.calls.contains_key(call));
-        longest = longest.max(open.first().map_or(Duration::ZERO, |&(_, sent)| now - sent));
-        if now < end {
-            let mint = script.new_mint();
-            open.push((script.world.call(server, ClientRequest::Submit(mint)), now));
+        open.retain(|&(id, call, _)| {
+            script.world.clients.calls.contains_key(&call) || !script.is_accepted(id)
+        });
+        longest = longest.max(open.first().map_or(Duration::ZERO, |&(.., sent)| now - sent));
+        if let Some(payment) = payments.next() {
+            let server = script.world.any_running().expect("no node is down");
+            open.push((payment.id(), script.world.call(server, ClientRequest::Submit(payment)), now));
         } else if open.is_empty() {
-            break;
+            return longest;
         }
         script.wait(PAYMENT_GAP);
     }
-    longest
 }
