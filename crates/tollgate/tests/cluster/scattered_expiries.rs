@@ -29,7 +29,7 @@ async fn prepare_machines(cluster: &mut TestCluster) {
     for node in cluster.local.nodes_mut() {
         let offset = node.dir().join("offset");
         fs::write(&offset, 0i64.to_ne_bytes()).unwrap();
-        let shifted = [("LD_PRELOAD", folder.join("clock.so")), ("CLOCK_OFFSET_FILE", offset)];
+        let shifted = [("LD_PRELOAD", folder.join("clock.so")), ("FAULT_SIZE_FILE", offset)];
         node.env.extend(shifted.map(|(name, path)| (name.into(), path.display().to_string())));
         node.binary = folder.join("limited");
     }
