@@ -48,7 +48,7 @@ and the logs showed shards being handed to a node because it had just restarted.
 
 ## What a handover costs
 
-The attack `slow-leader` sends a payment every 4 ms through a handover, and allows each only the time of its messages and syncs. Over 200 seeds, with hops
+The attack `slow-leader` sends a payment every 4 ms through a handover, and allows each only the time of its messages and syncs. Over 200 seeds of mints, with hops
 of up to 6 ms and syncs of up to 5 ms:
 
 | the slowest payment of a run | median | worst | seeds over the limit |
@@ -62,6 +62,8 @@ a tick of 50 ms. Now the replica remembers whom it turned away, and sends them t
 
 The attack found one more wait, in one seed of 100: a denial and the news behind it can pass each other, and the validator's next probe
 was then held back by the limit on probes. A new route now resets that limit.
+
+Since Offers, the attack sends payments with a claim instead, and allows their further hops. It passes 400 seeds, and fails 31 of 200 if nobody is told.
 
 Two other designs were not built. The old leader could name its successor in the denial. But range maps take only later terms, so if another
 candidate won that term they would stay wrong. Or it could forward the requests, which would save two hops for a few hundred payments, at the cost of a
