@@ -3,7 +3,7 @@
 - **Decision:** The log entry that makes a replica a member names the one start that may skip rejoining, in a split as in a move. A new shard inherits
   no generations. A vouch needs a majority to answer. A data directory is bound to its machine and path.
 - **Status:** In use since 10f0527.
-- **Key figure:** The model finds each of seven twin bugs when it is planted, and none in 5.3 million states of the present rules.
+- **Key figure:** The model finds each of seven twin bugs when it is planted, and none in 5.7 million states of the present rules.
 - **What lost:** One more condition on inheritance; deleting the crash vector; refusing to start on a copy; running the real Raft in the model.
 
 ## The fifth bug
@@ -77,10 +77,10 @@ schedules. It restates the rules and does not run them, since the real Raft can 
 
 | search | states |
 | --- | --- |
-| A split and two moves in all 15 orders, with or without a true vouch | 5,317,086 |
+| A split and two moves in all 15 orders, with or without a true vouch | 5,657,764 |
 | A split, with a partner rolled back | 345,990 |
-| The 15 orders, with a copy of any age (`--ignored`) | 4,439,776 |
-| A split and one move, with a partner rolled back (`--ignored`; nine minutes in all) | 27,783,520 |
+| The 15 orders, with a copy of any age (`--ignored`) | 4,835,219 |
+| A split and one move, with a partner rolled back (`--ignored`; ten minutes of processor time in all) | 27,658,824 |
 
 The four bugs of inheritance are searched for after a few fixed, harmless steps. From the very beginning `TrustUnsplit` took 5.6 million states, and
 we stopped the search for `AdoptOwnGeneration` after about two minutes. Each trace is replayed without its bug, and must then be harmless.
