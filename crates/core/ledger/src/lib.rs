@@ -15,9 +15,10 @@ mod shard;
 mod spool;
 mod state;
 mod trace;
+mod tuning;
 
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
-pub use proposer::{LedgerTuning, OfferStats, ShardStats, StaleTicket, VoterClocks};
+pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
@@ -28,3 +29,4 @@ pub use spool::{
 pub use state::{ShardAudit, ShardState};
 pub use tollgate_coins::TagKey;
 pub use trace::{TracedCall, TracedSync};
+pub use tuning::LedgerTuning;

@@ -10,6 +10,7 @@ mod attempt;
 mod commit_order;
 mod health;
 mod shard_client;
+mod task;
 mod tickets;
 mod validator;
 

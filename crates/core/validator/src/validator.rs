@@ -5,13 +5,10 @@ use std::time::Duration;
 
 use slab::Slab;
 use tollgate_flow::{Cause, Refusals};
-use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
-use tollgate_payment::{
-    self as payment, ClientRequest, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus,
-    RetryReason, Verdict,
-};
+use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::reached;
-use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY, TIME_TO_FINISH};
+use tollgate_topology::timeouts::REQUEST_DEADLINE;
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
@@ -19,15 +16,13 @@ use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
 use crate::shard_client::{Call, ShardClient, shrink_after_burst};
+use crate::task::{CallOwner, Task, TaskContext, TaskKind, is_wanted};
 use crate::tickets::TicketClock;
 use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect, LateGrant};
 
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
-/// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
-/// deadline would be spent on a rapid series of attempts.
-const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct ValidatorTuning {
@@ -66,59 +61,6 @@ pub struct Validator {
     tickets: TicketClock,
     archive_queries: ArchiveQueries,
     pub output: ValidatorOutput,
-}
-
-struct Task {
-    /// Tells this task from earlier ones that had the same slab index.
-    number: u64,
-    /// The tag of the request, until it has been answered.
-    tag: Option<u64>,
-    client: ClientId,
-    began: Now,
-    /// The number of the call that carries the task's Offer, if it made one.
-    offer: Option<u64>,
-    work: TaskKind,
-}
-
-enum TaskKind {
-    Submit(Attempt),
-    Status(PaymentId),
-    /// The payment is below its home's horizon, and the archive has been asked.
-    Archive {
-        is_submission: bool,
-    },
-    Coin,
-    /// The coin is claimed, so it is spent if and only if its holder is accepted.
-    Holder(payment::Output),
-    /// One Abort to the home resolves all the coins that the ticket has claimed.
-    Resolve {
-        payment: PaymentId,
-        ticket: Ticket,
-        coins: BTreeSet<CoinId>,
-    },
-}
-
-#[derive(Clone, Copy)]
-struct CallOwner {
-    place: usize,
-    number: u64,
-    call: CallKind,
-}
-
-/// The parts of the validator that a task may use while it runs.
-struct TaskContext<'a> {
-    now: Now,
-    deadline: Now,
-    task: (usize, u64),
-    client: ClientId,
-    offers: bool,
-    offer: &'a mut Option<u64>,
-    shard_client: &'a mut ShardClient<CallOwner>,
-    commit_order: &'a mut CommitOrder<Call<CallOwner>>,
-    tickets: &'a mut TicketClock,
-    contested: &'a mut Vec<(CoinId, PaymentId)>,
-    answer: Option<ClientResponse>,
-    is_too_old: bool,
 }
 
 impl Validator {
@@ -387,190 +329,5 @@ impl Validator {
     pub fn dispatch(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Dispatch)> {
         self.shard_client.review(now, false, |purpose| is_wanted(&self.tasks, purpose));
         self.shard_client.dispatch()
-    }
-}
-
-fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
-    tasks.get(purpose.place).filter(|task| task.number == purpose.number).is_some_and(|task| {
-        match &task.work {
-            TaskKind::Submit(attempt) => attempt.wants(purpose.call),
-            TaskKind::Archive { .. } => false,
-            _ => true,
-        }
-    })
-}
-
-impl Task {
-    /// Whether the task may go on after its deadline. A contested coin goes to the oldest attempt, which is the one
-    /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
-    fn may_finish(&self, now: Now, deadline: Duration) -> bool {
-        matches!(&self.work, TaskKind::Submit(attempt) if attempt.has_its_turn())
-            && now < self.began + deadline + TIME_TO_FINISH
-    }
-}
-
-impl TaskKind {
-    /// Handles a reply, and returns true if that ends the task. A task that has produced a response is over whatever
-    /// this returns.
-    fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut TaskContext) -> bool {
-        world.answer = Some(match (&mut *self, reply) {
-            (Self::Submit(attempt), reply) => {
-                attempt.hear(call, reply, world);
-                return false;
-            }
-            (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
-            (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
-            (Self::Status(_), ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
-            (Self::Status(_), ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
-            (Self::Status(_), ShardReply::TooOld) => {
-                world.is_too_old = true;
-                return false;
-            }
-            // In both cases the claim ended long ago, and was seen on a replica that is behind.
-            (Self::Holder(_) | Self::Resolve { .. }, ShardReply::TooOld) => {
-                return self.give_up(RetryReason::Overloaded, world);
-            }
-            (Self::Coin, ShardReply::NotFound) => ClientResponse::Coin(CoinStatus::NotFound),
-            (Self::Coin, ShardReply::Spent) | (Self::Holder(_), ShardReply::Accepted) => {
-                ClientResponse::Coin(CoinStatus::SpentOrMissing)
-            }
-            (Self::Coin, ShardReply::Present { output, holder: None })
-            | (&mut Self::Holder(output), ShardReply::NotFound | ShardReply::Expired) => {
-                ClientResponse::Coin(CoinStatus::Unspent(output))
-            }
-            (Self::Coin, ShardReply::Present { output, holder: Some(holder) }) => {
-                reached("validator: read a claimed coin");
-                *self = world.read(Read::Status(holder), Self::Holder(output));
-                return false;
-            }
-            (Self::Resolve { coins, .. }, ShardReply::Accepted) => {
-                reached("resolver: settled");
-                coins.iter().for_each(|&coin| world.emit(Effect::Tell(Write::Settle { coin })));
-                return true;
-            }
-            (&mut Self::Resolve { ticket, ref coins, .. }, ShardReply::Dead { .. }) => {
-                reached("resolver: released");
-                coins.iter().for_each(|&coin| world.emit(Effect::Tell(Write::Release { coin, ticket })));
-                return true;
-            }
-            _ => panic!("{reply:?} is no reply to {call:?}"),
-        });
-        true
-    }
-
-    fn turn_to_archive(&mut self, queries: &mut ArchiveQueries, world: &mut TaskContext) {
-        let (payment, is_submission) = match self {
-            Self::Submit(attempt) => (attempt.payment(), true),
-            Self::Status(payment) => (*payment, false),
-            _ => unreachable!("only a payment can be too old"),
-        };
-        reached(if is_submission {
-            "horizon: an old payment sent again"
-        } else {
-            "horizon: an old status asked"
-        });
-        if is_submission {
-            world.commit_order.step_aside(payment, |it| world.shard_client.ask(world.now, it));
-        }
-        *self = Self::Archive { is_submission };
-        if !queries.ask(world.task, world.client, payment) {
-            self.give_up(RetryReason::ArchiveUnavailable, world);
-        }
-    }
-
-    fn give_up(&mut self, reason: RetryReason, world: &mut TaskContext) -> bool {
-        match self {
-            Self::Submit(attempt) => attempt.give_up(reason, world),
-            Self::Archive { is_submission } => {
-                world.answer = Some(ArchiveAnswer::Unknown.response(*is_submission))
-            }
-            Self::Status(_) => {
-                world.answer = Some(ClientResponse::Status(PaymentStatus::Unavailable(retry_later(reason))))
-            }
-            Self::Coin | Self::Holder(_) => {
-                world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
-            }
-            Self::Resolve { .. } => {}
-        }
-        true
-    }
-}
-
-impl TaskContext<'_> {
-    /// Sends the request, and returns the task state that awaits the reply.
-    fn read(&mut self, read: Read, work: TaskKind) -> TaskKind {
-        self.emit(Effect::Ask {
-            call: CallKind::Read,
-            op: Op::Read(read),
-            empty_handed: true,
-            seniority: None,
-        });
-        work
-    }
-
-    fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>) -> Waiting {
-        // Only an attempt that has its turn holds claims and has a seniority.
-        let extra = if seniority.is_some() && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
-        let limit = (self.deadline + extra).saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
-        Waiting { empty_handed, seniority, limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX) }
-    }
-}
-
-/// The payment that this one follows in a chain.
-fn first_parent(payment: &Payment) -> Option<PaymentId> {
-    payment.inputs().next().map(|input| input.coin.payment)
-}
-
-impl AttemptContext for TaskContext<'_> {
-    fn ticket(&mut self) -> Ticket {
-        self.tickets.draw(self.now)
-    }
-
-    fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
-        self.shard_client.map.route(other.prefix()).range.contains(one)
-    }
-
-    fn may_offer(&self, payment: &Payment) -> bool {
-        self.offers
-            && !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
-    }
-
-    fn emit(&mut self, effect: Effect) {
-        match effect {
-            Effect::Ask { call, op, empty_handed, seniority } => {
-                let waiting = self.waiting(empty_handed, seniority);
-                if let Op::Offer(Write::Commit { .. }) = op {
-                    assert_eq!(self.offer.replace(self.shard_client.next_call()), None, "a task offers once");
-                }
-                let purpose = CallOwner { place: self.task.0, number: self.task.1, call };
-                let call = Call { purpose, client: self.client, waiting, op };
-                let mut send = |call| self.shard_client.ask(self.now, call);
-                match &call.op {
-                    Op::Write(Write::Claim { payment, .. }) | Op::Offer(Write::Claim { payment, .. }) => {
-                        self.commit_order.expect(*payment);
-                        send(call);
-                    }
-                    Op::Write(Write::Commit { payment, .. }) => {
-                        self.commit_order.join(payment.id(), first_parent(payment), call, send);
-                    }
-                    _ => send(call),
-                }
-            }
-            Effect::CommitOffer { payment, after } => {
-                let offer = self.offer.expect("the attempt made an Offer");
-                self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None));
-                self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
-            }
-            Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
-            Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
-            Effect::TooOld => self.is_too_old = true,
-            Effect::Answer(verdict) => {
-                assert_eq!(
-                    self.answer.replace(ClientResponse::Submit(verdict)),
-                    None,
-                    "a request has one response"
-                )
-            }
-        }
     }
 }

@@ -1,0 +1,157 @@
+
+use std::time::Duration;
+
+use tollgate_ledger::Ticket;
+use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
+use tollgate_topology::Membership;
+
+use super::*;
+
+fn to_one_shard() -> (ShardClient<()>, GroupId) {
+    let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
+    let membership = Membership::founding([leader]);
+    let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
+    (ShardClient::new(RangeMap::new([route])), group)
+}
+
+/// Whether a shard is given new work after its writes have each taken half a second.
+fn admits_after_slow_writes(were_parked: bool) -> bool {
+    let (mut shard_client, group) = to_one_shard();
+    let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+    (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(Op::Write(write.clone()))));
+    let calls: Vec<u64> = shard_client.outbox[&group].iter().map(|request| request.call).collect();
+    for &call in calls.iter().filter(|_| were_parked) {
+        assert_eq!(shard_client.take_reply(Now::ZERO, call, &ShardReply::Parked { for_parent: true }), None);
+    }
+
+    let later = Duration::from_millis(500);
+    calls[..10]
+        .iter()
+        .for_each(|&call| assert!(shard_client.take_reply(later, call, &ShardReply::Accepted).is_some()));
+    shard_client.heard(later, group);
+    shard_client.review(later, true, |()| true);
+    shard_client.admit([0].into_iter()).is_ok()
+}
+
+fn call(op: Op) -> Call<()> {
+    Call { purpose: (), client: ClientId(1), waiting: Waiting::default(), op }
+}
+
+#[test]
+fn a_shard_that_is_down_comes_back_by_the_second_detour() {
+    let (group, nodes) = (GroupId::shard(0, 0), [1, 2, 3].map(NodeId));
+    let membership = Membership::founding(nodes);
+    let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(nodes[0]) };
+    let mut shard_client = ShardClient::new(RangeMap::new([route.clone()]));
+    shard_client.ask(Now::ZERO, call(Op::Read(Read::Status(PaymentId([0; 32])))));
+    shard_client.review(Now::ZERO, true, |()| true);
+    shard_client.review(Duration::from_secs(5), true, |()| false);
+    assert_eq!(shard_client.admit([0].into_iter()), Err(RetryReason::NoMajority));
+    shard_client.dispatch().for_each(drop);
+
+    for (seconds, expected) in [(6, nodes[1]), (7, nodes[2])] {
+        for follower in [nodes[1], nodes[2]] {
+            shard_client.take_probe_answer(Duration::from_secs(seconds), follower, &route, false);
+        }
+        let sent: Vec<_> = shard_client.dispatch().collect();
+        assert!(matches!(sent[..], [(to, Dispatch::Requests { detour: true, .. })] if to == expected));
+    }
+    shard_client.heard(Duration::from_secs(7), group);
+    assert_eq!(shard_client.admit([0].into_iter()), Ok(()));
+}
+
+#[test]
+fn parked_writes_do_not_make_a_shard_look_congested() {
+    assert!(!admits_after_slow_writes(false));
+    assert!(admits_after_slow_writes(true));
+}
+
+#[test]
+fn a_slow_input_does_not_make_the_home_look_slow() {
+    let (mut shard_client, group) = to_one_shard();
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let (payment, ticket, after) =
+        (Draft::mint(0, vec![output]).seal().unwrap(), Ticket::default(), Timestamp::ZERO);
+    let offer = Op::Offer(Write::Commit { payment, ticket, claimed: vec![0], after });
+    (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(offer.clone())));
+    let calls = calls_sent(&mut shard_client);
+    let granted = Duration::from_millis(900);
+    [Now::ZERO, granted].into_iter().for_each(|now| shard_client.review(now, true, |()| true));
+    assert_eq!(shard_client.dispatch().count(), 0, "the home was probed, or sent a copy");
+
+    calls.iter().for_each(|&call| shard_client.commit_offer(granted, call, after, Waiting::default()));
+    assert!(shard_client.outbox[&group].iter().all(|it| matches!(it.op, Op::CommitOffer { .. })));
+    let answered = granted + Duration::from_millis(10);
+    calls[..10].iter().for_each(|&call| _ = shard_client.take_reply(answered, call, &ShardReply::Accepted));
+    shard_client.heard(answered, group);
+    shard_client.review(answered, true, |()| true);
+    assert_eq!(shard_client.admit([0].into_iter()), Ok(()));
+}
+
+fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
+    let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
+    shard_client.ask(Duration::from_millis(at_ms), call(Op::Write(write)));
+    calls_sent(shard_client)[0]
+}
+
+fn calls_sent(shard_client: &mut ShardClient<()>) -> Vec<u64> {
+    std::mem::take(&mut shard_client.outbox).into_values().flatten().map(|request| request.call).collect()
+}
+
+#[test]
+fn a_rival_is_sent_again_sooner_than_an_orphan() {
+    let (mut shard_client, _) = to_one_shard();
+    let [rival, orphan] = [0, 0].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));
+    shard_client.take_reply(Now::ZERO, rival, &ShardReply::Parked { for_parent: false });
+    shard_client.take_reply(Now::ZERO, orphan, &ShardReply::Parked { for_parent: true });
+    shard_client.review(RESEND_AFTER, true, |()| true);
+    assert_eq!(calls_sent(&mut shard_client), [rival]);
+}
+
+#[test]
+fn a_call_is_sent_again_once_as_soon_as_a_much_later_one_is_answered() {
+    let (mut shard_client, group) = to_one_shard();
+    let lost = ask_to_abort(&mut shard_client, 0);
+    for (sent_ms, expected) in [(100, vec![]), (300, vec![lost]), (600, vec![])] {
+        let (call, now) = (ask_to_abort(&mut shard_client, sent_ms), Duration::from_millis(sent_ms + 20));
+        shard_client.take_reply(now, call, &ShardReply::Accepted);
+        shard_client.heard(now, group);
+        shard_client.review(now, true, |()| true);
+        assert_eq!(calls_sent(&mut shard_client), expected);
+    }
+}
+
+#[test]
+fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
+    let (mut shard_client, group) = to_one_shard();
+    let [lost, answered, _queued] = [0, 10, 20].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));
+    let later = Duration::from_millis(1100);
+    shard_client.take_reply(later, answered, &ShardReply::Accepted);
+    shard_client.heard(later, group);
+    shard_client.watch_shards(later, &[Some(2)]);
+    shard_client.review(later, true, |()| true);
+    assert_eq!(calls_sent(&mut shard_client), [lost]);
+}
+
+#[test]
+fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
+    let (mut shard_client, _) = to_one_shard();
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
+    let bytes = payment.submission().len();
+    let commit = Op::Write(Write::Commit {
+        payment,
+        ticket: Ticket::default(),
+        claimed: Vec::new(),
+        after: Default::default(),
+    });
+    (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
+
+    let mut calls = Vec::new();
+    for (_, dispatch) in shard_client.dispatch() {
+        let Dispatch::Requests { requests, .. } = dispatch else { continue };
+        assert!(requests.len() * bytes < 2 << 20, "{} payments in one message", requests.len());
+        calls.extend(requests.iter().map(|request| request.call));
+    }
+    assert!(calls.len() == 120 && calls.is_sorted());
+}
