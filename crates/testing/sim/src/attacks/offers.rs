@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tollgate_lane::{LaneMessage, LedgerTuning, Phase};
 use tollgate_ledger::{OfferStats, Op, Write};
-use tollgate_payment::ClientRequest;
+use tollgate_payment::{ClientRequest, Draft, Placement};
+use tollgate_topology::timeouts::RESOLVE_AFTER;
 use tollgate_topology::{GroupId, NodeId};
 
-use super::resolver::{INPUTS, merge, mint, unseen_beside};
+use super::resolver::{INPUTS, merge, mint, output, unseen_beside};
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::{Cut, NetworkConditions, Tap};
 
@@ -93,6 +94,30 @@ pub fn late_offer(script: &mut AttackScript) {
     });
     script.deliver(packets);
     script.wait(MOMENT);
+}
+
+/// Payments in rings, each of which wants a coin that the next wants too. Wait-die and the validators must end every
+/// claim, since one that is left to the shard's resolver keeps its rivals waiting for seconds.
+pub fn rings(script: &mut AttackScript) {
+    script.world.clients.paused = true;
+    script.split();
+    let mints: Vec<_> = (0..16).map(|number| mint(script, number % 2 == 0)).collect();
+    let mut coins: Vec<_> = mints.iter().flat_map(|mint| (0..INPUTS).map(|index| mint.spend(index))).collect();
+    script.world.rng.shuffle(&mut coins);
+    script.wait(Duration::from_secs(1));
+    let nodes = script.world.nodes();
+    while coins.len() >= 8 {
+        let ring = coins.split_off(coins.len() - script.world.rng.number(2..=8));
+        for (&one, &other) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            let placement = script.world.rng.pick(&[Placement::Follow, Placement::Scatter]);
+            let draft = Draft { placement, ..Draft::transfer(vec![one, other], vec![output(2)]) };
+            let node = script.world.rng.pick(&nodes);
+            script.ask(node, ClientRequest::Submit(draft.seal().expect("the sums agree")));
+        }
+        script.wait(MOMENT / 30);
+    }
+    script.expect_within(RESOLVE_AFTER / 2, "the answers", |script| script.world.clients.calls.is_empty());
+    script.expect_within(MOMENT, "the end of the claims", |script| script.world.no_claims().is_ok());
 }
 
 /// Small groups of rivals, whose every request and reply is lost, copied or delayed by itself. Nothing else fails.
