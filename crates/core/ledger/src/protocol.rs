@@ -180,13 +180,15 @@ pub struct Waiting {
     /// The ticket under which the submission first met a rival, if it has met one. In that case it has also
     /// passed a dry run. The lower ticket has priority.
     pub seniority: Option<Ticket>,
+    /// A dry run of the attempt met a slow log, so its claims will last longer than usual.
+    pub is_slowed: bool,
     /// The longest wait that still leaves the validator time to tell its client what the write waited for.
     pub limit_ms: u16,
 }
 
 impl Default for Waiting {
     fn default() -> Self {
-        Self { empty_handed: true, seniority: None, limit_ms: u16::MAX }
+        Self { empty_handed: true, seniority: None, is_slowed: false, limit_ms: u16::MAX }
     }
 }
 
@@ -204,6 +206,8 @@ pub struct Requester {
 pub enum ShardReply {
     /// The dry run succeeded.
     Granted,
+    /// The dry run succeeded, but this shard's log has lately been slow.
+    GrantedSlowly,
     /// The Claim succeeded. The coin's parent has a timestamp no later than this watermark of its shard.
     Claimed { watermark: Timestamp },
     /// The payment is accepted, by this attempt or another.

@@ -33,9 +33,13 @@ pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
-/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin, unless the holder has passed a
-/// dry run.
+/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin, unless the holder's dry run
+/// met a slow log.
 pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
+/// A leader whose log has applied nothing for this long, though writes are waiting, says in dry runs that it is slow.
+pub const LOG_SLOW_AFTER: Duration = Duration::from_millis(100);
+/// It goes on saying so for this long.
+pub const LOG_SLOW_FOR: Duration = Duration::from_secs(5);
 /// A leader whose log has applied nothing for this long refuses dry runs.
 pub const LOG_HUNG_AFTER: Duration = Duration::from_millis(1500);
 /// How often a replica checks the ages of its claims.
@@ -58,7 +62,7 @@ pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
 
 /// A validator answers every client request within this time, if only with `retry`.
 pub const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
-/// An attempt that has passed a dry run may go on for this long after its client has been told to retry.
+/// An attempt whose dry run met a slow log may go on for this long after its client has been told to retry.
 pub const TIME_TO_FINISH: Duration = Duration::from_secs(3);
 /// A shard is told to stop waiting this long before the deadline, so that the client learns what it waited for.
 pub const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
@@ -105,6 +109,10 @@ const _: () = {
     assert!(
         ms(RESOLVE_AWAITED_AFTER) + ms(CLAIM_SCAN_INTERVAL) < ms(RESEND_AFTER),
         "an abandoned claim must be noticed before the request that waits for it is sent again"
+    );
+    assert!(
+        3 * (ms(LOG_SLOW_AFTER) + 2 * ms(RAFT_TICK)) <= ms(RESOLVE_AWAITED_AFTER),
+        "on a log that does not count as slow, a holder must be able to commit before it is aborted"
     );
     assert!(ms(RESEND_AFTER) < ms(PARK_LIMIT), "a request must be able to outwait an abandoned claim");
     assert!(

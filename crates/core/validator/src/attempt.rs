@@ -55,7 +55,7 @@ pub enum CallKind {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
     /// Send this request until it is answered or no longer [wanted](Attempt::wants).
-    Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket> },
+    Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket>, is_slowed: bool },
     /// Every claim is granted, so the Offer is from now on an ordinary Commit with this `after`.
     CommitOffer { payment: PaymentId, after: Timestamp },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
@@ -113,6 +113,8 @@ pub struct Attempt {
     stage: AttemptStage,
     /// True if the attempt has lost time waiting for another payment's claim.
     met_holder: bool,
+    /// True if a dry run has reported a slow log.
+    is_slowed: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -161,6 +163,7 @@ impl Attempt {
             after: Timestamp::ZERO,
             stage,
             met_holder: false,
+            is_slowed: false,
         };
         attempt.take_ticket(None, world);
         let claims = attempt.inputs_that_are(Hold::Wanted).count();
@@ -213,7 +216,10 @@ impl Attempt {
                 self.overtaken(world);
                 self.hear(call, reply, world);
             }
-            (CallKind::DryRun { input, .. }, ShardReply::Granted, _) => self.passed(input, world),
+            (CallKind::DryRun { input, .. }, ShardReply::Granted | ShardReply::GrantedSlowly, _) => {
+                self.is_slowed |= reply == ShardReply::GrantedSlowly;
+                self.passed(input, world)
+            }
             (CallKind::Claim { input, .. }, ShardReply::Claimed { watermark }, _) => {
                 self.granted(input, watermark, world)
             }
@@ -300,9 +306,9 @@ impl Attempt {
         }
     }
 
-    /// Whether the ticket has passed a dry run, and is now claiming or committing.
-    pub(crate) fn has_its_turn(&self) -> bool {
-        self.seniority.is_some() && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
+    /// Whether the ticket has passed a dry run that met a slow log, and is now claiming or committing.
+    pub(crate) fn needs_more_time(&self) -> bool {
+        self.is_slowed && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
     }
 
     /// What to tell the client of an attempt that has run out of time.
@@ -413,7 +419,13 @@ impl Attempt {
     }
 
     fn ask(&self, call: CallKind, op: Op, empty_handed: bool, world: &mut impl AttemptContext) {
-        world.emit(Effect::Ask { call, op, empty_handed, seniority: self.seniority });
+        world.emit(Effect::Ask {
+            call,
+            op,
+            empty_handed,
+            seniority: self.seniority,
+            is_slowed: self.is_slowed,
+        });
     }
 
     fn granted(&mut self, input: u16, watermark: Timestamp, world: &mut impl AttemptContext) {

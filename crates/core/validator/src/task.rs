@@ -90,7 +90,7 @@ impl Task {
     /// Whether the task may go on after its deadline. A contested coin goes to the oldest attempt, which is the one
     /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
     pub fn may_finish(&self, now: Now, deadline: Duration) -> bool {
-        matches!(&self.work, TaskKind::Submit(attempt) if attempt.has_its_turn())
+        matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time())
             && now < self.began + deadline + TIME_TO_FINISH
     }
 }
@@ -190,15 +190,21 @@ impl TaskContext<'_> {
             op: Op::Read(read),
             empty_handed: true,
             seniority: None,
+            is_slowed: false,
         });
         work
     }
 
-    fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>) -> Waiting {
-        // Only an attempt that has its turn holds claims and has a seniority.
-        let extra = if seniority.is_some() && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
+    fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>, is_slowed: bool) -> Waiting {
+        // Such an attempt goes on after its deadline, and should keep the claims that it has until then.
+        let extra = if is_slowed && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
         let limit = (self.deadline + extra).saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
-        Waiting { empty_handed, seniority, limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX) }
+        Waiting {
+            empty_handed,
+            seniority,
+            is_slowed,
+            limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX),
+        }
     }
 }
 
@@ -223,8 +229,8 @@ impl AttemptContext for TaskContext<'_> {
 
     fn emit(&mut self, effect: Effect) {
         match effect {
-            Effect::Ask { call, op, empty_handed, seniority } => {
-                let waiting = self.waiting(empty_handed, seniority);
+            Effect::Ask { call, op, empty_handed, seniority, is_slowed } => {
+                let waiting = self.waiting(empty_handed, seniority, is_slowed);
                 if let Op::Offer(Write::Commit { .. }) = op {
                     assert_eq!(self.offer.replace(self.shard_client.next_call()), None, "a task offers once");
                 }
@@ -244,7 +250,7 @@ impl AttemptContext for TaskContext<'_> {
             }
             Effect::CommitOffer { payment, after } => {
                 let offer = self.offer.expect("the attempt made an Offer");
-                self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None));
+                self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None, false));
                 self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
             }
             Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),

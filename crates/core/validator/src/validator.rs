@@ -120,6 +120,7 @@ impl Validator {
                     op,
                     empty_handed: true,
                     seniority: None,
+                    is_slowed: false,
                 });
                 TaskKind::Resolve { payment, ticket, coins: [coin].into() }
             });

@@ -31,12 +31,19 @@ const LONGEST_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Contests {
-    /// The contested coins, each with its holder's seniority if that is known.
-    newer: HashMap<CoinId, Option<Ticket>>,
-    older: HashMap<CoinId, Option<Ticket>>,
+    /// The contested coins, each with what is known of its holder.
+    newer: HashMap<CoinId, Holder>,
+    older: HashMap<CoinId, Holder>,
     generation_ends: Now,
     /// When requests were first and last seen to wait for each coin. This is used only for statistics.
     waits: HashMap<CoinId, (Now, Now)>,
+}
+
+/// The tickets that hold a contested coin or are about to, if they have passed a dry run.
+#[derive(Clone, Copy, Default)]
+struct Holder {
+    seniority: Option<Ticket>,
+    is_slowed: bool,
 }
 
 impl Contests {
@@ -44,25 +51,29 @@ impl Contests {
         self.get(coin).is_some()
     }
 
-    pub fn holder_passed_dry_run(&self, coin: &CoinId) -> bool {
-        self.get(coin).flatten().is_some()
+    pub fn is_holder_slowed(&self, coin: &CoinId) -> bool {
+        self.get(coin).is_some_and(|holder| holder.is_slowed)
     }
 
     /// Whether this seniority is above that of every Claim on the coin, applied or queued.
     pub fn is_most_senior(&self, coin: &CoinId, seniority: Option<Ticket>) -> bool {
-        seniority.is_some_and(|own| self.get(coin).flatten().is_none_or(|holder| own < holder))
+        seniority.is_some_and(|own| self.seniority(coin).is_none_or(|holder| own < holder))
     }
 
-    fn get(&self, coin: &CoinId) -> Option<Option<Ticket>> {
+    fn seniority(&self, coin: &CoinId) -> Option<Ticket> {
+        self.get(coin)?.seniority
+    }
+
+    fn get(&self, coin: &CoinId) -> Option<Holder> {
         self.newer.get(coin).or_else(|| self.older.get(coin)).copied()
     }
 
-    /// Makes the coin contested, and returns its holder's seniority.
-    fn mark(&mut self, coin: CoinId) -> &mut Option<Ticket> {
+    /// Makes the coin contested, and returns its holder.
+    fn mark(&mut self, coin: CoinId) -> &mut Holder {
         if self.newer.len() >= GENERATION_COINS {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).flatten())
+        self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).unwrap_or_default())
     }
 
     /// Records the seniority of a Claim that has passed a dry run, and returns its coin. Call it when the Claim is
@@ -73,7 +84,8 @@ impl Contests {
             return None;
         };
         let holder = self.mark(input.coin);
-        *holder = Some(holder.map_or(seniority, |other| other.min(seniority)));
+        holder.seniority = Some(holder.seniority.map_or(seniority, |other| other.min(seniority)));
+        holder.is_slowed |= pending.waiting.is_slowed;
         Some(input.coin)
     }
 
@@ -144,7 +156,7 @@ impl Proposer {
 
     /// Whether the request's attempt is at least as old as the holder's.
     fn is_senior(&self, pending: &PendingWrite, coin: CoinId) -> bool {
-        let holder = self.contests.get(&coin).flatten();
+        let holder = self.contests.seniority(&coin);
         pending.waiting.seniority.is_some_and(|own| holder.is_none_or(|holder| own <= holder))
     }
 
@@ -154,7 +166,7 @@ impl Proposer {
         let mut waiters: Vec<PendingWrite> = Vec::new();
         self.parking.wake(Awaited::Coin(coin), &mut waiters);
         if self.contests.has(&coin) {
-            *self.contests.mark(coin) = None;
+            *self.contests.mark(coin) = Holder::default();
         }
         let claimant = |pending: &PendingWrite| match pending.write {
             Write::Claim { payment, .. } if !pending.is_dry_run => {

@@ -10,6 +10,7 @@ mod backlog;
 mod capacity;
 mod contest;
 mod offered;
+mod pace;
 mod parking;
 mod spenders;
 mod timekeeper;
@@ -31,6 +32,7 @@ pub(crate) use self::capacity::Ceiling;
 use self::contest::Contests;
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
+use self::pace::LogPace;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
@@ -128,8 +130,7 @@ pub(crate) struct Proposer {
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
-    /// Since when writes have been queued and no entry has been applied.
-    stalled_since: Option<Now>,
+    pace: LogPace,
     last_claim: Option<Ticket>,
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
     taking: HashMap<CoinId, PaymentId>,
@@ -164,7 +165,7 @@ impl Proposer {
             entries: VecDeque::new(),
             proposed: 0,
             queued_bytes: 0,
-            stalled_since: None,
+            pace: LogPace::default(),
             last_claim: None,
             taking: HashMap::new(),
             accepting: HashSet::new(),
@@ -256,14 +257,8 @@ impl Proposer {
         let patience = self.patience(&pending);
         let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
             Ok(()) if pending.is_dry_run => {
-                // The attempt would hold its other coins while it waited for this log.
-                let is_hung = self
-                    .stalled_since
-                    .is_some_and(|since| since + timeouts::LOG_HUNG_AFTER <= pending.arrived);
-                let refusal = self
-                    .refusal(state, &pending.write, is_new)
-                    .or(is_hung.then_some(RetryReason::Overloaded));
-                let reply = refusal.map_or(ShardReply::Granted, ShardReply::Busy);
+                let refusal = self.refusal(state, &pending.write, is_new);
+                let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
                 return pending.caller.reply(&mut self.replies, reply);
             }
             Ok(()) => {
@@ -431,7 +426,8 @@ impl Proposer {
     /// Applies this leader's oldest entry, from the writes that it was made of.
     pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
         let (time, count) = self.entries.pop_front().expect("the entry is ours");
-        (self.proposed, self.stalled_since) = (self.proposed - count, None);
+        self.proposed -= count;
+        self.pace.note_applied();
         if let Some(time) = time {
             state.apply(&Write::AdvanceTime(time));
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
@@ -452,6 +448,7 @@ impl Proposer {
                     // age. This cannot go on for long, since only one that is at least as senior may join after it.
                     if let ShardReply::Claimed { .. } = reply
                         && let Some(coin) = self.contests.note_holder(&pending)
+                        && pending.waiting.is_slowed
                     {
                         state.restart_claim_age(&coin);
                     }
@@ -522,9 +519,7 @@ impl Proposer {
     }
 
     pub fn expire(&mut self, now: Now) {
-        if !self.queue.is_empty() {
-            self.stalled_since.get_or_insert(now);
-        }
+        self.pace.tick(now, !self.queue.is_empty());
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
@@ -570,11 +565,10 @@ impl Proposer {
         self.replies
     }
 
-    /// Whether the coin's claim is to be resolved at this `age`. A holder that has passed a dry run is not hurried: it
-    /// is no worse than those who wait, and on a slow log each of them would be aborted in turn before it could commit.
+    /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried, or
+    /// every holder in turn would be aborted before it could commit.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
-        let is_hurried =
-            || self.parking.has(Awaited::Coin(coin)) && !self.contests.holder_passed_dry_run(&coin);
+        let is_hurried = || self.parking.has(Awaited::Coin(coin)) && !self.contests.is_holder_slowed(&coin);
         age >= self.tuning.resolve_after || (age >= self.tuning.resolve_awaited_after && is_hurried())
     }
 

@@ -102,7 +102,8 @@ pub fn rings(script: &mut AttackScript) {
     script.world.clients.paused = true;
     script.split();
     let mints: Vec<_> = (0..16).map(|number| mint(script, number % 2 == 0)).collect();
-    let mut coins: Vec<_> = mints.iter().flat_map(|mint| (0..INPUTS).map(|index| mint.spend(index))).collect();
+    let mut coins: Vec<_> =
+        mints.iter().flat_map(|mint| (0..INPUTS).map(|index| mint.spend(index))).collect();
     script.world.rng.shuffle(&mut coins);
     script.wait(Duration::from_secs(1));
     let nodes = script.world.nodes();

@@ -363,7 +363,8 @@ impl Model for ModelCase {
         }
         for op in state.sent.iter().map(|op| decode(op)) {
             if let Op::Write(Write::Claim { payment, ticket, input }) = op {
-                let is_held = matches!(state.read(Read::Coin(input)), ShardReply::Present { holder, .. } if holder == Some(payment));
+                let found = state.read(Read::Coin(input));
+                let is_held = matches!(found, ShardReply::Present { holder, .. } if holder == Some(payment));
                 actions.extend(is_held.then_some(Action::Resolve(input.coin, payment, ticket)));
             }
             if let Op::Offer(Write::Claim { payment, ticket, input }) = op {
