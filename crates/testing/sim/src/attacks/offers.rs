@@ -6,7 +6,7 @@ use tollgate_lane::{LaneMessage, LedgerTuning, Phase};
 use tollgate_ledger::{OfferStats, Op, Write};
 use tollgate_payment::{ClientRequest, Draft, Placement};
 use tollgate_topology::timeouts::RESOLVE_AFTER;
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::resolver::{INPUTS, merge, mint, output, unseen_beside};
 use super::script::{AttackScript, MOMENT, SHARD};
@@ -96,8 +96,8 @@ pub fn late_offer(script: &mut AttackScript) {
     script.wait(MOMENT);
 }
 
-/// Payments in rings, each of which wants a coin that the next wants too. Wait-die and the validators must end every
-/// claim, since one that is left to the shard's resolver keeps its rivals waiting for seconds.
+/// Payments in rings, each of which wants a coin that the next wants too. A leader hands over meanwhile, which
+/// may lose a Settle or a Release. Nobody may have to wait until such a claim is 3 s old.
 pub fn rings(script: &mut AttackScript) {
     script.world.clients.paused = true;
     script.split();
@@ -117,8 +117,11 @@ pub fn rings(script: &mut AttackScript) {
         }
         script.wait(MOMENT / 30);
     }
-    script.expect_within(RESOLVE_AFTER / 2, "the answers", |script| script.world.clients.calls.is_empty());
-    script.expect_within(MOMENT, "the end of the claims", |script| script.world.no_claims().is_ok());
+    let (delay, heir) = (script.world.rng.up_to(2 * MOMENT), script.members::<3>()[1]);
+    script.wait(delay);
+    script.world.order(SHARD, ChangeKind::Lead(heir));
+    script
+        .expect_within(RESOLVE_AFTER * 2 / 3, "the answers", |script| script.world.clients.calls.is_empty());
 }
 
 /// Small groups of rivals, whose every request and reply is lost, copied or delayed by itself. Nothing else fails.

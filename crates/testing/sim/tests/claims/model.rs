@@ -34,7 +34,8 @@ pub struct ModelCase {
     pub spare_tickets: u64,
     /// Whether the first payment may expire. Its rivals outlive it unless their expiry is the same.
     pub has_expiry: bool,
-    /// Whether first attempts offer their Commits.
+    /// Whether first attempts offer their Commits. Only such cases have late grants, of first and later tickets alike,
+    /// since those multiply the states.
     pub offers: bool,
 }
 
@@ -200,7 +201,7 @@ impl ModelCase {
         // so it can be sent now. If it would resolve the ticket instead, that is `Action::Resolve`.
         for (call, op) in calls.extract_if(.., |(call, _)| !attempt.wants(*call)) {
             if let (Some(LateGrant::Release(release)), true) =
-                (LateGrant::of(&decode(&op)), Some(call) != answered)
+                (LateGrant::of(&decode(&op)), self.offers && Some(call) != answered)
             {
                 state.sent.insert(encode(&Op::Write(release)));
             }
@@ -354,7 +355,7 @@ impl Model for ModelCase {
                         let replies = grants.map(|grant| ShardReply::Claimed { watermark: grant.watermark });
                         actions.extend(replies.map(|reply| Action::Hear(number, *call, reply)));
                     }
-                    Op::Write(Write::Commit { .. }) => {
+                    Op::Write(Write::Commit { .. }) if self.offers => {
                         actions.push(Action::Hear(number, *call, ShardReply::NoOffer))
                     }
                     _ => {}
