@@ -1,0 +1,71 @@
+# Offers: three hops in place of four
+
+- **Decision:** A first attempt sends its Commit to the home along with its Claims, and the inputs' shards grant to the home directly. A short
+  `CommitOffer` from the validator is the fallback.
+- **Status:** In use since ca15220.
+- **Key figure:** In the simulator, 97% of 12,000 Offers on a sound network were committed by their grants, and no payment was sent twice.
+- **What lost:** Dropping a grant that comes before its Offer; sending the whole Commit again as the fallback; offering the links of a chain.
+
+## The problem
+
+A payment with an input on another shard made four hops: Claim, grant, Commit, answer. On a large cluster a hop waits for a round of packets
+and often for a relay, so it is a large part of the latency. The grant's trip through the validator decides nothing, since the validator
+only counts grants. This entry has no timings from separate machines. The machine that we built it on was too crowded to measure one hop.
+
+## What we chose
+
+Only the chosen options were built. The others lost on paper.
+
+| question | options | why |
+| --- | --- | --- |
+| A grant arrives before its Offer. | Drop it, or **keep it for a second**. | The two take different routes, and a busy link can delay an Offer by more than a Claim takes. Keeping it costs no new table: the entry is simply made by whichever comes first. |
+| A grant or an Offer is lost. | Wait for the resend timer; always send the Commit as before; **send 56 bytes, and the Commit only if the home lacks the Offer**. | The timer costs a second at every change of leader. A second Commit doubles the largest message of every payment, and the home would screen it too. |
+| How does the home know that it need not ask for the Commit? | Look in its queue and history, or **keep the entry until `CommitOffer` comes**. | A Commit may also be parked or in the backlog. Asking for a copy of those would add work exactly under overload. |
+| How do grants travel? | A message of their own, or **as requests of the lane's validator**. | They then share its batches, its map and its detours, with no new routing. |
+| How is the table kept fair? | Count each client's bytes at every Offer, or **only when it is full**. | An entry can be dropped without a reply, so the rare eviction may be crude, and the usual path is one hash look-up for each message. |
+| Are chains offered? | Yes, or **not while the parent is still claiming at this validator**. | The home would take the links up in the order of their grants, and judge most of them twice. |
+
+An Offer is owed no reply until its claims are granted. Otherwise one slow input would make every home look congested.
+
+## How many save the hop
+
+| where | by the grants | by `CommitOffer` | Offer missing |
+| --- | --- | --- | --- |
+| simulator, 6 nodes, no faults, 100 seeds (a script changed for the purpose) | 11,659 | 341 | 0 |
+| `tollgate bench --rate 5000 --seconds 8 --coins 200000`, 6 nodes on a crowded machine, f4b875c | 24,508 | 2,145 | 0 |
+
+With six nodes, a third of the validators are on the node of the home or of the input. Their word then makes as few hops as the grant,
+so it should often win without any loss. We did not check that this explains the whole second column.
+
+## The shortcuts
+
+The exhaustive check gives the real `Attempt`, `Offers` and `ShardState` to stateright. It had no late replies, on the argument that to hear a
+reply late is only to send the next request late. That is false once the home can answer before a grant arrives, so grants can now be late.
+Each of these is a planted bug, and `plant-bugs.sh` shows that both the check and the simulator catch it.
+
+| bug | the shortcut | steps in the check | in the simulator |
+| --- | --- | --- | --- |
+| `trust-refusal` | Release without Abort, because a rival held an input. | 8 | the attack `late-offer` |
+| `trust-spent` | Release without Abort, because an input is spent by nobody named. | 7 | `scrambled`, 3 seeds of 197 |
+| `late-grant` | Release a grant that comes after the ticket was given up. | 5 | random seeds |
+| `early-answer` | Release a grant that `accepted` has overtaken. | 5 | random seeds |
+| `trust-drop` | Release because the home does not have the Offer. | 4 | random seeds |
+| `any-ticket` | Take a grant of another ticket. | 4 | random seeds |
+| `any-coin` | Count grants. | 4 | random seeds |
+| `early-grant` | Grant when the Claim is proposed. | 4 | `lost-claim` |
+| `own-range` | Take every input outside the range for claimed. | 6 | random seeds |
+
+The check with Offers also catches `timer`, `no-tickets`, `trust-busy`, `no-floor`, `recreate` and `ignore-grants`.
+
+We expected random seeds to catch all nine, and 200 of them caught seven. Even with every message lost, copied or delayed by itself, 200 seeds
+missed `trust-refusal`. The refusal makes the coin contested, so a late copy of that Claim is refused for 10 to 20 s, by a rule that exists only
+for fairness. The attack waits for 21 s.
+
+Offers and late grants multiply the check's states. Seven of its nine older cases passed with them, the largest with 2.4 million states. We stopped the two
+with two claims each at 9 GB. The tests therefore run those nine as before, and six smaller cases with Offers, of 238,000 states in all.
+
+## What it costs
+
+- Two more small messages for a payment with one claim: a grant of 90 bytes, and `CommitOffer`.
+- A first attempt that is granted one input and refused another must now abort before it releases. While its home has no majority, it cannot.
+- A storm's losers send their payments to their homes for nothing. They log nothing: `storm` put 3 requests in the log, against 2 without Offers.
