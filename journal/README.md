@@ -99,6 +99,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [archive-format.md](archive-format.md): the format of the archive of accepted payments.
 - [spool.md](spool.md): holding accepted payments until they are archived, through checkpoints and outages.
 - [archive-evidence.md](archive-evidence.md): never trimming into a copy of the archive, racing uploads, and reading the archive back.
+- [starved-retries.md](starved-retries.md): why a sharp limit on queries of the archive refused one retry for a minute.
 - [small-files.md](small-files.md): which small files a power cut could take, and the one way to write them.
 - [feed.md](feed.md): streaming accepted payments from any past point, with no state in the nodes.
 - [horizon.md](horizon.md): forgetting expired payments safely, so that nodes do not grow with the ledger's age.

@@ -35,7 +35,7 @@ test can show that a store is not atomic, but never that it is.
 The loss needs two writers of one name with different records. So the leader now logs `CutSpool` first, and only one cut counts until the next trim. Every writer of a name then has the same
 records, and it does not matter who wins. Sealed files and origins were always like that. This costs one log entry for each segment, and removed the code by which an offer grew to match another leader's.
 
-`init` still races eight creates, four times. It refuses a store that mixes their contents or overwrites a finished object, and only notes one that lets several win.
+`init` still races eight creates, four times. It refuses a store that mixes their contents or overwrites a finished object, and only notes one that lets several win, as s3s-fs did.
 
 One thing got harder. A failed upload used to halve the next, so that a backlog drained through a slow link. A cut cannot shrink, so now the time limit doubles instead, from 30 s up to 16 minutes.
 
@@ -58,3 +58,12 @@ files or so. A saved position would give a bound for one lost file, but would fi
 Such a node went on leading, so its shards archived nothing, and every horizon waited for them. Followers could upload in its place, now that the cut is in the log, but they would also have to seal
 and to write watermarks. It was less code to have the node give up its leaderships, as one with a slow disk does. It does so only if most of the panel of five has an archive that works, twice in a row. So
 when the archive is down for everybody, no leadership moves.
+
+## What we got wrong
+
+Both cluster tests failed once, on a machine whose load had gone past 2,000, and each showed something (fixed by bdaac55).
+
+- No horizon moved at all. We did not find which wait had held it, but the search showed two faults. Witnesses had 4 s for a first seal, whose hundred files they read one by one, which a slow store would never allow.
+  They now read eight at a time, and have 20 s. And a node counted as fit to lead again whenever the panel did not answer.
+- The test of the old copy waited for that node to lead, which it now refuses to do. So the test has two forms. In one the node raises its alarm, and the others archive. In the other the copy shares the true
+  archive's probes, so the node leads as before, and only the witnesses prevent the loss.

@@ -1,7 +1,7 @@
 # Small files and power cuts
 
 - **Decision:** One crate, `tollgate-durable`, writes small files: under another name, then a sync, a rename, and a sync of the folder.
-- **Status:** In use.
+- **Status:** In use since 82a4c34.
 - **Key figure:** Of the nine places that we examined, two took all four steps.
 - **What lost:** Repairing each place by itself.
 
