@@ -61,8 +61,8 @@ We expected random seeds to catch all nine, and 200 of them caught seven. Even w
 missed `trust-refusal`. The refusal makes the coin contested, so a late copy of that Claim is refused for 10 to 20 s, by a rule that exists only
 for fairness. The attack waits for 21 s.
 
-Offers and late grants multiply the check's states. Seven of its nine older cases passed with them, the largest with 2.4 million states. We stopped the two
-with two claims each at 9 GB. The tests therefore run those nine as before, and six smaller cases with Offers, of 238,000 states in all.
+Offers multiply the check's states by two to five, and late grants alone by about a tenth at most. Seven of its nine older cases passed with them, the largest with 2.4 million states. We stopped the two
+with two claims each at 9 GB. The tests therefore run those nine without Offers, and six smaller cases with Offers, of 238,000 states in all.
 
 ## What it costs
 

@@ -43,12 +43,14 @@ We also tried making a junior attempt wait in its dry run while a senior one hol
 An attempt that outlives its deadline could hold a coin for seconds while it waits for a log that never answers, as in the attack `stuck-rival`. So a log
 that has applied nothing for 1.5 s now fails dry runs.
 
+On real processes, with the syncs of all three nodes slowed to 500 ms so that no handover could help, the slowest of 64 owners took 6.1 s. With no rival they took up to 2.1 s.
+
 ## What we got wrong
 
 At first every holder that had passed a dry run got 3 s. `conflict-rings` then once took 3.5 s, where it usually takes 0.5 s. We suspected Offers, but rings in the
 simulator took the same time with and without them. They reproduced it once a leader handed over in the middle: a lost Settle or Release now blocked a coin for 3 s, and
-not for 700 ms. 14 of 150 seeds took over 2.5 s, against none with the old timer. So the extra time now goes only to attempts whose dry run met a slow log, and
-the attack `rings` guards that.
+not for 700 ms. 14 of 150 seeds took over 2.5 s, against none with the old timer. So the extra time now goes only to attempts whose dry run met a slow log.
+A unit test guards that. The attack `rings` is a weak guard: with the change undone, it failed in only 1 seed of 150.
 
 ## What is still open
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollgate_ledger::{LedgerTuning, Obstacle, Op, ShardReply, Waiting};
-use tollgate_payment::Payment;
+use tollgate_payment::{Payment, RetryReason};
 
 use crate::refused;
 use crate::support::{TestLeader, claim, commit, is_claimed, mint, pay, release, ticket};
@@ -217,4 +217,37 @@ fn the_age_of_a_claim_includes_those_before_it_while_anybody_waits() {
         leader.call(release(coin, holder));
     }
     assert!(leader.shard.stats().oldest_claim > Duration::from_secs(10));
+}
+
+#[test]
+fn only_a_holder_that_met_a_slow_log_is_given_time_to_finish() {
+    for is_slowed in [false, true] {
+        let mut leader = TestLeader::new();
+        let coin = leader.mint(0);
+        leader.send_with(claim(&pay(coin, 1), 10), Waiting { is_slowed, ..after_dry_run(10) });
+        leader.round();
+        leader.wait(0);
+        leader.send_with(claim(&pay(coin, 2), 11), after_dry_run(5));
+        assert_eq!(leader.wait(700).is_empty(), is_slowed);
+        assert_eq!(leader.wait(2300).len(), 1);
+    }
+}
+
+#[test]
+fn a_dry_run_reports_a_slow_log_and_fails_on_a_hung_one() {
+    let mut leader = TestLeader::new();
+    let (payment, other) = (pay(leader.mint(0), 1), pay(leader.mint(1), 1));
+    leader.send(claim(&other, 10), true);
+    let replies = [0, 100, 1400].map(|ms| {
+        leader.wait(ms);
+        let call = leader.send(dry_run(&payment, 11), true);
+        leader.reply(call).unwrap()
+    });
+    assert_eq!(
+        replies,
+        [ShardReply::Granted, ShardReply::GrantedSlowly, ShardReply::Busy(RetryReason::Overloaded)]
+    );
+    leader.round();
+    leader.wait(5000);
+    assert_eq!(leader.call(dry_run(&payment, 12)), Some(ShardReply::Granted));
 }

@@ -42,7 +42,7 @@ fn pay_by(expiry: Expiry, coins: &[u16], home: u16) -> Payment {
     in_slot(home, Draft::transfer(inputs, output(coins.len())).expiring(expiry))
 }
 
-/// Checks one case without Offers. Offers multiply its states many times, so it is checked with them too only if
+/// Checks one case without Offers. Offers multiply its states by two to five, so it is checked with them too only if
 /// `TOLLGATE_FULL_MODEL` is set. That takes over 9 GB. The smaller cases in [`offers`] always run.
 fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     if std::env::var_os("TOLLGATE_FULL_MODEL").is_some() {

@@ -34,8 +34,7 @@ pub struct ModelCase {
     pub spare_tickets: u64,
     /// Whether the first payment may expire. Its rivals outlive it unless their expiry is the same.
     pub has_expiry: bool,
-    /// Whether first attempts offer their Commits. Only such cases have late grants, of first and later tickets alike,
-    /// since those multiply the states.
+    /// Whether first attempts offer their Commits.
     pub offers: bool,
 }
 
@@ -201,7 +200,7 @@ impl ModelCase {
         // so it can be sent now. If it would resolve the ticket instead, that is `Action::Resolve`.
         for (call, op) in calls.extract_if(.., |(call, _)| !attempt.wants(*call)) {
             if let (Some(LateGrant::Release(release)), true) =
-                (LateGrant::of(&decode(&op)), self.offers && Some(call) != answered)
+                (LateGrant::of(&decode(&op)), Some(call) != answered)
             {
                 state.sent.insert(encode(&Op::Write(release)));
             }
