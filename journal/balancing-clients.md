@@ -56,6 +56,23 @@ The command is `tollgate bench --nodes 6 --threads 8 --coins 4000000 --discard-a
 96744b9 also has other changes to the nodes, among them their measure of slowness. The host withheld much CPU from the stalled run of 3d41e86, which was behind even before
 the stall. After its stall, 96744b9 accepted about 225,000 a second. That leaves 25,000 a second for a backlog of 500,000, so it had not caught up when the run ended 15 s later.
 
+At 7c8fdda, on the same kind of machine, two runs of each:
+
+| trial | result |
+| --- | --- |
+| The same stall at 170,000 a second, about four fifths of capacity | p99 was back at 45 ms or less 6 and 7 s after it. The slowest payment took 6.8 and 10.2 s. |
+| 350,000 a second for 10 s | 216,000 and 207,000 accepted. |
+| One node frozen for 3 s at 100,000 a second | p99 of that second was 762 and 791 ms, and normal in the next. The slowest payment took 3.4 and 4.1 s. |
+
+That last tail belongs to rivals. A rival cannot be decided while a claim of the frozen validator holds its coin, and that claim is resolved only after 3 s. At 15,000 a second on a shared
+machine, the slowest payment took 0.75 and 0.77 s in a workload with no rivals, and 3.3 and 3.8 s in one with 2%.
+
+`tollgate-chaos --scenario retry-storm --seconds 30` at c5cc467, once, on six shared cores, found a capacity of 56,000. The SDK's clients were back to normal after 3 s, with 0.1 retries for each payment.
+Offered twice the capacity, the cluster accepted 110% of it. Clients that resend everything caused 2.6 retries for each payment and were only just back to normal when the watch ended, and status queries were
+refused beside payments. Those two aims need changes to the node's admission.
+
+In lasting overload, a few payments wait far longer than the rest. We suspect the rule that retries with the fewest failures go first, and have not tested that.
+
 ## Wrong guesses
 
 - **A link that is slow to open leads to a dead machine.** At first a client opened another link beside any that took 250 ms. But a node gives handshakes only a quarter of a core. When
