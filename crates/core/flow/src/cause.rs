@@ -6,8 +6,6 @@ use std::ops::AddAssign;
 pub enum Cause {
     /// The node held too many unanswered requests.
     Memory,
-    /// It came while its stream's queue was too old.
-    Delay,
     /// It belonged to a flood, and was not served at once.
     Flood,
     /// It waited in the queue for as long as any request may.
@@ -24,9 +22,8 @@ pub enum Cause {
 }
 
 impl Cause {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::Memory,
-        Self::Delay,
         Self::Flood,
         Self::Expired,
         Self::Pressure,
@@ -38,7 +35,6 @@ impl Cause {
     pub fn label(self) -> &'static str {
         match self {
             Self::Memory => "memory",
-            Self::Delay => "delay",
             Self::Flood => "flood",
             Self::Expired => "expired",
             Self::Pressure => "pressure",

@@ -1,7 +1,21 @@
 //! The rules by which a node shares itself among clients. They have no threads, and are told the time.
+//!
+//! A request meets them in this order, and docs/overload.md explains why:
+//!
+//! 1. [`Intake`] says how fast its stream is read.
+//! 2. It waits in its [`StreamQueue`], which refuses it if that takes too long.
+//! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
 
 mod cause;
+mod demand;
+mod fair_queue;
+mod intake;
 mod shared_rate;
+mod stream_queue;
 
 pub use cause::{Cause, Refusals};
+pub use demand::Demand;
+pub use fair_queue::FairQueue;
+pub use intake::Intake;
 pub use shared_rate::SharedRate;
+pub use stream_queue::{Served, StreamQueue, TaggedRequest, cost};

@@ -12,11 +12,13 @@ use tollgate_topology::timeouts::{DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, SUSPEC
 use tollgate_topology::{NodeId, Now};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
-/// A shard is congested if, over one period, three writes in four took longer than this.
+/// A period is slow if three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);
 /// Two routes to a shard seldom differ by this much.
 const PASSED_OVER_BY: Duration = Duration::from_millis(250);
+/// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
+const SLOW_PERIODS: u32 = 3;
 /// A congested shard may have as many calls outstanding as it answered in the last period, plus this many.
 const SPARE_CALLS: usize = 32;
 
@@ -39,7 +41,8 @@ pub(crate) struct ShardHealth {
     /// The members that have been detours. Each gets a turn before any gets a second.
     tried: Vec<NodeId>,
     period: Period,
-    /// The number of replies in the last period, if that period showed congestion.
+    slow_periods: u32,
+    /// The number of replies in the last period, if the shard is congested.
     congested: Option<usize>,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
@@ -126,9 +129,10 @@ impl ShardHealth {
         self.silent_since.get_or_insert(now);
         if now >= self.period.began + PERIOD {
             let ended = std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
-            let standing =
-                4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.is_congested());
-            self.congested = standing.then_some(ended.replies);
+            let is_slow =
+                4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
+            self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
+            self.congested = (self.slow_periods == SLOW_PERIODS).then_some(ended.replies);
         }
         if self.is_down(now) {
             return Some((0, RetryReason::NoMajority));
@@ -137,19 +141,15 @@ impl ShardHealth {
     }
 
     /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:
-    /// the shard is congested, and has answered no later write.
+    /// the shard was slow in the last period, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
-        self.is_congested() && self.reached <= sent
+        self.slow_periods > 0 && self.reached <= sent
     }
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,
     /// and has answered a write that was sent much later. TCP's fast retransmission reasons in the same way.
     pub fn has_passed_over(&self, sent: Now) -> bool {
-        !self.is_congested() && self.reached >= sent + PASSED_OVER_BY
-    }
-
-    fn is_congested(&self) -> bool {
-        self.congested.is_some()
+        self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY
     }
 
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {

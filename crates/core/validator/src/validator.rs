@@ -101,6 +101,10 @@ impl Validator {
         }
         let prefixes = self.map().prefixes_needed_by(client_request);
         let outcome = self.shard_client.admit(prefixes);
+        if outcome == Err(RetryReason::Overloaded) && client_request.is_look_up() {
+            // It is the shard's writes that are slow, and a look-up adds none.
+            return Ok(());
+        }
         self.refusals.count(Cause::SlowShard, usize::from(outcome == Err(RetryReason::Overloaded)));
         outcome
     }

@@ -25,6 +25,10 @@ pub enum ClientResponse {
 }
 
 impl<P> ClientRequest<P> {
+    pub fn is_look_up(&self) -> bool {
+        !matches!(self, Self::Submit(_))
+    }
+
     /// The `retry` response to this request.
     pub fn deferred(&self, retry: Retry) -> ClientResponse {
         match self {

@@ -58,6 +58,8 @@ pub struct Limits {
     pub feeds_per_client: usize,
     /// A stream is not read while this many of its requests are unanswered.
     pub stream_requests: usize,
+    /// The same for look-ups alone, which the node does not refuse for being too many.
+    pub stream_look_ups: usize,
     /// A stream is also not read while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
     /// For the requests of one client that are being read or answered, on every route.
@@ -88,6 +90,7 @@ impl Default for Limits {
             feeds: 128,
             feeds_per_client: 32,
             stream_requests: 1 << 17,
+            stream_look_ups: 1 << 14,
             stream_bytes: 64 << 20,
             body_bytes_per_client: 256 << 20,
             response_bytes_per_client: 64 << 20,

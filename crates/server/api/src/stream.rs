@@ -2,15 +2,16 @@
 //! responses out.
 //!
 //! One state machine reads and writes, and runs only while the client takes its output. It also stops
-//! reading when too much is unanswered. HTTP/2 flow control then holds back that client and no other.
+//! reading when too much is unanswered, or [too much is refused](Intake). HTTP/2 flow control then holds back that client and no other.
 
 use std::sync::Arc;
-use std::{mem, time::Duration};
+use std::{mem, time::Duration, vec};
 
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
+use tollgate_flow::{Intake, TaggedRequest};
 use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
@@ -39,7 +40,13 @@ struct RequestStream {
     replier: Replier,
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     credential_check: Interval,
+    /// The rest of the last batch that was read, which waits for the intake.
+    waiting: vec::IntoIter<TaggedRequest>,
+    intake: Intake,
+    opened: Instant,
+    /// It includes those that are waiting.
     unanswered: usize,
+    unanswered_look_ups: usize,
     held_bytes: Quota<()>,
     /// Once set, nothing more is read, and the stream ends in this way when all is answered.
     ending: Option<Result<(), Status>>,
@@ -56,7 +63,11 @@ impl StreamSetup {
             replier,
             replies,
             credential_check,
+            waiting: Default::default(),
+            intake: Intake::default(),
+            opened: Instant::now(),
             unanswered: 0,
+            unanswered_look_ups: 0,
             held_bytes,
             ending: None,
         };
@@ -73,6 +84,8 @@ impl RequestStream {
             if let Some(ending) = self.ending.take_if(|_| self.unanswered == 0) {
                 return ending.map(|()| None);
             }
+            self.ask();
+            let is_waiting = self.waiting.len() > 0;
             let (open, has_room) = (self.ending.is_none(), self.has_room());
             tokio::select! {
                 biased;
@@ -84,9 +97,10 @@ impl RequestStream {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
                 Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
-                batch = self.opening.requests.message(), if open && has_room => {
+                () = async { sleep(Intake::RETRY_AFTER).await }, if is_waiting => {}
+                batch = self.opening.requests.message(), if open && has_room && !is_waiting => {
                     self.ending = match batch {
-                        Ok(Some(batch)) => self.ask(batch).err().map(Err),
+                        Ok(Some(batch)) => self.unpack(batch).err().map(Err),
                         Ok(None) => Some(Ok(())),
                         Err(status) => Some(Err(status)),
                     };
@@ -98,21 +112,31 @@ impl RequestStream {
     fn has_room(&self) -> bool {
         let limits = &self.opening.limits;
         self.unanswered < limits.stream_requests
+            && self.unanswered_look_ups < limits.stream_look_ups
             && self.held_bytes.held_by(()) < limits.stream_bytes
             && !self.opening.meter.is_half_full()
     }
 
-    fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
+    fn unpack(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
         // One parked payment keeps its whole batch in memory, so the batch counts until the last is dropped.
         let mut own = self.held_bytes.nothing_for(());
         own.overdraw(batch.payments.len());
         batch.payments = keep_with(mem::take(&mut batch.payments), (own, self.opening.meter.split_off()));
         let requests = batch.unpack()?;
-        if !requests.is_empty() {
-            self.unanswered += requests.len();
-            self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
-        }
+        self.unanswered += requests.len();
+        self.unanswered_look_ups += requests.iter().filter(|(_, request)| request.is_look_up()).count();
+        self.waiting = requests.into_iter();
         Ok(())
+    }
+
+    /// Passes on as many of the waiting requests as the intake allows.
+    fn ask(&mut self) {
+        let requests = match self.intake.take(self.opened.elapsed(), self.waiting.len()) {
+            0 => return,
+            all if all == self.waiting.len() => mem::take(&mut self.waiting).collect(),
+            some => self.waiting.by_ref().take(some).collect(),
+        };
+        self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
     }
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
@@ -122,7 +146,10 @@ impl RequestStream {
         {
             answers.extend(more);
         }
+        let look_ups = answers.iter().filter(|(_, it)| !matches!(it, ClientResponse::Submit(_))).count();
+        self.intake.note_answers(self.opened.elapsed(), answers.iter().map(|(_, answer)| answer));
         self.unanswered -= answers.len();
+        self.unanswered_look_ups -= look_ups;
         v1::Answers { slowness_us: self.opening.service.slowness_us(), ..v1::Answers::pack(answers) }
     }
 }

@@ -157,7 +157,11 @@ impl Service for Node {
         if let Some(reason) = self.why_not_now() {
             return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
         }
-        let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| limit.charge(&requests));
+        let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| {
+            // Look-ups are charged first, so that they are refused last.
+            requests.sort_by_key(|(_, request)| !request.is_look_up());
+            limit.charge(&requests)
+        });
         if let Some((allowed, retry)) = excess {
             self.admission.refuse(requests.split_off(allowed), retry, &replier);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tollgate_api::Tag;
 use tollgate_flow::Cause;
 use tollgate_payment::{
-    ClientRequest, ClientResponse, PaymentId, Rejection, Retry, SignedPayment, Verdict, Verifier,
+    ClientRequest, ClientResponse, PaymentId, Rejection, SignedPayment, Verdict, Verifier,
 };
 
 use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
@@ -42,8 +42,9 @@ pub fn serve(node: &Node) {
         drop(spent);
         for flood in batch.iter_mut().filter(|part| part.is_sheddable) {
             let (view, backpressure) = (node.view.borrow().clone(), node.backpressure.read());
-            let refused =
-                flood.turn_away(|request| backpressure.is_needed_by(started, &view.shards, request));
+            let refused = flood.turn_away(|request| {
+                !request.is_look_up() && backpressure.is_needed_by(started, &view.shards, request)
+            });
             node.meters.refusals.lock().count(Cause::Pressure, refused);
         }
         verify(&mut verifier, &mut batch);
@@ -137,7 +138,7 @@ impl Checking {
         for (tag, cost, client_request) in
             self.passed.extract_if(.., |(_, _, client_request)| must_refuse(client_request))
         {
-            self.refused.push((tag, client_request.deferred(Retry { elsewhere: false, ..OVERLOADED })));
+            self.refused.push((tag, client_request.deferred(OVERLOADED)));
             self.refused_cost += cost;
         }
         self.refused.len() - before

@@ -14,7 +14,7 @@ fn to_one_shard() -> (ShardClient<()>, GroupId) {
 }
 
 /// Whether a shard is given new work after its writes have each taken half a second.
-fn admits_after_slow_writes(were_parked: bool) -> bool {
+fn admits_after_slow_writes(were_parked: bool, periods: u32) -> bool {
     let (mut shard_client, group) = to_one_shard();
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
     (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(Op::Write(write.clone()))));
@@ -23,12 +23,13 @@ fn admits_after_slow_writes(were_parked: bool) -> bool {
         assert_eq!(shard_client.take_reply(Now::ZERO, call, &ShardReply::Parked { for_parent: true }), None);
     }
 
-    let later = Duration::from_millis(500);
-    calls[..10]
-        .iter()
-        .for_each(|&call| assert!(shard_client.take_reply(later, call, &ShardReply::Accepted).is_some()));
-    shard_client.heard(later, group);
-    shard_client.review(later, true, |()| true);
+    for (period, some) in (0..periods).zip(calls.chunks(10)) {
+        let later = Duration::from_millis(500) + period * Duration::from_millis(200);
+        some.iter()
+            .for_each(|&call| assert!(shard_client.take_reply(later, call, &ShardReply::Accepted).is_some()));
+        shard_client.heard(later, group);
+        shard_client.review(later, true, |()| true);
+    }
     shard_client.admit([0].into_iter()).is_ok()
 }
 
@@ -61,8 +62,13 @@ fn a_shard_that_is_down_comes_back_by_the_second_detour() {
 
 #[test]
 fn parked_writes_do_not_make_a_shard_look_congested() {
-    assert!(!admits_after_slow_writes(false));
-    assert!(admits_after_slow_writes(true));
+    assert!(!admits_after_slow_writes(false, 3));
+    assert!(admits_after_slow_writes(true, 3));
+}
+
+#[test]
+fn one_stall_does_not_make_a_shard_look_congested() {
+    assert!(admits_after_slow_writes(false, 2));
 }
 
 #[test]

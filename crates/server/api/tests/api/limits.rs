@@ -65,6 +65,28 @@ async fn a_client_that_does_not_read_is_not_read_either() {
 }
 
 #[tokio::test]
+async fn a_stream_that_is_refused_is_read_only_a_few_times_as_fast_as_it_is_served() {
+    let mut api = TestServer::open().await;
+    let (requests, mut answers) = api.stream().await;
+    tokio::spawn(async move { while answers.next().await.is_ok() {} });
+    requests.send([submission(0, 10)]).await.unwrap();
+    let overloaded = ClientResponse::Submit(Verdict::Retry(Retry::new(RetryReason::Overloaded, 100)));
+    api.answer(&[overloaded]).await;
+
+    requests.send((0..16_000).map(|tag| submission(tag, 10))).await.unwrap();
+    let (first, replier) = api.next_asked().await;
+    assert!(first.len() < 4000, "{}", first.len());
+    replier.send(first.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
+    let mut tags = Vec::from_iter(first.iter().map(|(tag, _)| *tag));
+    while tags.len() < 16_000 {
+        let (asked, replier) = api.next_asked().await;
+        tags.extend(asked.iter().map(|(tag, _)| *tag));
+        replier.send(asked.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
+    }
+    assert!(tags.into_iter().eq(0..16_000));
+}
+
+#[tokio::test]
 async fn each_client_has_only_so_many_streams() {
     let api = TestServer::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
     let first = api.stream().await;

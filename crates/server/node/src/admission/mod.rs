@@ -1,65 +1,52 @@
 //! Admission control: which client requests the node works on, and in what order.
 //!
-//! All of this happens before a payment is decoded, so that refusing one costs almost nothing. A request must
-//! pass three checks:
-//!
-//! 1. Its client is within its [rate limit](crate::rate_limit). The node checks that before calling this
-//!    module.
-//! 2. There is memory for it. Every unanswered request counts, here or in a lane, and a client or stream may
-//!    hold only a multiple of what is still free. So payments that stay parked cannot fill the node.
-//! 3. Its stream's [`queue`] is moving. Clients take turns by cost, as do a client's streams
-//!    ([`fair_queue`]).
+//! All of this happens before a payment is decoded, so that refusing one costs almost nothing. The rules of the queues
+//! are in `tollgate-flow`. This module adds the lock, the clock, and the bound on memory: every unanswered request counts,
+//! here or in a lane, and a client or stream may hold only a multiple of what is still free. So payments that stay parked
+//! cannot fill the node.
 //!
 //! The signature threads pull batches from here, and they block when a lane falls behind. So nothing here
 //! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
 //! [`backpressure`](crate::backpressure).
-//!
-//! A *flood* is a stream that has recently offered at least a third more requests than it was served.
 
-mod fair_queue;
-mod queue;
 mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::{sync::Arc, time::Instant};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tollgate_api::{Replier, Tag};
-use tollgate_flow::Cause;
-use tollgate_payment::{ClientRequest, ClientResponse, Retry};
+use tollgate_flow::{Cause, Demand, FairQueue, Served, StreamQueue};
+pub use tollgate_flow::{TaggedRequest, cost};
+use tollgate_payment::{ClientResponse, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
-use self::fair_queue::FairQueue;
-pub use self::queue::OVERLOADED;
-use self::queue::{DecayingRate, StreamQueue, Taken};
 pub use self::stream::AdmittedStream;
 use self::stream::MemoryAccount;
 use crate::access::ANYONE;
 use crate::meters::Meters;
 
+/// The answer when a shard is the cause, so that no other endpoint would do better.
+pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
+/// The answer when this node's own queue or memory is the cause.
+const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
 /// A client may hold this many times the free memory. A single stream may hold only as much as is free.
 const CLIENT_SHARE: u64 = 4;
-
-pub type TaggedRequest = (Tag, ClientRequest<Bytes>);
-
-/// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
-pub fn cost(client_request: &ClientRequest<Bytes>) -> u64 {
-    match client_request {
-        ClientRequest::Submit(bytes) => 256 + bytes.len() as u64,
-        ClientRequest::Status(_) | ClientRequest::Coin(_) => 96,
-    }
-}
+/// The signatures of a stream that is suspected of forgery are checked one by one, at up to this many times the cost.
+const SUSPECT_SURCHARGE: u64 = 4;
+/// What is known about a stream is kept for this long after its last request.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
 /// One stream's share of a batch.
 pub struct StreamBatch {
     pub stream: Arc<AdmittedStream>,
-    /// True if the stream has recently offered at least a third more requests than it was served.
+    /// True if the stream is being refused for sending too much.
     pub is_flood: bool,
-    /// True if the stream is a flood and has had its minimum share, so its requests are refused if they need
+    /// True if the stream is a flood and has had its minimum share, so its payments are refused if they need
     /// a shard that signals [backpressure](crate::backpressure).
     pub is_sheddable: bool,
     pub arrived: Instant,
@@ -69,37 +56,41 @@ pub struct StreamBatch {
 pub struct Admission {
     state: Mutex<AdmissionState>,
     has_work: Condvar,
+    /// The zero of the queues' clock.
+    began: Instant,
     room: u64,
     account: Arc<MemoryAccount>,
     meters: Arc<Meters>,
 }
 
+#[derive(Default)]
 struct AdmissionState {
     clients: FairQueue<ClientId, ClientQueues>,
     /// The total cost of the queued requests.
     queued: u64,
-    recent: DecayingRate,
+    demand: Demand,
     streams_opened: u64,
 }
 
+#[derive(Default)]
 struct ClientQueues {
-    streams: FairQueue<Replier, StreamQueue>,
+    streams: FairQueue<Replier, QueuedStream>,
     account: Arc<MemoryAccount>,
+}
+
+struct QueuedStream {
+    stream: Arc<AdmittedStream>,
+    queue: StreamQueue,
+    last_arrival: Duration,
 }
 
 impl Admission {
     pub fn new(room: u64, meters: Arc<Meters>) -> Self {
-        let now = Instant::now();
-        let state = AdmissionState {
-            clients: FairQueue::default(),
-            queued: 0,
-            recent: DecayingRate::new(now),
-            streams_opened: 0,
-        };
-        Self { state: Mutex::new(state), has_work: Condvar::new(), room, account: Arc::default(), meters }
+        let (state, has_work, account) = Default::default();
+        Self { state, has_work, began: Instant::now(), room, account, meters }
     }
 
-    /// Queues as many of the requests as can be admitted, and tells the client to retry the rest.
+    /// Queues the requests for which there is memory, and tells the client to retry the rest.
     pub fn offer(
         &self,
         now: Instant,
@@ -107,29 +98,28 @@ impl Admission {
         mut requests: Vec<TaggedRequest>,
         replier: &Replier,
     ) {
-        let state = &mut *self.state.lock();
-        let client = state.clients.enter(&client_id, ClientQueues::new);
-        let queue = client.streams.enter(replier, || {
+        let (now, offered, state) = (now - self.began, requests.len(), &mut *self.state.lock());
+        let client = state.clients.enter(&client_id, ClientQueues::default);
+        let queued = client.streams.enter(replier, || {
             state.streams_opened += 1;
-            StreamQueue::new(self.open(state.streams_opened, client_id, &client.account, replier), now)
+            let stream = Arc::new(self.open(state.streams_opened, client_id, &client.account, replier));
+            QueuedStream { stream, queue: StreamQueue::default(), last_arrival: now }
         });
-        let is_moving = queue.admits(now, requests.len());
-        state.queued -= queue.shed(now);
-        let (fitting, cost) = if is_moving { self.fitting(&queue.stream, &requests) } else { (0, 0) };
-        state.recent.offer(now, requests.len());
-        if fitting < requests.len() {
-            let cause = if is_moving { Cause::Memory } else { Cause::Delay };
-            self.meters.refusals.lock().count(cause, requests.len() - fitting);
+        let (cost, excess) = self.fit(&queued.stream, &mut requests);
+        if !excess.is_empty() {
+            self.meters.refusals.lock().count(Cause::Memory, excess.len());
+            self.refuse(excess, OVERLOADED_HERE, replier);
         }
-        self.refuse(requests.split_off(fitting), queue.retry(&state.recent), replier);
-        if fitting > 0 {
-            queue.stream.hold(cost);
-            queue.push(now, requests);
-            state.queued += cost;
-            if state.queued == cost {
-                self.has_work.notify_one();
-            }
+        queued.last_arrival = now;
+        queued.stream.hold(cost);
+        queued.queue.note_refused_later(now, queued.stream.refused_after_queue.swap(0, Relaxed));
+        queued.queue.push(now, offered, requests);
+        state.demand.offer(now, offered);
+        if state.queued == 0 {
+            self.has_work.notify_one();
         }
+        state.queued += cost;
+        state.queued -= queued.shed(now);
     }
 
     /// Tells the client to retry requests that were not admitted.
@@ -145,7 +135,7 @@ impl Admission {
     pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
         self.has_work.wait_while(&mut state, |state| state.queued == 0);
-        let batch = state.take_batch(Instant::now());
+        let batch = self.take_batch(&mut state, Instant::now());
         if state.queued > 0 {
             self.has_work.notify_one();
         }
@@ -154,11 +144,11 @@ impl Admission {
 
     /// Sheds expired requests from all queues, even while no batch is taken, and removes unused queues.
     pub fn sweep(&self, now: Instant) {
-        let AdmissionState { clients, queued, .. } = &mut *self.state.lock();
+        let (AdmissionState { clients, queued, .. }, now) = (&mut *self.state.lock(), now - self.began);
         clients.retain(|client| {
-            client.streams.retain(|queue| {
-                *queued -= queue.shed(now);
-                queue.is_in_use(now)
+            client.streams.retain(|it| {
+                *queued -= it.shed(now);
+                it.stream.own.held() > 0 || now < it.last_arrival + FORGOTTEN_AFTER
             });
             !client.streams.is_empty()
         });
@@ -195,42 +185,71 @@ impl Admission {
         stream
     }
 
-    /// Returns how many requests from the start of the slice fit in memory, and their cost.
-    fn fitting(&self, stream: &AdmittedStream, requests: &[TaggedRequest]) -> (usize, u64) {
+    /// Takes out the requests for which there is no memory. Returns the cost of the others, and those.
+    fn fit(&self, stream: &AdmittedStream, requests: &mut Vec<TaggedRequest>) -> (u64, Vec<TaggedRequest>) {
         let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
-        let mut total = 0;
-        for (count, (_, client_request)) in requests.iter().enumerate() {
-            let free = self.room.saturating_sub(all + total);
-            if own + total >= free || client + total >= CLIENT_SHARE * free {
-                return (count, total);
-            }
-            total += cost(client_request);
+        let (mut total, mut excess) = (0, Vec::new());
+        // Look-ups go first, and only the client's share bounds them. So none is refused while a payment is admitted.
+        for is_look_up in [true, false] {
+            excess.extend(requests.extract_if(.., |(_, request)| {
+                if request.is_look_up() != is_look_up {
+                    return false;
+                }
+                let free = self.room.saturating_sub(all + total);
+                let fits = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
+                total += if fits { cost(request) } else { 0 };
+                !fits
+            }));
         }
-        (requests.len(), total)
+        (total, excess)
     }
-}
 
-impl AdmissionState {
-    fn take_batch(&mut self, now: Instant) -> Vec<StreamBatch> {
-        let (mut taken, clients) = (Taken::default(), self.clients.len());
-        while taken.served_cost < BATCH_COST {
-            let serve = |ClientQueues { streams, .. }: &mut ClientQueues| {
-                let minimum_share = self.recent.minimum_share(clients * streams.len());
-                streams.turn(|queue| queue.serve(now, minimum_share, &mut taken))
+    fn take_batch(&self, state: &mut AdmissionState, now: Instant) -> Vec<StreamBatch> {
+        let (AdmissionState { clients, queued, demand, .. }, now) = (state, now - self.began);
+        let (mut parts, mut taken, client_count) = (Vec::<StreamBatch>::new(), 0, clients.len());
+        while taken < BATCH_COST {
+            let serve_client = |ClientQueues { streams, .. }: &mut ClientQueues| {
+                let minimum_share = demand.minimum_share(client_count * streams.len());
+                streams.turn(|it| {
+                    *queued -= it.shed(now);
+                    let Served { request, arrived, charge } = it.queue.pop()?;
+                    taken += cost(&request.1);
+                    if parts.last().is_none_or(|part| part.stream.number != it.stream.number) {
+                        parts.push(StreamBatch {
+                            stream: it.stream.clone(),
+                            is_flood: it.queue.is_flood(now),
+                            is_sheddable: it.queue.is_sheddable(now, minimum_share),
+                            arrived: self.began + arrived,
+                            requests: Vec::with_capacity(32),
+                        });
+                    }
+                    let part = parts.last_mut().expect("it was just made");
+                    part.arrived = part.arrived.min(self.began + arrived);
+                    part.requests.push(request);
+                    Some(if it.stream.is_suspect() { charge * SUSPECT_SURCHARGE } else { charge })
+                })
             };
-            if self.clients.turn(serve).is_none() {
+            if clients.turn(serve_client).is_none() {
                 break;
             }
         }
-        self.recent.serve(taken.parts.iter().map(|part| part.requests.len()).sum());
-        self.queued -= taken.served_cost + taken.shed_cost;
-        taken.parts
+        demand.serve(parts.iter().map(|part| part.requests.len()).sum());
+        *queued -= taken;
+        parts
     }
 }
 
-impl ClientQueues {
-    fn new() -> Self {
-        Self { streams: FairQueue::default(), account: Arc::default() }
+impl QueuedStream {
+    /// Refuses the payments that have waited too long, and returns their cost.
+    fn shed(&mut self, now: Duration) -> u64 {
+        let mut total = 0;
+        while let Some((cause, requests)) = self.queue.shed(now) {
+            let cost = requests.as_slice().iter().map(|(_, request)| cost(request)).sum();
+            self.stream.meters.refusals.lock().count(cause, requests.len());
+            self.stream.dismiss(defer(requests, OVERLOADED_HERE), cost);
+            total += cost;
+        }
+        total
     }
 }
 

@@ -1,9 +1,8 @@
-use std::time::Duration;
-
+use bytes::Bytes;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tollgate_payment::{RetryReason, Verdict};
+use tollgate_payment::{ClientRequest, PaymentId, Verdict};
 
-use super::{queue::OVERLOADED, *};
+use super::*;
 
 const PAYMENT_COST: u64 = 512;
 const MS: Duration = Duration::from_millis(1);
@@ -44,7 +43,7 @@ fn with_room_for(payments: u64) -> (Admission, Instant) {
 }
 
 fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<StreamBatch> {
-    (0..batches).flat_map(|_| admission.state.lock().take_batch(now)).collect()
+    (0..batches).flat_map(|_| admission.take_batch(&mut admission.state.lock(), now)).collect()
 }
 
 fn turn_away(StreamBatch { stream, requests, .. }: StreamBatch) {
@@ -116,17 +115,6 @@ fn a_flood_gets_a_smaller_share_until_it_stops() {
 }
 
 #[test]
-fn a_flood_is_known_before_any_of_it_is_refused() {
-    let (admission, now) = with_room_for(100_000);
-    let (mut flood, modest) = (TestClient::of(1), TestClient::of(1));
-    flood.ask(&admission, now, 5000);
-    modest.ask(&admission, now, 500);
-    let parts = take(&admission, now, 2);
-    assert!(parts.iter().all(|part| part.is_flood == (part.stream.replier == flood.replier)));
-    assert!(flood.share_of(&parts) > 0 && flood.refused(RetryReason::Overloaded) == 0);
-}
-
-#[test]
 fn requests_refused_after_the_queue_do_not_count_as_served() {
     let (admission, now) = with_room_for(100_000);
     let client = TestClient::of(1);
@@ -141,13 +129,15 @@ fn requests_refused_after_the_queue_do_not_count_as_served() {
 }
 
 #[test]
-fn a_burst_is_sheddable_only_after_its_minimum_share() {
+fn a_flood_is_sheddable_only_after_its_minimum_share() {
     let (admission, now) = with_room_for(100_000);
     let (greedy, bursty) = (TestClient::of(1), TestClient::of(2));
     for _ in 0..80 {
         greedy.ask(&admission, now, 100);
         assert!(!take(&admission, now, 1)[0].is_flood);
     }
+    bursty.ask(&admission, now, 5000);
+    let now = now + 210 * MS;
     bursty.ask(&admission, now, 5000);
     let parts = take(&admission, now, 20);
     assert!(parts.iter().all(|part| part.is_flood));
@@ -157,53 +147,42 @@ fn a_burst_is_sheddable_only_after_its_minimum_share() {
 }
 
 #[test]
-fn the_retry_delay_grows_with_the_overload() {
+fn a_surge_becomes_a_flood_whose_queue_is_kept_short_until_it_ends() {
     let (admission, start) = with_room_for(100_000);
     let mut flood = TestClient::of(1);
-    flood.ask(&admission, start, 1100);
-    take(&admission, start, 7);
-    flood.ask(&admission, start + 80 * MS, 1);
-    let delays_ms = [1000, 2000, 2500, 50_000].map(|payments| {
-        flood.ask(&admission, start + 110 * MS, payments);
-        match std::iter::from_fn(|| flood.replies.try_recv().ok()).last().unwrap()[0] {
-            (_, ClientResponse::Submit(Verdict::Retry(retry))) => retry.after_ms,
-            (_, answer) => panic!("{answer:?}"),
-        }
-    });
-    assert_eq!(delays_ms, [100, 400, 900, 1500]);
-}
-
-#[test]
-fn a_floods_queued_requests_are_shed_early() {
-    let (admission, start) = with_room_for(100_000);
-    let mut flood = TestClient::of(1);
-    let mut refused_at = |ms, payments| {
+    let mut refused_at = |(ms, payments)| {
         flood.ask(&admission, start + ms * MS, payments);
         flood.refused(RetryReason::Overloaded)
     };
-    assert_eq!([refused_at(0, 3000), refused_at(90, 10), refused_at(110, 10)], [0, 0, 3010]);
-    assert_eq!([refused_at(150, 10), refused_at(160, 3000), refused_at(220, 10)], [20, 0, 3010]);
+    assert_eq!([(0, 3000), (190, 10), (210, 1), (250, 1)].map(&mut refused_at), [0, 0, 3000, 10]);
+    take(&admission, start + 250 * MS, 1);
+    assert_eq!([(510, 10), (600, 10)].map(&mut refused_at), [0, 0]);
 }
 
 #[test]
-fn a_burst_may_wait_but_a_stream_that_falls_behind_is_refused_at_once() {
+fn a_burst_may_wait_but_is_answered_in_the_end_even_if_the_lanes_take_nothing() {
     let (admission, start) = with_room_for(100_000);
     let mut client = TestClient::of(1);
-    let mut refused_at = |ms| {
-        client.ask(&admission, start + ms * MS, 10);
-        client.refused(RetryReason::Overloaded)
-    };
-    assert_eq!([0, 90, 110].map(&mut refused_at), [0, 0, 10]);
+    (0..10).for_each(|tenth| client.ask(&admission, start + 100 * tenth * MS, 100));
+    assert_eq!(client.refused(RetryReason::Overloaded), 0);
+    admission.sweep(start + 1010 * MS);
+    assert_eq!((client.refused(RetryReason::Overloaded), admission.queued()), (1000, 0));
+}
 
-    // After a refusal, the stream is allowed only a short delay for a while.
-    take(&admission, start + 120 * MS, 1);
-    assert_eq!([120, 135, 145].map(&mut refused_at), [0, 0, 10]);
-    take(&admission, start + 150 * MS, 1);
-    assert_eq!([400, 490].map(&mut refused_at), [0, 0]);
+#[test]
+fn look_ups_go_first_and_are_not_refused_with_the_payments_around_them() {
+    let (admission, start) = with_room_for(1000);
+    let mut client = TestClient::of(1);
+    client.ask(&admission, start, 1000);
+    let look_ups = vec![(0, ClientRequest::Status(PaymentId([0; 32]))); 100];
+    admission.offer(start, client.client, look_ups.clone(), &client.replier);
+    let (_, refusal) = client.replies.try_recv().unwrap()[0];
+    assert!(refusal.retry().unwrap().elsewhere && client.replies.is_empty());
+    assert_eq!(take(&admission, start, 1)[0].requests[..100], look_ups);
 
-    // Even if the lanes take nothing, admitted requests are answered in the end.
-    admission.sweep(start + 1000 * MS);
-    assert_eq!((client.refused(RetryReason::Overloaded), admission.queued()), (20, 0));
+    admission.offer(start, client.client, look_ups.clone(), &client.replier);
+    admission.sweep(start + 5000 * MS);
+    assert_eq!(take(&admission, start + 5000 * MS, 1)[0].requests, look_ups);
 }
 
 #[test]
@@ -230,11 +209,9 @@ fn each_cause_of_refusal_is_counted_apart() {
     let (flood, idle) = (TestClient::of(1), TestClient::of(2));
     idle.ask(&admission, now, 7);
     flood.ask(&admission, now, 3000);
-    flood.ask(&admission, now + 110 * MS, 10);
-    admission.sweep(now + 510 * MS);
-    idle.ask(&admission, now + 510 * MS, 5005);
+    admission.sweep(now + 1010 * MS);
+    idle.ask(&admission, now + 1010 * MS, 5005);
 
     let refusals = *admission.meters.refusals.lock();
-    let counts = [Cause::Delay, Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it));
-    assert_eq!(counts, [10, 3000, 7, 5]);
+    assert_eq!([Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it)), [3000, 7, 5]);
 }

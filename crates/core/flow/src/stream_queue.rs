@@ -1,0 +1,110 @@
+//! One stream's queue of requests, and the rule for refusing them.
+//!
+//! A long queue is good after a burst or a stall, since it will drain. It is bad when the stream keeps sending too
+//! much, since it then only adds latency. The two look alike at first, so the node is patient until it has had to refuse
+//! a payment. From then on the stream is a *flood*, and its queue is kept short until the refusals end.
+//!
+//! Look-ups go first, and are never refused for having waited. They are cheap, and a client needs them most when its
+//! payments are in doubt.
+
+use std::{collections::VecDeque, time::Duration, vec};
+
+use bytes::Bytes;
+use tollgate_payment::ClientRequest;
+
+use crate::{Cause, Demand};
+
+/// A payment is refused after waiting this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// The limit for a stream that has offered [`SURGE_PERCENT`] of what it was served, and so is unlikely to catch up.
+const LONGEST_SURGE_WAIT: Duration = Duration::from_millis(200);
+const SURGE_PERCENT: u64 = 300;
+const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
+/// A stream is a flood for this long after each refusal.
+const FLOOD_LASTS: Duration = Duration::from_millis(250);
+/// Only a flood that offers this much of what it is served gives way to backpressure.
+const HEAVY_PERCENT: u64 = 133;
+
+/// A request, with the tag that its client chose.
+pub type TaggedRequest = (u64, ClientRequest<Bytes>);
+
+/// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
+pub fn cost(request: &ClientRequest<Bytes>) -> u64 {
+    match request {
+        ClientRequest::Submit(bytes) => 256 + bytes.len() as u64,
+        ClientRequest::Status(_) | ClientRequest::Coin(_) => 96,
+    }
+}
+
+/// Requests that arrived together, and when. It is never empty.
+type Arrival = (Duration, vec::IntoIter<TaggedRequest>);
+
+/// The node bounds the memory of what it pushes.
+#[derive(Default)]
+pub struct StreamQueue {
+    look_ups: VecDeque<Arrival>,
+    payments: VecDeque<Arrival>,
+    demand: Demand,
+    flood_until: Duration,
+}
+
+/// A request whose turn has come.
+pub struct Served {
+    pub request: TaggedRequest,
+    pub arrived: Duration,
+    /// What the fair queue should charge. It includes a surcharge for requests that were offered and not served.
+    /// Otherwise a flood would get the same share as a client that needs nearly that much, and that client would fall
+    /// behind at the first stall and never catch up.
+    pub charge: u64,
+}
+
+impl StreamQueue {
+    /// Queues requests that were admitted, out of so many that were `offered`.
+    pub fn push(&mut self, now: Duration, offered: usize, mut admitted: Vec<TaggedRequest>) {
+        self.demand.offer(now, offered);
+        let look_ups = admitted.extract_if(.., |(_, request)| request.is_look_up()).collect();
+        for (queue, requests) in [(&mut self.look_ups, look_ups), (&mut self.payments, admitted)] {
+            queue.extend((!requests.is_empty()).then(|| (now, requests.into_iter())));
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Served> {
+        let queue = if self.look_ups.is_empty() { &mut self.payments } else { &mut self.look_ups };
+        let (arrived, requests) = queue.front_mut()?;
+        let (arrived, request) = (*arrived, requests.next().expect("an arrival is never empty"));
+        queue.pop_front_if(|(_, rest)| rest.len() == 0);
+        self.demand.serve(1);
+        Some(Served { charge: self.demand.charge(cost(&request.1)), request, arrived })
+    }
+
+    /// Takes out the oldest payments, if they have waited too long. Call it until it returns `None`.
+    pub fn shed(&mut self, now: Duration) -> Option<(Cause, vec::IntoIter<TaggedRequest>)> {
+        let cause = match now.saturating_sub(self.payments.front()?.0) {
+            waited if waited <= LONGEST_FLOOD_WAIT => return None,
+            _ if self.is_flood(now) => Cause::Flood,
+            waited if waited > LONGEST_SURGE_WAIT && self.demand.percent() > SURGE_PERCENT => Cause::Flood,
+            waited if waited > LONGEST_WAIT => Cause::Expired,
+            _ => return None,
+        };
+        self.flood_until = now + FLOOD_LASTS;
+        self.payments.pop_front().map(|(_, requests)| (cause, requests))
+    }
+
+    /// Requests that were refused after leaving the queue do not count as served. Otherwise a flood that is refused
+    /// quickly would look like a stream that is served in full.
+    pub fn note_refused_later(&mut self, now: Duration, requests: u64) {
+        self.demand.unserve(requests);
+        if requests > 0 && self.demand.percent() > HEAVY_PERCENT {
+            self.flood_until = now + FLOOD_LASTS;
+        }
+    }
+
+    pub fn is_flood(&self, now: Duration) -> bool {
+        now < self.flood_until
+    }
+
+    /// Whether its payments are refused if they need a shard that signals backpressure.
+    pub fn is_sheddable(&self, now: Duration, minimum_share: u64) -> bool {
+        self.is_flood(now) && self.demand.percent() > HEAVY_PERCENT && self.demand.served() >= minimum_share
+    }
+}
