@@ -77,10 +77,16 @@ pub fn yield_to_other_threads() {
 }
 
 /// Raises the limit on open files to its maximum. The usual 1,024 are too few for a node's clients, peers and
-/// files.
+/// files. Call it before starting any thread.
 pub fn allow_many_files() {
+    /// More than the public port and the mesh take. The table has eight bytes for each.
+    const RESERVED_FILES: u64 = 16 << 10;
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    // Linux doubles its table of a process's files on demand. With several threads, every one that opens a file or accepts
+    // a connection then waits for tens of milliseconds. Using one high number now makes the table large once.
+    let highest = limit.maximum.unwrap_or(u64::MAX).min(RESERVED_FILES) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
 pub fn cpu_time() -> Duration {
