@@ -1,24 +1,28 @@
 //! One stream's queue of requests, and the rule for refusing them.
 //!
 //! A long queue is good after a burst or a stall, since it will drain. It is bad when the stream keeps sending too
-//! much, since it then only adds latency. The two look alike at first, so the node is patient until it has had to refuse
-//! a payment. From then on the stream is a *flood*, and its queue is kept short until the refusals end.
+//! much, since it then only adds latency. The two look alike at first, so the node is patient until the queue is plainly
+//! too old. From then on the stream is a *flood*. What it had queued is still served, but its new payments may wait only
+//! briefly, until it has stopped being refused.
 //!
 //! Look-ups go first, and are never refused for having waited. They are cheap, and a client needs them most when its
 //! payments are in doubt.
 
-use std::{collections::VecDeque, time::Duration, vec};
+use std::{collections::VecDeque, ops::Range, time::Duration, vec};
 
 use bytes::Bytes;
 use tollgate_payment::ClientRequest;
 
 use crate::{Cause, Demand};
 
-/// A payment is refused after waiting this long.
+/// No payment waits for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// The limit for a stream that has offered [`SURGE_PERCENT`] of what it was served, and so is unlikely to catch up.
-const LONGEST_SURGE_WAIT: Duration = Duration::from_millis(200);
+/// A stream becomes a flood when one of its payments has waited this long.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// The same for a stream that has offered [`SURGE_PERCENT`] of what it was served, and so is unlikely to catch up.
+const PATIENCE_IN_SURGE: Duration = Duration::from_millis(200);
 const SURGE_PERCENT: u64 = 300;
+/// The limit for a payment that arrives as part of a flood.
 const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 /// A stream is a flood for this long after each refusal.
 const FLOOD_LASTS: Duration = Duration::from_millis(250);
@@ -45,7 +49,7 @@ pub struct StreamQueue {
     look_ups: VecDeque<Arrival>,
     payments: VecDeque<Arrival>,
     demand: Demand,
-    flood_until: Duration,
+    flood: Range<Duration>,
 }
 
 /// A request whose turn has come.
@@ -77,17 +81,27 @@ impl StreamQueue {
         Some(Served { charge: self.demand.charge(cost(&request.1)), request, arrived })
     }
 
-    /// Takes out the oldest payments, if they have waited too long. Call it until it returns `None`.
+    /// Takes out some payments that have waited too long. Call it until it returns `None`.
     pub fn shed(&mut self, now: Duration) -> Option<(Cause, vec::IntoIter<TaggedRequest>)> {
-        let cause = match now.saturating_sub(self.payments.front()?.0) {
-            waited if waited <= LONGEST_FLOOD_WAIT => return None,
-            _ if self.is_flood(now) => Cause::Flood,
-            waited if waited > LONGEST_SURGE_WAIT && self.demand.percent() > SURGE_PERCENT => Cause::Flood,
-            waited if waited > LONGEST_WAIT => Cause::Expired,
-            _ => return None,
+        let longest = now.saturating_sub(self.payments.front()?.0);
+        if longest > PATIENCE || (longest > PATIENCE_IN_SURGE && self.demand.percent() > SURGE_PERCENT) {
+            self.prolong_flood(now);
+        }
+        let (cause, position) = if longest > LONGEST_WAIT {
+            (Cause::Expired, 0)
+        } else if self.is_flood(now) {
+            let first = self.payments.partition_point(|(arrived, _)| *arrived < self.flood.start);
+            self.payments.get(first).filter(|(arrived, _)| now > *arrived + LONGEST_FLOOD_WAIT)?;
+            (Cause::Flood, first)
+        } else {
+            return None;
         };
-        self.flood_until = now + FLOOD_LASTS;
-        self.payments.pop_front().map(|(_, requests)| (cause, requests))
+        self.prolong_flood(now);
+        self.payments.remove(position).map(|(_, requests)| (cause, requests))
+    }
+
+    fn prolong_flood(&mut self, now: Duration) {
+        self.flood = if self.is_flood(now) { self.flood.start } else { now }..now + FLOOD_LASTS;
     }
 
     /// Requests that were refused after leaving the queue do not count as served. Otherwise a flood that is refused
@@ -95,12 +109,12 @@ impl StreamQueue {
     pub fn note_refused_later(&mut self, now: Duration, requests: u64) {
         self.demand.unserve(requests);
         if requests > 0 && self.demand.percent() > HEAVY_PERCENT {
-            self.flood_until = now + FLOOD_LASTS;
+            self.prolong_flood(now);
         }
     }
 
     pub fn is_flood(&self, now: Duration) -> bool {
-        now < self.flood_until
+        now < self.flood.end
     }
 
     /// Whether its payments are refused if they need a shard that signals backpressure.

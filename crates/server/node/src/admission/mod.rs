@@ -189,13 +189,15 @@ impl Admission {
     fn fit(&self, stream: &AdmittedStream, requests: &mut Vec<TaggedRequest>) -> (u64, Vec<TaggedRequest>) {
         let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
         let (mut total, mut excess) = (0, Vec::new());
-        // Look-ups go first, and only the client's share bounds them. So none is refused while a payment is admitted.
+        // Look-ups go first, may use a quarter more room, and are bounded only by the client's share. So payments are
+        // refused long before they are.
         for is_look_up in [true, false] {
             excess.extend(requests.extract_if(.., |(_, request)| {
                 if request.is_look_up() != is_look_up {
                     return false;
                 }
-                let free = self.room.saturating_sub(all + total);
+                let room = if is_look_up { self.room + self.room / 4 } else { self.room };
+                let free = room.saturating_sub(all + total);
                 let fits = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
                 total += if fits { cost(request) } else { 0 };
                 !fits

@@ -138,7 +138,7 @@ fn a_flood_is_sheddable_only_after_its_minimum_share() {
     }
     bursty.ask(&admission, now, 5000);
     let now = now + 210 * MS;
-    bursty.ask(&admission, now, 5000);
+    bursty.ask(&admission, now, 1);
     let parts = take(&admission, now, 20);
     assert!(parts.iter().all(|part| part.is_flood));
     let kept = parts.iter().position(|part| part.is_sheddable).unwrap();
@@ -154,19 +154,20 @@ fn a_surge_becomes_a_flood_whose_queue_is_kept_short_until_it_ends() {
         flood.ask(&admission, start + ms * MS, payments);
         flood.refused(RetryReason::Overloaded)
     };
-    assert_eq!([(0, 3000), (190, 10), (210, 1), (250, 1)].map(&mut refused_at), [0, 0, 3000, 10]);
-    take(&admission, start + 250 * MS, 1);
-    assert_eq!([(510, 10), (600, 10)].map(&mut refused_at), [0, 0]);
+    assert_eq!([(0, 3000), (190, 5), (210, 10), (250, 1), (270, 1)].map(&mut refused_at), [0, 0, 0, 0, 10]);
+    let served: usize = take(&admission, start + 270 * MS, 30).iter().map(|it| it.requests.len()).sum();
+    assert_eq!(served, 3007);
+    assert_eq!([(530, 10), (700, 10)].map(&mut refused_at), [0, 0]);
 }
 
 #[test]
 fn a_burst_may_wait_but_is_answered_in_the_end_even_if_the_lanes_take_nothing() {
     let (admission, start) = with_room_for(100_000);
     let mut client = TestClient::of(1);
-    (0..10).for_each(|tenth| client.ask(&admission, start + 100 * tenth * MS, 100));
+    (0..6).for_each(|tenth| client.ask(&admission, start + 100 * tenth * MS, 100));
     assert_eq!(client.refused(RetryReason::Overloaded), 0);
-    admission.sweep(start + 1010 * MS);
-    assert_eq!((client.refused(RetryReason::Overloaded), admission.queued()), (1000, 0));
+    admission.sweep(start + 1510 * MS);
+    assert_eq!((client.refused(RetryReason::Overloaded), admission.queued()), (600, 0));
 }
 
 #[test]
@@ -209,9 +210,11 @@ fn each_cause_of_refusal_is_counted_apart() {
     let (flood, idle) = (TestClient::of(1), TestClient::of(2));
     idle.ask(&admission, now, 7);
     flood.ask(&admission, now, 3000);
+    flood.ask(&admission, now + 210 * MS, 10);
+    admission.sweep(now + 270 * MS);
     admission.sweep(now + 1010 * MS);
     idle.ask(&admission, now + 1010 * MS, 5005);
 
     let refusals = *admission.meters.refusals.lock();
-    assert_eq!([Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it)), [3000, 7, 5]);
+    assert_eq!([Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it)), [10, 3007, 5]);
 }
