@@ -79,10 +79,12 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](public-api.md): what a batch and a payment cost in the API server.
 - [hostile-clients.md](hostile-clients.md): what a client, with or without a token, could take through the public port, and the limits now.
+- [every-route.md](every-route.md): one meter for all routes, fair reads of the archive and the feed, and tokens for some owners.
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.
 - [flow.md](flow.md): everything that limits flow, and a simpler policy on overload that lost.
+- [retry-storms.md](retry-storms.md): when a node refuses, and how it recovers from clients that send everything again.
 - [backpressure.md](backpressure.md): keeping the floods of quick nodes from using up a slow one.
 - [bounded-turns.md](bounded-turns.md): early children, crowded slots and full shards, when a client is hostile.
 

@@ -2,7 +2,7 @@
 
 - **Decision:** A node takes requests only as fast as its lanes accept them, serves clients by fair queueing, and refuses excess work on
   arrival.
-- **Status:** In use. [Backpressure](backpressure.md) later replaced the halved batches and the limit on a queue's length, and
+- **Status:** In use, except for refusing on arrival, which [retry-storms.md](retry-storms.md) replaced. [Backpressure](backpressure.md) later replaced the halved batches and the limit on a queue's length, and
   [cost](hostile-clients.md#limits-by-cost) replaced bytes in rate limits.
 - **Key figure:** Refusing on arrival cut the p99 of the wait for a `retry` from 283 ms to 45 ms, in one run each.
 - **What lost:** A fixed window of requests in flight, dropping from the head of the queue, and 512 waiting requests for each lane.

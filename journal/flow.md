@@ -2,7 +2,7 @@
 
 - **Decision:** Count each cause of `overloaded` apart, and keep the present rules of admission for now. A simpler policy with no I/O
   was built on the branch `flow`, and protected other clients less well in a surge.
-- **Status:** The counters are in use. The policy is not, so status queries are still refused along with payments.
+- **Status:** The counters are in use. [retry-storms.md](retry-storms.md) later replaced the rules, and gave look-ups their own queue.
 - **Key figure:** Offered 130,000 a second, the new policy refused no status query, and the present one 2.4 to 3.5 million a run. But
   other clients' p99 in a surge was 133 to 313 ms, against 130 to 188.
 - **What lost:** Calling a flow a flood only once its own queue is 200 ms old.

@@ -2,7 +2,7 @@
 
 - **Decision:** The public port has threads of its own. Before any routing, a connection counts against a client's quotas, or else
   against a small allowance that all anonymous connections share. Rate limits go by cost and are on by default. Tokens have scopes.
-- **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` misses its aim under unread responses (215 ms against 100), and meets it under the other attacks.
+- **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` misses its aim under unread responses (215 ms against 100), and meets it under the other attacks. [every-route.md](every-route.md) traces that miss, and extends the limits to every route.
 - **Key figure:** With no token, 3 MB of requests held 4,254 MiB of a node. The same requests now hold 13 MiB, or 162 MiB with a token.
 - **What lost:** Fixing only the OpenAPI route, limiting only the bytes of responses, and always displacing the oldest connection.
 
