@@ -64,5 +64,6 @@ We ran the three attacks of that phase of `hostile-client` apart and together, b
 
 Our first guess was the burst of 80,000 requests. Making requests take turns at starting changed nothing, and was dropped. Our second was the node's table of
 open files: Linux doubles it on demand, and each doubling stopped a small test program for 26 to 36 ms. The node now grows it at the start, but the peak stayed.
-The last row shows why. **The peak comes once in a run, and not once for each node, so it lies in the harness,** whose attackers share a process with the clients that are measured.
+The last row shows why. **The peak comes once in a run, and not once for each node, so it very probably lies in the harness,** whose attackers share a process with the clients that are measured.
 
+We suspect the harness's own table of files, and have not tested that. The 215 ms was measured after the floods, which these runs left out, and the whole scenario has not been run again at that load.
