@@ -132,6 +132,10 @@ pub struct Lane<D: Disk + History> {
     /// True if the lane has yet to act on a message that it sent to itself, or a shard has work left over.
     again: bool,
     outbox: Vec<(NodeId, LaneMessage)>,
+    /// Empty, and kept for its memory. It takes turns with `outbox`.
+    spare_outbox: Vec<(NodeId, LaneMessage)>,
+    /// Replies that the validator has yet to take. It is quicker at many together.
+    replies: Vec<(GroupId, Vec<(u64, ShardReply)>)>,
     backpressured_shards: Vec<GroupId>,
     spool_reads: Vec<SpoolRead>,
     located: Vec<(u64, RecordPlace)>,
@@ -213,6 +217,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             next_tick: now,
             again: false,
             outbox: Vec::new(),
+            spare_outbox: Vec::new(),
+            replies: Vec::new(),
             backpressured_shards: Vec::new(),
             spool_reads: Vec::new(),
             located: Vec::new(),
@@ -383,7 +389,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 if to.validator == self.me.validator =>
             {
                 self.backpressured_shards.extend(has_backpressure.then_some(group));
-                self.validator.take_replies(now, group, replies);
+                self.replies.push((group, replies));
             }
             LaneMessage::Probe { group, term, lane } => {
                 self.host.learn_term(group, term);
@@ -392,12 +398,15 @@ impl<D: Disk + History + 'static> Lane<D> {
                 let serving = self.host.leads(route.group);
                 self.outbox.push((from, LaneMessage::Route { lane, route, serving }));
             }
-            // A follower on this same node is useless as a detour to a leader that this node cannot reach.
-            LaneMessage::Route { route, serving: false, .. } if from == self.me.node => {
-                self.validator.learn(&route)
-            }
             LaneMessage::Route { route, serving, .. } => {
-                self.validator.take_probe_answer(now, from, &route, serving)
+                // A redirect follows the replies that it explains.
+                self.take_replies(now);
+                // A follower on this same node is useless as a detour to a leader that this node cannot reach.
+                if from == self.me.node && !serving {
+                    self.validator.learn(&route)
+                } else {
+                    self.validator.take_probe_answer(now, from, &route, serving)
+                }
             }
             LaneMessage::DiskFull(group) => _ = self.disk_full_elsewhere.insert(group, now + FULL_FOR),
             LaneMessage::Witness(group, written) => {
@@ -407,26 +416,26 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneMessage::Full(group) => _ = self.full_elsewhere.insert(group, now + FULL_FOR),
             LaneMessage::Replica(message, wall_clock) => {
                 self.clocks.hear(now, from, wall_clock);
-                self.host.receive(now, from, message);
+                self.host.receive(now, from, *message);
             }
             LaneMessage::Directory { message, .. } => match self.host.machine_mut(GroupId::DIRECTORY) {
                 Some(GroupMachine::Directory(directory))
                     if message.is_for_leader() && directory.is_leading() =>
                 {
-                    directory.receive(now, from, message);
+                    directory.receive(now, from, *message);
                 }
                 _ => {
                     self.agent.is_in_doubt =
                         message.is_vouch() && self.host.statuses().any(|it| it.is_in_doubt);
-                    self.agent.receive(now, from, message);
+                    self.agent.receive(now, from, *message);
                 }
             },
             LaneMessage::Inspect { group, asker, tag } => {
-                self.outbox
-                    .push((from, LaneMessage::Inspected { asker, tag, inspection: self.inspection(group) }));
+                let inspection = self.inspection(group).map(Box::new);
+                self.outbox.push((from, LaneMessage::Inspected { asker, tag, inspection }));
             }
             LaneMessage::Inspected { asker, tag, inspection } if asker == self.me => {
-                self.inspections.push((tag, inspection));
+                self.inspections.push((tag, inspection.map(|it| *it)));
             }
             LaneMessage::Locate { payment, caller, .. } => {
                 let home = self.host.shard_covering(payment.prefix()).and_then(|group| self.state(group));
@@ -455,6 +464,11 @@ impl<D: Disk + History + 'static> Lane<D> {
         route
     }
 
+    fn take_replies(&mut self, now: Now) {
+        self.validator.warm(self.replies.iter().flat_map(|(_, replies)| replies).map(|&(call, _)| call));
+        self.replies.drain(..).for_each(|(group, replies)| self.validator.take_replies(now, group, replies));
+    }
+
     fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<ShardRequest>) {
         let taken = match self.host.machine_mut(group) {
             Some(GroupMachine::Shard(shard)) => shard.take(now, from, requests),
@@ -474,6 +488,7 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     /// Takes one turn, whose work is bounded, and adds the effects to `output`.
     pub fn poll(&mut self, now: Now, output: &mut LaneOutput) {
+        self.take_replies(now);
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
             self.tick(now);
@@ -481,7 +496,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             self.tick_spools(now, output);
         }
         self.poll_agent(now, output);
-        self.poll_validator(now, output);
+        // Requests for other nodes wait for the end of the turn, so that each shard gets one message.
+        self.poll_validator(now, Some(self.me.node), output);
         self.deliver(now, output);
         self.shards_mut().for_each(Shard::begin_turn);
         self.poll_host(now);
@@ -490,7 +506,8 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
         self.again = self.deliver(now, output);
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
-        self.poll_validator(now, output);
+        self.take_replies(now);
+        self.poll_validator(now, None, output);
         self.again |= self.deliver(now, output);
         let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
         self.again |= has_backlog;
@@ -510,7 +527,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             Some(GroupMachine::Directory(directory)) => directory.deadline(),
             _ => None,
         };
-        let unsent = (self.again || !self.outbox.is_empty()).then_some(Now::ZERO);
+        let unsent = (self.again || !self.outbox.is_empty() || !self.replies.is_empty()).then_some(Now::ZERO);
         let others = [directory, unsent, Some(self.host.deadline()), Some(self.agent.deadline())];
         others.into_iter().flatten().fold(self.next_tick, Now::min)
     }
@@ -617,7 +634,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         for event in self.agent.take_events() {
             match event {
                 AgentEvent::Send((to, lane_key, message)) => {
-                    self.outbox.push((to, LaneMessage::Directory { lane_key, message }))
+                    self.outbox.push((to, LaneMessage::Directory { lane_key, message: Box::new(message) }))
                 }
                 AgentEvent::Order(order) => self.host.order(now, order),
                 AgentEvent::Outcome(tag, outcome) => output.outcomes.push((tag, outcome)),
@@ -636,14 +653,17 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
-    fn poll_validator(&mut self, now: Now, output: &mut LaneOutput) {
-        self.outbox.extend(self.validator.dispatch(now).map(|(to, dispatch)| match dispatch {
-            Dispatch::Requests { group, requests, detour } => {
-                let from = Requester { via: detour.then_some(to), ..self.me };
-                (to, LaneMessage::Requests { group, from, requests })
-            }
-            Dispatch::Probe { group, term } => (to, LaneMessage::Probe { group, term, lane: self.me.lane }),
-        }));
+    fn poll_validator(&mut self, now: Now, leader: Option<NodeId>, output: &mut LaneOutput) {
+        self.validator.dispatch(now, leader, |to, dispatch| {
+            let message = match dispatch {
+                Dispatch::Requests { group, requests, detour } => {
+                    let from = Requester { via: detour.then_some(to), ..self.me };
+                    LaneMessage::Requests { group, from, requests }
+                }
+                Dispatch::Probe { group, term } => LaneMessage::Probe { group, term, lane: self.me.lane },
+            };
+            self.outbox.push((to, message));
+        });
         self.tracer.answered(now, &self.validator.output.responses);
         output.responses.append(&mut self.validator.output.responses);
         output.contested.append(&mut self.validator.output.contested);
@@ -654,8 +674,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             directory.tick(now);
         }
         let messages = self.host.poll(now);
-        self.outbox
-            .extend(messages.map(|(to, message)| (to, LaneMessage::Replica(message, self.clocks.own))));
+        self.outbox.extend(
+            messages.map(|(to, message)| (to, LaneMessage::Replica(Box::new(message), self.clocks.own))),
+        );
         for (group, machine) in self.host.machines_mut() {
             match machine {
                 GroupMachine::Shard(shard) => {
@@ -671,11 +692,9 @@ impl<D: Disk + History + 'static> Lane<D> {
                 }
                 GroupMachine::Directory(directory) => {
                     let messages = directory.take_messages().into_iter();
-                    self.outbox.extend(
-                        messages.map(|(to, lane_key, message)| {
-                            (to, LaneMessage::Directory { lane_key, message })
-                        }),
-                    );
+                    self.outbox.extend(messages.map(|(to, lane_key, message)| {
+                        (to, LaneMessage::Directory { lane_key, message: Box::new(message) })
+                    }));
                 }
             }
         }
@@ -686,7 +705,8 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// Takes in what this lane sent to itself, and passes the rest on. Returns whether it took any.
     fn deliver(&mut self, now: Now, output: &mut LaneOutput) -> bool {
         let mut took_any = false;
-        for (to, message) in std::mem::take(&mut self.outbox) {
+        let mut messages = std::mem::replace(&mut self.outbox, std::mem::take(&mut self.spare_outbox));
+        for (to, message) in messages.drain(..) {
             self.tracer.sent(now, &message);
             if to == self.me.node && message.lane_key() % self.lanes == self.me.lane {
                 took_any = true;
@@ -695,6 +715,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 output.messages.push((to, message));
             }
         }
+        self.spare_outbox = messages;
         took_any
     }
 

@@ -45,10 +45,10 @@ pub enum LaneMessage {
     /// The voter has found it. A voter that has not says nothing.
     Witnessed(GroupId, Box<Written>),
     /// A message between replicas, with the sender's wall clock, from which leaders derive ledger time.
-    Replica(tollgate_multiraft::ReplicaMessage, Timestamp),
+    Replica(Box<tollgate_multiraft::ReplicaMessage>, Timestamp),
     Directory {
         lane_key: u8,
-        message: tollgate_directory::DirectoryMessage,
+        message: Box<tollgate_directory::DirectoryMessage>,
     },
     /// Asks the payment's home where its record is.
     Locate {
@@ -65,9 +65,12 @@ pub enum LaneMessage {
     Inspected {
         asker: Requester,
         tag: u64,
-        inspection: Option<Inspection>,
+        inspection: Option<Box<Inspection>>,
     },
 }
+
+// Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
+const _: () = assert!(size_of::<LaneMessage>() <= 96);
 
 /// The audit of one replica's state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,6 +1,7 @@
 //! Runs a validator's tasks: attempts at payments, look-ups, and the resolution of abandoned claims.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 use std::time::Duration;
 
 use slab::Slab;
@@ -165,6 +166,13 @@ impl Validator {
         self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
     }
 
+    /// Brings these calls and their tasks into cache, ahead of their replies. The misses of a loop like this overlap,
+    /// whereas each reply would wait for its own.
+    pub fn warm(&self, calls: impl Iterator<Item = u64>) {
+        let purposes = calls.filter_map(|call| self.shard_client.purpose(call));
+        black_box(purposes.filter(|purpose| is_wanted(&self.tasks, purpose)).count());
+    }
+
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, ShardReply)>) {
         let from_leader = replies.iter().any(|(_, reply)| *reply != ShardReply::Elsewhere);
         for (call, reply) in replies {
@@ -280,7 +288,7 @@ impl Validator {
     }
 
     pub fn map(&self) -> &RangeMap {
-        &self.shard_client.map
+        self.shard_client.map()
     }
 
     pub fn tasks(&self) -> usize {
@@ -331,8 +339,9 @@ impl Validator {
         }
     }
 
-    pub fn dispatch(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Dispatch)> {
+    /// Sends the probes, and the requests for the shards that `leader` leads, or else for all shards.
+    pub fn dispatch(&mut self, now: Now, leader: Option<NodeId>, send: impl FnMut(NodeId, Dispatch)) {
         self.shard_client.review(now, false, |purpose| is_wanted(&self.tasks, purpose));
-        self.shard_client.dispatch()
+        self.shard_client.dispatch(leader, send);
     }
 }

@@ -18,10 +18,17 @@ const UNKNOWN: BadMessage = BadMessage("an answer is of a kind that this client 
 impl v1::Answers {
     pub fn pack(answers: impl IntoIterator<Item = (Tag, ClientResponse)>) -> Self {
         let mut groups: Vec<(ClientResponse, Vec<Tag>)> = Vec::new();
+        let answers = answers.into_iter();
+        // Most batches have one group.
+        let mut room = answers.size_hint().0;
         for (tag, answer) in answers {
             match groups.iter_mut().rev().take(OPEN_GROUPS).find(|(shared, _)| *shared == answer) {
                 Some((_, tags)) => tags.push(tag),
-                None => groups.push((answer, vec![tag])),
+                None => {
+                    let mut tags = Vec::with_capacity(std::mem::take(&mut room));
+                    tags.push(tag);
+                    groups.push((answer, tags));
+                }
             }
         }
         let group =

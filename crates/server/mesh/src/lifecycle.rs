@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tollgate_topology::NodeId;
@@ -90,12 +91,20 @@ impl Hub {
         }
         self.resume(peer);
 
+        let upkeep = async {
+            tokio::select! {
+                Err(error) = self.relieve(peer, &link) => error,
+                error = self.watch(peer, &link, dialler) => error,
+                refusal = self.identity.until_refused(&session.peer, peer.node) => invalid(refusal),
+            }
+        };
+        // The set polls the upkeep only when that is woken itself, and not for every packet.
+        let mut upkeep = FuturesUnordered::from_iter([upkeep]);
         let error = tokio::select! {
             Err(error) = receive(self, peer.node, &link, socket) => error,
-            Err(error) = self.relieve(peer, &link) => error,
-            error = self.watch(peer, &link, dialler) => error,
-            refusal = self.identity.until_refused(&session.peer, peer.node) => invalid(refusal),
+            Some(error) = upkeep.next() => error,
         };
+        drop(upkeep);
         match error.kind() {
             io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => {
                 tracing::warn!(peer = %peer.node, %error, "closed a link");

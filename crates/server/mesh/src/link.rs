@@ -6,7 +6,7 @@
 
 use std::{
     future::poll_fn,
-    io::{self, IoSlice, Read, Write},
+    io::{self, BufRead, IoSlice, Write},
     mem::MaybeUninit,
     pin::Pin,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
@@ -106,12 +106,18 @@ impl Link {
 
     /// With no `cipher`, it gives what came in along with the handshake.
     pub fn decrypt(&self, mut cipher: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
-        plain.reserve(cipher.len());
+        // A few sizes of buffer are quicker to allocate than many.
+        plain.reserve(cipher.len().next_power_of_two());
         let mut tls = self.tls.lock();
         loop {
-            let start = plain.len();
-            plain.resize(start + tls.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read(), 0);
-            tls.reader().read_exact(&mut plain[start..])?;
+            let end = plain.len() + tls.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read();
+            let mut reader = tls.reader();
+            while plain.len() < end {
+                let record = reader.fill_buf()?;
+                plain.extend_from_slice(record);
+                let taken = record.len();
+                reader.consume(taken);
+            }
             if cipher.is_empty() {
                 return Ok(());
             }

@@ -4,6 +4,8 @@
 //! it sends everything outstanding again. A slow timer covers requests that were simply lost. It also limits
 //! new work for a shard that is down or congested, since work that waits past its deadline is wasted.
 
+mod outbox;
+
 use std::collections::BTreeMap;
 
 use slab::Slab;
@@ -13,6 +15,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{OFFER_LIFE, RESEND_AFTER, RESEND_ORPHAN_AFTER};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
+use self::outbox::Outbox;
 use crate::health::{Period, ShardHealth, restraint};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
@@ -21,8 +24,6 @@ const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
 /// that reuse one index.
 const PLACE_BITS: u32 = 24;
-/// The typical number of requests for one shard in one round under load.
-const USUAL_BATCH: usize = 16;
 
 /// Something to send to a node.
 #[derive(Debug)]
@@ -35,10 +36,10 @@ pub enum Dispatch {
 
 /// `T` tells the owner of a call what it was for.
 pub(crate) struct ShardClient<T> {
-    pub map: RangeMap,
+    map: RangeMap,
     calls: Slab<Outstanding<T>>,
     issued: u64,
-    outbox: BTreeMap<GroupId, Vec<ShardRequest>>,
+    outbox: Outbox,
     probes: Vec<(NodeId, Dispatch)>,
     healths: BTreeMap<GroupId, ShardHealth>,
     /// In ID order, and nearly always empty.
@@ -81,8 +82,14 @@ struct ShardLimit {
 
 impl<T> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
-        let (calls, outbox, probes, healths, limits, replies) = Default::default();
+        let (calls, probes, healths, limits, replies) = Default::default();
+        let mut outbox = Outbox::default();
+        outbox.follow(&map);
         Self { map, calls, issued: 0, outbox, probes, healths, limits, replies, news: false }
+    }
+
+    pub fn map(&self) -> &RangeMap {
+        &self.map
     }
 
     /// Counts new work against the limits of the shards that it needs, or says why it must not start.
@@ -189,9 +196,15 @@ impl<T> ShardClient<T> {
     }
 
     fn send(&mut self, request: ShardRequest) -> Option<(NodeId, GroupId)> {
-        let (leader, group) = destination(self.map.route(request.op.prefix()))?;
-        self.outbox.entry(group).or_insert_with(|| Vec::with_capacity(USUAL_BATCH)).push(request);
-        Some((leader, group))
+        let position = self.map.position(request.op.prefix());
+        let destination = self.outbox.destination(position)?;
+        self.outbox.push(position, request);
+        Some(destination)
+    }
+
+    /// The purpose of the call, if it is outstanding.
+    pub fn purpose(&self, call: u64) -> Option<&T> {
+        self.calls.get(place_of(call)).filter(|it| it.request.call == call).map(|it| &it.purpose)
     }
 
     /// Ends the call and returns what it was, unless the reply only says to wait or to look elsewhere.
@@ -225,7 +238,7 @@ impl<T> ShardClient<T> {
             return Some((purpose, request.op));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
-        if destination(self.map.route(prefix)) == Some(denied) {
+        if self.outbox.destination(self.map.position(prefix)) == Some(denied) {
             self.healths.entry(denied.1).or_default().leaderless = true;
             self.probe(now, prefix);
         } else {
@@ -246,6 +259,7 @@ impl<T> ShardClient<T> {
 
     pub fn learn(&mut self, route: &Route) {
         if self.map.learn(route) {
+            self.outbox.follow(&self.map);
             self.news = true;
             if let Some(health) = self.healths.get_mut(&route.group) {
                 health.follow_new_route();
@@ -323,7 +337,7 @@ impl<T> ShardClient<T> {
                 true => is_overdue() || !wanted(&call.purpose),
                 false => !call.copied && !call.parked && is_passed_over(),
             };
-            if lost || (call.sent_to != destination(route) && !is(&|it| it.leaderless)) {
+            if lost || (call.sent_to != self.outbox.destination(position) && !is(&|it| it.leaderless)) {
                 due.push((call.request.call, place));
             }
         }
@@ -365,15 +379,16 @@ impl<T> ShardClient<T> {
         suspects.into_iter().for_each(|prefix| self.probe(now, prefix));
     }
 
-    pub fn dispatch(&mut self) -> impl Iterator<Item = (NodeId, Dispatch)> {
-        let Self { map, outbox, healths, probes, .. } = self;
-        let requests = std::mem::take(outbox).into_iter().filter_map(|(group, requests)| {
-            let detour = healths.get(&group).and_then(ShardHealth::detour);
-            let to = detour.or(map.route(group.first()).serving_node())?;
-            let dispatch = move |requests| Dispatch::Requests { group, requests, detour: detour.is_some() };
-            Some(in_messages(requests).map(move |requests| (to, dispatch(requests))))
+    /// Sends the probes, and the requests for the shards that `leader` leads, or else for all shards.
+    pub fn dispatch(&mut self, leader: Option<NodeId>, mut send: impl FnMut(NodeId, Dispatch)) {
+        self.outbox.take(leader, |group, leader, requests| {
+            let detour = self.healths.get(&group).and_then(ShardHealth::detour);
+            let Some(to) = detour.or(leader) else { return };
+            for requests in in_messages(requests) {
+                send(to, Dispatch::Requests { group, requests, detour: detour.is_some() });
+            }
         });
-        requests.flatten().chain(probes.drain(..))
+        self.probes.drain(..).for_each(|(to, probe)| send(to, probe));
     }
 }
 
@@ -403,10 +418,6 @@ fn in_messages(mut requests: Vec<ShardRequest>) -> impl Iterator<Item = Vec<Shar
         let rest = last.map_or_else(Vec::new, |last| requests.split_off(last + 1));
         Some(std::mem::replace(&mut requests, rest)).filter(|message| !message.is_empty())
     })
-}
-
-fn destination(route: &Route) -> Option<(NodeId, GroupId)> {
-    Some((route.serving_node()?, route.group))
 }
 
 #[cfg(test)]

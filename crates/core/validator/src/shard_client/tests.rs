@@ -18,7 +18,7 @@ fn admits_after_slow_writes(were_parked: bool, periods: u32) -> bool {
     let (mut shard_client, group) = to_one_shard();
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
     (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(Op::Write(write.clone()))));
-    let calls: Vec<u64> = shard_client.outbox[&group].iter().map(|request| request.call).collect();
+    let calls: Vec<u64> = shard_client.calls.iter().map(|(_, it)| it.request.call).collect();
     for &call in calls.iter().filter(|_| were_parked) {
         assert_eq!(shard_client.take_reply(Now::ZERO, call, &ShardReply::Parked { for_parent: true }), None);
     }
@@ -31,6 +31,12 @@ fn admits_after_slow_writes(were_parked: bool, periods: u32) -> bool {
         shard_client.review(later, true, |()| true);
     }
     shard_client.admit([0].into_iter()).is_ok()
+}
+
+fn dispatch(shard_client: &mut ShardClient<()>) -> Vec<(NodeId, Dispatch)> {
+    let mut sent = Vec::new();
+    shard_client.dispatch(None, |to, dispatch| sent.push((to, dispatch)));
+    sent
 }
 
 fn call(op: Op) -> Call<()> {
@@ -47,13 +53,13 @@ fn a_shard_that_is_down_comes_back_by_the_second_detour() {
     shard_client.review(Now::ZERO, true, |()| true);
     shard_client.review(Duration::from_secs(5), true, |()| false);
     assert_eq!(shard_client.admit([0].into_iter()), Err(RetryReason::NoMajority));
-    shard_client.dispatch().for_each(drop);
+    dispatch(&mut shard_client);
 
     for (seconds, expected) in [(6, nodes[1]), (7, nodes[2])] {
         for follower in [nodes[1], nodes[2]] {
             shard_client.take_probe_answer(Duration::from_secs(seconds), follower, &route, false);
         }
-        let sent: Vec<_> = shard_client.dispatch().collect();
+        let sent = dispatch(&mut shard_client);
         assert!(matches!(sent[..], [(to, Dispatch::Requests { detour: true, .. })] if to == expected));
     }
     shard_client.heard(Duration::from_secs(7), group);
@@ -82,10 +88,10 @@ fn a_slow_input_does_not_make_the_home_look_slow() {
     let calls = calls_sent(&mut shard_client);
     let granted = Duration::from_millis(900);
     [Now::ZERO, granted].into_iter().for_each(|now| shard_client.review(now, true, |()| true));
-    assert_eq!(shard_client.dispatch().count(), 0, "the home was probed, or sent a copy");
+    assert_eq!(dispatch(&mut shard_client).len(), 0, "the home was probed, or sent a copy");
 
     calls.iter().for_each(|&call| shard_client.commit_offer(granted, call, after, Waiting::default()));
-    assert!(shard_client.outbox[&group].iter().all(|it| matches!(it.op, Op::CommitOffer { .. })));
+    assert!(requests_sent(&mut shard_client).iter().all(|it| matches!(it.op, Op::CommitOffer { .. })));
     let answered = granted + Duration::from_millis(10);
     calls[..10].iter().for_each(|&call| _ = shard_client.take_reply(answered, call, &ShardReply::Accepted));
     shard_client.heard(answered, group);
@@ -100,7 +106,36 @@ fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
 }
 
 fn calls_sent(shard_client: &mut ShardClient<()>) -> Vec<u64> {
-    std::mem::take(&mut shard_client.outbox).into_values().flatten().map(|request| request.call).collect()
+    requests_sent(shard_client).iter().map(|request| request.call).collect()
+}
+
+fn requests_sent(shard_client: &mut ShardClient<()>) -> Vec<ShardRequest> {
+    let mut sent = Vec::new();
+    shard_client.outbox.take(None, |_, _, requests| sent.extend(requests));
+    sent
+}
+
+#[test]
+fn requests_wait_for_their_dispatch_and_stay_with_their_shard_when_another_splits() {
+    let route = |first, last, node| Route {
+        group: GroupId::shard(first, 0),
+        range: IdRange { first, last },
+        membership: Membership::founding([NodeId(node)]),
+        term: 1,
+        leader: Some(NodeId(node)),
+    };
+    let (lower, upper) = (route(0, 99, 1), route(100, u32::MAX, 2));
+    let mut shard_client = ShardClient::<()>::new(RangeMap::new([lower.clone(), upper.clone()]));
+    for byte in [0, 255] {
+        shard_client.tell(ClientId(0), Op::Read(Read::Status(PaymentId([byte; 32]))));
+    }
+    shard_client.learn(&route(0, 49, 1));
+    for (leader, expected) in [(Some(NodeId(1)), lower), (None, upper)] {
+        let mut sent = Vec::new();
+        shard_client.dispatch(leader, |to, dispatch| sent.push((Some(to), dispatch)));
+        let [(to, Dispatch::Requests { group, requests, .. })] = &sent[..] else { panic!("{sent:?}") };
+        assert_eq!((*to, *group, requests.len()), (expected.leader, expected.group, 1));
+    }
 }
 
 #[test]
@@ -153,7 +188,7 @@ fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
     (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
 
     let mut calls = Vec::new();
-    for (_, dispatch) in shard_client.dispatch() {
+    for (_, dispatch) in dispatch(&mut shard_client) {
         let Dispatch::Requests { requests, .. } = dispatch else { continue };
         assert!(requests.len() * bytes < 2 << 20, "{} payments in one message", requests.len());
         calls.extend(requests.iter().map(|request| request.call));

@@ -53,6 +53,7 @@ impl OpenRequests {
         if responses.is_empty() {
             return;
         }
+        let usual = responses.len().div_ceil(self.streams.len());
         let (mut times, mut accepted) = (meters.ledger.lock(), meters.accepted.lock());
         for (key, answer) in responses.drain(..) {
             let asked = self.requests.remove(key as usize);
@@ -63,6 +64,7 @@ impl OpenRequests {
             let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has requests");
             if waiting.responses.is_empty() {
                 self.answered.push(asked.stream);
+                waiting.responses.reserve(waiting.requests.min(usual));
             }
             waiting.responses.push((asked.tag, answer));
             waiting.answered_cost += asked.cost;
