@@ -38,6 +38,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [offers.md](offers.md): three hops in place of four, a fallback that needs no timeout, and the shortcuts that would spend a coin twice.
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
 - [slow-contests.md](slow-contests.md): why one doomed rival kept a coin from its owner for as long as a log was slow.
+- [slow-rivals.md](slow-rivals.md): why two rivals could take seconds in a healthy cluster, and usually took half a second.
 - [ledger-time.md](ledger-time.md): a time that wrong clocks cannot push ahead, who may say `expired`, and timestamps without a
   global order.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.

@@ -274,7 +274,7 @@ impl<H: History> Shard<H> {
 }
 
 impl<H: History> StateMachine for Shard<H> {
-    fn apply(&mut self, _: Now, entry: &[u8], ours: bool) {
+    fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
         if ours {
             self.tracer.note(
                 self.proposer.iter().flat_map(Proposer::oldest_entry),
@@ -285,7 +285,7 @@ impl<H: History> StateMachine for Shard<H> {
                 .proposer
                 .as_mut()
                 .expect("only a leader has entries of its own")
-                .apply(&mut self.state);
+                .apply(now, &mut self.state);
         }
         let (mut rest, mut writes) =
             (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));

@@ -12,8 +12,8 @@ use crate::{SealTuning, SpoolLimits, UploadTuning};
 pub struct LedgerTuning {
     /// How long a request waits for a coin or a parent.
     pub patience: Duration,
-    /// How long a request waits for a coin when it must give way to the holder. Most holders finish sooner, and
-    /// giving way costs log entries.
+    /// How long a dry run or a first attempt waits for a holder that it cannot outrank. Most holders finish sooner,
+    /// and claiming again costs log entries.
     pub grace: Duration,
     /// The tickets of a claim that has lasted this long are resolved.
     pub resolve_after: Duration,

@@ -27,7 +27,7 @@ pub const ELECTION_TICKS: usize = 14;
 
 /// The longest that a leader parks a request which waits for a coin or for a parent payment.
 pub const PARK_LIMIT: Duration = Duration::from_secs(2);
-/// How long a request waits for a coin when wait-die says that it must give way to the holder.
+/// How long a dry run or a first attempt waits for a coin whose holder it cannot outrank.
 pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
 /// A home keeps an Offer for this long. A validator whose claims take longer sends the whole Commit again.
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);

@@ -24,6 +24,8 @@ pub struct Clients {
     pub calls: BTreeMap<u64, OpenCall>,
     /// How many responses have said `no_majority`.
     pub told_no_majority: u64,
+    /// How many have said `retry`, for any reason.
+    pub told_to_retry: u64,
     last_tag: u64,
 }
 
@@ -124,6 +126,7 @@ impl World {
             "{client_request:?} is `expiring`, though its home had decided"
         );
         self.fingerprint.update(&borsh::to_vec(&(tag, answer)).expect("writing to memory cannot fail"));
+        self.clients.told_to_retry += u64::from(answer.retry().is_some());
         self.clients.told_no_majority +=
             u64::from(answer.retry().is_some_and(|it| it.reason == RetryReason::NoMajority));
 

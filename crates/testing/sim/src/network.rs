@@ -56,6 +56,11 @@ impl NetworkConditions {
         Self { latency, jitter, lost_share: 0.0, copied_share: 0.0, late_share: 0.0, relayed: false }
     }
 
+    /// A large cluster under load, with no faults.
+    pub fn loaded() -> Self {
+        Self { latency: Duration::from_millis(3), jitter: Duration::from_millis(18), ..Self::steady() }
+    }
+
     pub fn make_reliable(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }

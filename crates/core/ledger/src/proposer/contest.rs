@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{CoinId, Input};
+use tollgate_payment::{CoinId, Input, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now};
 
@@ -40,10 +40,11 @@ pub(super) struct Contests {
 }
 
 /// The tickets that hold a contested coin or are about to, if they have passed a dry run.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Holder {
     seniority: Option<Ticket>,
-    is_slowed: bool,
+    /// Those on the claim that have met a slow log, each with how old the claim was when it joined.
+    slowed: Vec<(Ticket, Duration)>,
 }
 
 impl Contests {
@@ -51,8 +52,25 @@ impl Contests {
         self.get(coin).is_some()
     }
 
-    pub fn is_holder_slowed(&self, coin: &CoinId) -> bool {
-        self.get(coin).is_some_and(|holder| holder.is_slowed)
+    /// If tickets that have met a slow log are on the coin's claim, how old the claim was when the last one joined.
+    pub fn slowed_since(&self, coin: &CoinId) -> Option<Duration> {
+        self.get(coin)?.slowed.last().map(|&(_, age)| age)
+    }
+
+    pub fn note_slowed(&mut self, coin: CoinId, ticket: Ticket, age: Duration) {
+        let slowed = &mut self.mark(coin).slowed;
+        // A copy of the Claim earns no more time.
+        if slowed.iter().all(|(it, _)| *it != ticket) {
+            slowed.push((ticket, age));
+        }
+    }
+
+    /// A ticket's extra time ends with it. Otherwise a payment's new tickets would keep alive an old one whose Release
+    /// was lost.
+    pub fn note_release(&mut self, coin: CoinId, ticket: Ticket) {
+        if self.has(&coin) {
+            self.mark(coin).slowed.retain(|(it, _)| *it != ticket);
+        }
     }
 
     /// Whether this seniority is above that of every Claim on the coin, applied or queued.
@@ -64,8 +82,8 @@ impl Contests {
         self.get(coin)?.seniority
     }
 
-    fn get(&self, coin: &CoinId) -> Option<Holder> {
-        self.newer.get(coin).or_else(|| self.older.get(coin)).copied()
+    fn get(&self, coin: &CoinId) -> Option<&Holder> {
+        self.newer.get(coin).or_else(|| self.older.get(coin))
     }
 
     /// Makes the coin contested, and returns its holder.
@@ -76,17 +94,13 @@ impl Contests {
         self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).unwrap_or_default())
     }
 
-    /// Records the seniority of a Claim that has passed a dry run, and returns its coin. Call it when the Claim is
-    /// queued, and again when it is granted, since the release of an earlier claim may have erased the record.
-    pub fn note_holder(&mut self, pending: &PendingWrite) -> Option<CoinId> {
-        let (Write::Claim { input, .. }, Some(seniority)) = (&pending.write, pending.waiting.seniority)
-        else {
-            return None;
-        };
-        let holder = self.mark(input.coin);
-        holder.seniority = Some(holder.seniority.map_or(seniority, |other| other.min(seniority)));
-        holder.is_slowed |= pending.waiting.is_slowed;
-        Some(input.coin)
+    /// Records the seniority of a Claim that has passed a dry run. Call it when the Claim is queued, and again when
+    /// it is granted, since the release of an earlier claim may have erased the record.
+    pub fn note_holder(&mut self, pending: &PendingWrite) {
+        if let (Write::Claim { input, .. }, Some(seniority)) = (&pending.write, pending.waiting.seniority) {
+            let holder = self.mark(input.coin);
+            holder.seniority = Some(holder.seniority.map_or(seniority, |other| other.min(seniority)));
+        }
     }
 
     pub fn expire(&mut self, now: Now) {
@@ -132,8 +146,8 @@ impl Proposer {
         // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
         // resolver. A junior copy of the holder waits too, or copies could fill the log with Claims and Releases.
         // Those copies are no rivals, and must not keep a senior one waiting.
-        let has_rival =
-            || self.parking.waiting_for(Awaited::Coin(coin)).any(|it| payment_of(&it.write) != Some(payment));
+        let is_rival = |it: &PendingWrite| !it.is_dry_run && payment_of(&it.write) != Some(payment);
+        let has_rival = || self.parking.waiting_for(Awaited::Coin(coin)).any(is_rival);
         let is_behind = || !self.is_senior(pending, coin) || has_rival();
         let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
@@ -147,11 +161,36 @@ impl Proposer {
         }
     }
 
-    /// Whether a request may wait for a held coin beyond the grace period. This is wait-die: an attempt that
-    /// holds claims waits only for younger ones, so there can be no deadlock. A first attempt counts as the
-    /// youngest.
-    pub(super) fn may_wait(&self, pending: &PendingWrite, coin: CoinId) -> bool {
-        pending.waiting.empty_handed || self.is_senior(pending, coin)
+    /// How long a request may wait for a held coin, unless it must give way at once. This is wait-die: an attempt that
+    /// holds claims waits only for younger ones, so there can be no deadlock. A first attempt counts as the youngest.
+    ///
+    /// Two first attempts have no order of age, so the one with the lower ID waits while the other gives way. An ID
+    /// can be chosen, so it earns only the grace period. A copy of the holder has that too.
+    pub(super) fn wait_for_holder(
+        &self,
+        pending: &PendingWrite,
+        coin: CoinId,
+        holder: PaymentId,
+    ) -> Option<Duration> {
+        if pending.waiting.empty_handed || self.is_senior(pending, coin) {
+            return Some(self.patience(pending));
+        }
+        let own = payment_of(&pending.write)?;
+        (own == holder || (own < holder && self.contests.seniority(&coin).is_none()))
+            .then_some(self.tuning.grace)
+    }
+
+    /// The coin for which a dry run should wait a little before it passes. Most holders soon spend their coins, and an
+    /// attempt that has given way would otherwise claim and release its other inputs again and again until then.
+    pub(super) fn coin_to_watch<H: History>(
+        &self,
+        state: &ShardState<H>,
+        pending: &PendingWrite,
+    ) -> Option<CoinId> {
+        let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
+        let is_rival = state.holder(&coin).is_some_and(|holder| holder != payment);
+        let has_priority = self.contests.seniority(&coin).is_some() && self.is_senior(pending, coin);
+        (is_rival && !has_priority).then_some(coin)
     }
 
     /// Whether the request's attempt is at least as old as the holder's.

@@ -259,7 +259,10 @@ impl Proposer {
             Ok(()) if pending.is_dry_run => {
                 let refusal = self.refusal(state, &pending.write, is_new);
                 let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
-                return pending.caller.reply(&mut self.replies, reply);
+                match self.coin_to_watch(state, &pending).filter(|_| refusal.is_none()) {
+                    Some(coin) => (Awaited::Coin(coin), self.tuning.grace, reply),
+                    None => return pending.caller.reply(&mut self.replies, reply),
+                }
             }
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for. But copies must not
@@ -294,9 +297,11 @@ impl Proposer {
                     }
                 }
             }
-            Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::Held { .. } }) => {
+            Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::Held { holder } }) => {
                 let coin = coin_at(&pending.write, input);
-                let wait = if self.may_wait(&pending, coin) { patience } else { self.tuning.grace };
+                let Some(wait) = self.wait_for_holder(&pending, coin, holder) else {
+                    return pending.caller.reply(&mut self.replies, reply);
+                };
                 (Awaited::Coin(coin), wait, reply)
             }
             Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen }) => {
@@ -424,7 +429,7 @@ impl Proposer {
     }
 
     /// Applies this leader's oldest entry, from the writes that it was made of.
-    pub fn apply<H: History>(&mut self, state: &mut ShardState<H>) {
+    pub fn apply<H: History>(&mut self, now: Now, state: &mut ShardState<H>) {
         let (time, count) = self.entries.pop_front().expect("the entry is ours");
         self.proposed -= count;
         self.pace.note_applied();
@@ -444,13 +449,13 @@ impl Proposer {
                     self.backlog.push(pending);
                 }
                 reply => {
-                    // The ticket may have joined a claim that first attempts began, and must not be resolved for their
-                    // age. This cannot go on for long, since only one that is at least as senior may join after it.
-                    if let ShardReply::Claimed { .. } = reply
-                        && let Some(coin) = self.contests.note_holder(&pending)
-                        && pending.waiting.is_slowed
+                    if let (ShardReply::Claimed { .. }, &Write::Claim { ticket, input, .. }) =
+                        (reply, &pending.write)
                     {
-                        state.restart_claim_age(&coin);
+                        self.contests.note_holder(&pending);
+                        if pending.waiting.is_slowed {
+                            self.contests.note_slowed(input.coin, ticket, state.claim_age(&input.coin, now));
+                        }
                     }
                     self.grant(&pending, reply);
                     pending.caller.reply(&mut self.replies, reply);
@@ -477,11 +482,13 @@ impl Proposer {
             Write::Release { coin, .. } if releases && state.holder(&coin).is_none() => {
                 self.hand_over(state, coin)
             }
+            Write::Release { coin, ticket } => self.contests.note_release(coin, ticket),
             _ => {}
         }
         // Use the whole range of IDs, since a split may have narrowed the shard's range since the write was queued.
         for (_, coin) in coins_taken(IdRange::ALL, write) {
-            if self.taking.remove(&coin).is_some() {
+            // Each Claim may make the holder more senior, and then some of those who wait must give way.
+            if self.taking.remove(&coin).is_some() || matches!(reply, ShardReply::Claimed { .. }) {
                 self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
             if let (Write::Commit { payment, .. }, ShardReply::Accepted) = (write, reply) {
@@ -566,10 +573,13 @@ impl Proposer {
     }
 
     /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried, or
-    /// every holder in turn would be aborted before it could commit.
+    /// every holder in turn would be aborted before it could commit. Its time runs from when it joined the claim, which
+    /// first attempts may have begun. Only a ticket that is at least as senior may join after it.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
-        let is_hurried = || self.parking.has(Awaited::Coin(coin)) && !self.contests.is_holder_slowed(&coin);
-        age >= self.tuning.resolve_after || (age >= self.tuning.resolve_awaited_after && is_hurried())
+        let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
+        let is_due =
+            age >= resolve_after || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)));
+        is_due && self.contests.slowed_since(&coin).is_none_or(|since| age >= since + resolve_after)
     }
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.

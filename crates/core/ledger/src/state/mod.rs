@@ -265,10 +265,6 @@ impl<H: History> ShardState<H> {
         now.saturating_sub(self.claims.get(coin).and_then(|claim| claim.seen).unwrap_or(now))
     }
 
-    pub(crate) fn restart_claim_age(&mut self, coin: &CoinId) {
-        self.claims.get_mut(coin).into_iter().for_each(|claim| claim.seen = None);
-    }
-
     /// Each claimed coin with its holder, in no order.
     pub fn claims(&self) -> impl Iterator<Item = (CoinId, PaymentId)> {
         self.claims.iter().map(|(coin, claim)| (*coin, claim.holder))

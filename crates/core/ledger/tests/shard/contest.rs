@@ -165,6 +165,52 @@ fn a_first_attempt_gives_way_while_it_holds_other_coins() {
     assert_eq!(leader.reply(first_attempt), refused(Obstacle::Held { holder: pay(coin, 0).id() }));
 }
 
+#[test]
+fn of_two_first_attempts_only_the_higher_id_gives_way_at_once() {
+    for (holder, rival) in [(0, 1), (1, 0)] {
+        let mut leader = TestLeader::new();
+        let coin = leader.mint(1);
+        let (holder, rival) = (pay(coin, holder), pay(coin, rival));
+        leader.call(claim(&holder, 2));
+        let call = leader.send(commit(&rival, 3), false);
+        assert_eq!(leader.reply(call).is_some(), rival.id() > holder.id());
+    }
+}
+
+/// Otherwise both payments could wait for each other.
+#[test]
+fn a_waiter_gives_way_when_a_more_senior_copy_joins_the_holder() {
+    let mut leader = TestLeader::with(LedgerTuning { max_entry_bytes: 128, ..LedgerTuning::default() });
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    leader.call(claim(&holder, 2));
+    leader.send(release(coin, 2), true);
+    leader.send_with(claim(&holder, 19), after_dry_run(9));
+    leader.send_with(claim(&holder, 13), after_dry_run(3));
+
+    // The first entry has the junior copy, and the Release erases what the queue had said of the senior one.
+    leader.round();
+    let waiter = leader.send_with(claim(&pay(coin, 1), 17), after_dry_run(6));
+    assert_eq!(leader.reply(waiter), None);
+    leader.round();
+    assert_eq!(leader.reply(waiter), refused(Obstacle::Held { holder: holder.id() }));
+}
+
+#[test]
+fn a_slowed_ticket_does_not_keep_alive_one_whose_release_was_lost() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let holder = pay(coin, 0);
+    leader.call(claim(&holder, 2));
+    leader.wait(1);
+    leader.send_with(claim(&holder, 3), Waiting { is_slowed: true, ..after_dry_run(2) });
+    leader.round();
+    leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(1));
+    assert_eq!(leader.wait(800), []);
+    leader.call(release(coin, 3));
+    assert_eq!(leader.wait(100).len(), 1);
+}
+
 /// Every order of payment IDs is tried, and the tickets run against seniority, so that only seniority can decide.
 #[test]
 fn seniority_alone_decides_who_waits() {
@@ -181,15 +227,19 @@ fn seniority_alone_decides_who_waits() {
 }
 
 #[test]
-fn a_dry_run_waits_only_for_a_claim_that_is_being_resolved() {
+fn a_dry_run_waits_long_only_for_a_claim_that_is_being_resolved() {
     let mut leader = TestLeader::new();
     let coin = leader.mint(1);
     leader.call(claim(&pay(coin, 0), 2));
     leader.wait(1);
-    assert_eq!(leader.call(dry_run(&pay(coin, 1), 3)), Some(ShardReply::Granted));
+    let passes = leader.send(dry_run(&pay(coin, 1), 3), true);
+    assert_eq!(leader.reply(passes), None);
+    leader.wait(200);
+    assert_eq!(leader.reply(passes), Some(ShardReply::Granted));
 
     leader.wait(3000);
     let waits = leader.send(dry_run(&pay(coin, 1), 4), true);
+    leader.wait(500);
     assert_eq!(leader.reply(waits), None);
     leader.call(release(coin, 2));
     assert_eq!(leader.reply(waits), Some(ShardReply::Granted));

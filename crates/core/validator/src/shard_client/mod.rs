@@ -12,7 +12,9 @@ use slab::Slab;
 use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{OFFER_LIFE, RESEND_AFTER, RESEND_ORPHAN_AFTER};
+use tollgate_topology::timeouts::{
+    OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, TIME_FOR_REPLY,
+};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use self::outbox::Outbox;
@@ -66,7 +68,8 @@ struct Outstanding<T> {
     resend_at: Now,
     sent: Now,
     /// Since when the shard has owed a reply. That is when the call was sent, except for an Offer, which is owed
-    /// nothing until its claims are granted. So a slow input does not make the home look slow.
+    /// nothing until its claims are granted. So a slow input does not make the home look slow. An abandoned Claim is
+    /// owed nothing either.
     owed_since: Option<Now>,
     /// True if the call was sent more than once, so that a reply may be to an earlier copy.
     copied: bool,
@@ -347,12 +350,26 @@ impl<T> ShardClient<T> {
             if wanted(&self.calls[place].purpose) {
                 self.resend(now, place);
             } else {
-                self.calls.remove(place);
+                self.abandon(now, place);
             }
         }
         if ticked {
             self.watch_shards(now, &owed);
             shrink_after_burst(&mut self.calls);
+        }
+    }
+
+    /// Gives up a call that is no longer wanted. A Claim is remembered for as long as a leader might still grant it,
+    /// since nobody else would know to release it.
+    fn abandon(&mut self, now: Now, place: usize) {
+        let call = &mut self.calls[place];
+        let is_claim =
+            matches!(call.request.op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }));
+        let until = call.sent + PARK_LIMIT + TIME_FOR_REPLY;
+        if is_claim && now < until {
+            (call.owed_since, call.resend_at) = (None, until);
+        } else {
+            self.calls.remove(place);
         }
     }
 

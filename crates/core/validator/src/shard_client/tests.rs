@@ -99,6 +99,21 @@ fn a_slow_input_does_not_make_the_home_look_slow() {
     assert_eq!(shard_client.admit([0].into_iter()), Ok(()));
 }
 
+#[test]
+fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let input = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
+    let claim = Op::Write(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
+    for (now, is_remembered) in [(PARK_LIMIT, true), (2 * PARK_LIMIT, false)] {
+        let (mut shard_client, _) = to_one_shard();
+        shard_client.ask(Now::ZERO, call(claim.clone()));
+        let call = calls_sent(&mut shard_client)[0];
+        shard_client.review(now, true, |()| false);
+        let grant = ShardReply::Claimed { watermark: Timestamp::ZERO };
+        assert_eq!(shard_client.take_reply(now, call, &grant).is_some(), is_remembered);
+    }
+}
+
 fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
     shard_client.ask(Duration::from_millis(at_ms), call(Op::Write(write)));

@@ -170,10 +170,15 @@ impl<'a> AttackScript<'a> {
 
     /// Splits the shard in half, and returns the new shard once it has a leader.
     pub fn split(&mut self) -> GroupId {
-        let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
-        let new_shard = SHARD.new_shard_at(at);
+        self.split_shard(SHARD)
+    }
+
+    pub fn split_shard(&mut self, shard: GroupId) -> GroupId {
+        let range = self.world.raft_checker.groups[&shard].range;
+        let at = range.first.midpoint(range.last);
+        let new_shard = shard.new_shard_at(at);
         let is_led = |script: &Self| script.has_leader(new_shard);
-        self.repeat("a split", |script| script.world.order(SHARD, ChangeKind::Split(at)), is_led);
+        self.repeat("a split", |script| script.world.order(shard, ChangeKind::Split(at)), is_led);
         new_shard
     }
 

@@ -1,0 +1,95 @@
+//! How long payments with rivals and copies take in a healthy cluster that is as slow as a large one under load.
+
+use std::{iter::repeat_with, time::Duration};
+
+use tollgate_payment::{ClientRequest, Draft, Input};
+use tollgate_topology::{ChangeKind, GroupId};
+
+use super::resolver::{merge, output};
+use super::script::AttackScript;
+use crate::network::NetworkConditions;
+
+const CONTESTS: usize = 200;
+const CONTEST_GAP: Duration = Duration::from_millis(20);
+
+/// Each contest is between two payments with the same inputs in opposite orders, so that each claims the coin that the
+/// other has at home. Some have copies, and some have a copy and no rival.
+pub fn race(script: &mut AttackScript, is_restless: bool) {
+    script.world.clients.paused = true;
+    script.silence_directory();
+    let shards = four_shards(script);
+    let mut coins = coins(script);
+    script.world.mix.conditions = NetworkConditions::loaded();
+    (script.world.mix.log_delay, script.world.mix.poll_lag) =
+        (Duration::from_millis(5), Duration::from_millis(1));
+
+    let (mut open, mut times) = (Vec::<(u64, _, Duration)>::new(), Vec::new());
+    for turn in 0.. {
+        let world = &mut *script.world;
+        let now = world.event_queue.now();
+        let ended = open.extract_if(.., |(call, ..)| !world.clients.calls.contains_key(call));
+        times.extend(ended.map(|(_, id, sent)| (now - sent, id)));
+        if turn < CONTESTS {
+            let inputs = coins.split_off(coins.len() - world.rng.pick(&[2, 2, 2, 3, 4]));
+            let (own, rival) = (merge(inputs.clone()), merge(inputs.into_iter().rev().collect()));
+            let senders = world.rng.pick(&[(1, 1), (1, 1), (1, 1), (2, 1), (2, 0)]);
+            for payment in [vec![own; senders.0], vec![rival; senders.1]].concat() {
+                let (id, server) = (payment.id(), world.any_running().expect("no node is down"));
+                open.push((world.call(server, ClientRequest::Submit(payment)), id, now));
+            }
+        } else if open.is_empty() {
+            break;
+        }
+        if is_restless {
+            disturb(script, &shards);
+        }
+        script.wait(CONTEST_GAP);
+    }
+    times.sort_unstable();
+    let [median, p90, p99, (longest, id)] = [50, 90, 99, 100].map(|it| times[(times.len() - 1) * it / 100]);
+    let summary = format!("median {:?}, p90 {:?}, p99 {:?}, longest {longest:?}", median.0, p90.0, p99.0);
+    tracing::info!("{summary}");
+    let limit = Duration::from_millis(if is_restless { 1500 } else { 800 });
+    assert!(longest <= limit, "payment {id} took longer than {limit:?}: {summary}");
+    assert_eq!(script.world.clients.told_to_retry, 0, "answers that were not final");
+    script.world.mix.conditions = NetworkConditions::steady();
+}
+
+/// Twice a second a shard is told to change its leader. As often a disk stalls, for long enough that dry runs report it.
+fn disturb(script: &mut AttackScript, shards: &[GroupId]) {
+    let chance = 2.0 * CONTEST_GAP.as_secs_f64();
+    let shard = script.world.rng.pick(shards);
+    let members = Vec::from_iter(script.membership(shard).nodes());
+    let node = script.world.rng.pick(&members);
+    if script.world.rng.chance(chance) {
+        script.world.order(shard, ChangeKind::Lead(node));
+    }
+    if script.world.rng.chance(chance) {
+        let until = script.world.event_queue.now() + script.world.rng.millis(50.0..=250.0);
+        script.stall_log(node, until);
+    }
+}
+
+fn four_shards(script: &mut AttackScript) -> Vec<GroupId> {
+    let mut shards = Vec::from_iter(script.world.shards().map(|(id, _)| id));
+    for shard in shards.clone() {
+        shards.push(script.split_shard(shard));
+    }
+    shards
+}
+
+/// Enough coins for all contests, on any shards and in any order.
+fn coins(script: &mut AttackScript) -> Vec<Input> {
+    const OUTPUTS: u16 = 20;
+    let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); OUTPUTS.into()]);
+    let mints = repeat_with(draft).map(|draft| draft.seal().expect("a mint is valid"));
+    let mints = Vec::from_iter(mints.take(4 * CONTESTS / usize::from(OUTPUTS)));
+    let nodes = script.world.nodes();
+    for (mint, &node) in mints.iter().zip(nodes.iter().cycle()) {
+        script.ask(node, ClientRequest::Submit(mint.clone()));
+    }
+    script.wait_for("the mints", |script| script.world.clients.calls.is_empty());
+    let mut coins = Vec::from_iter(mints.iter().flat_map(|mint| (0..OUTPUTS).map(|index| mint.spend(index))));
+    script.world.rng.shuffle(&mut coins);
+    coins
+}
