@@ -7,49 +7,68 @@ use futures::{StreamExt, stream};
 use tollgate_admin::ShardStatus;
 use tollgate_client::CoinState;
 use tollgate_local::Spec;
-use tollgate_payment::{Input, SignedPayment};
+use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
 use crate::support::{TestCluster, eventually, with_home};
 
 const PROMISED: Duration = Duration::from_secs(10);
 const NODES: usize = 6;
 
+/// How a shard goes without its majority while the validator lives.
+#[derive(Clone, Copy, PartialEq)]
+enum Outage {
+    /// What is sent to the shard meanwhile may still be applied afterwards.
+    Paused,
+    /// The shard has no leader by the time of the payment, so what is sent to it is lost.
+    Killed,
+}
+
 #[tokio::test]
 async fn a_validator_dies_with_three_of_its_five_claims() {
-    let (mut cluster, [open, closed, home], paused) = cluster_with_a_shard_to_close().await;
+    let (mut cluster, [open, closed, home], voters) = cluster_with_a_shard_to_close().await;
     let inputs = three_and_two(&cluster, &open, &closed).await;
     let payment = cluster.sign(&with_home(&home, cluster.draft(&inputs)));
 
-    let was_accepted = crash_the_validator(&mut cluster, &payment, paused).await;
+    let was_accepted = crash_the_validator(&mut cluster, &payment, voters, Outage::Killed).await;
 
-    assert!(!was_accepted, "two of its inputs were never claimed while its validator lived");
+    assert!(!was_accepted, "two of its inputs were never claimed");
+}
+
+/// The home has the Offer, so the late grants may commit the payment without its validator.
+#[tokio::test]
+async fn a_validator_dies_while_two_of_its_five_claims_are_held_up() {
+    let (mut cluster, [open, closed, home], voters) = cluster_with_a_shard_to_close().await;
+    let inputs = three_and_two(&cluster, &open, &closed).await;
+    let payment = cluster.sign(&with_home(&home, cluster.draft(&inputs)));
+
+    crash_the_validator(&mut cluster, &payment, voters, Outage::Paused).await;
 }
 
 /// The other two inputs are at home, so the Commit is on its way, and may land or not.
 #[tokio::test]
 async fn a_validator_dies_between_its_claims_and_the_decision() {
-    let (mut cluster, [open, closed, _], paused) = cluster_with_a_shard_to_close().await;
+    let (mut cluster, [open, closed, _], voters) = cluster_with_a_shard_to_close().await;
     let inputs = three_and_two(&cluster, &open, &closed).await;
     let payment = cluster.sign(&with_home(&closed, cluster.draft(&inputs)));
 
-    crash_the_validator(&mut cluster, &payment, paused).await;
+    crash_the_validator(&mut cluster, &payment, voters, Outage::Paused).await;
 }
 
-/// Starts six nodes and a validator. Returns a shard that keeps its majority, one that loses it when two nodes are
-/// paused, and a third shard.
-async fn cluster_with_a_shard_to_close() -> (TestCluster, [ShardStatus; 3], [usize; 2]) {
+/// Starts six nodes and a validator. Returns a shard that keeps its majority, one that loses it with the first two of
+/// its voters, and a third shard. Then come those voters.
+async fn cluster_with_a_shard_to_close() -> (TestCluster, [ShardStatus; 3], [usize; 3]) {
     let cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(NODES) }).await;
     let status = eventually("the cluster's status", async || cluster.admin(0).status().await.ok()).await;
     let mut shards = status.shards;
     let closed = shards.remove(0);
-    let to_pause = [closed.voters[0], closed.voters[1]];
-    shards.sort_by_key(|shard| shard.voters.iter().filter(|voter| to_pause.contains(voter)).count());
+    let voters = [0, 1, 2].map(|place| closed.voters[place]);
+    shards.sort_by_key(|shard| shard.voters.iter().filter(|voter| voters[..2].contains(voter)).count());
     let number = |id| {
         let name = &status.nodes.iter().find(|node| node.id == id).unwrap().name;
         cluster.local.nodes().iter().position(|node| node.name == *name).unwrap()
     };
-    let paused = to_pause.map(number);
-    (cluster, [shards.remove(0), closed, shards.remove(0)], paused)
+    let voters = voters.map(number);
+    (cluster, [shards.remove(0), closed, shards.remove(0)], voters)
 }
 
 async fn three_and_two(cluster: &TestCluster, three: &ShardStatus, two: &ShardStatus) -> Vec<Input> {
@@ -57,11 +76,25 @@ async fn three_and_two(cluster: &TestCluster, three: &ShardStatus, two: &ShardSt
 }
 
 /// Checks that the payment happens wholly or not at all within the time limit, and returns whether it was accepted.
-async fn crash_the_validator(cluster: &mut TestCluster, payment: &SignedPayment, paused: [usize; 2]) -> bool {
+async fn crash_the_validator(
+    cluster: &mut TestCluster,
+    payment: &SignedPayment,
+    [one, other, survivor]: [usize; 3],
+    outage: Outage,
+) -> bool {
     let claims = async |cluster: &TestCluster, node| cluster.admin(node).stats().await.unwrap().claims;
-    paused.iter().for_each(|&node| cluster.local.node_mut(node).pause());
+    let absent = [one, other];
+    if outage == Outage::Paused {
+        absent.iter().for_each(|&node| cluster.local.node_mut(node).pause());
+    } else {
+        absent.iter().for_each(|&node| cluster.local.node_mut(node).kill());
+        // If the survivor leads, this query waits until it has stepped down, so no Claim can reach its log.
+        let last_input = payment.payment().inputs().last().unwrap();
+        let answer = cluster.via(survivor).ask_once(ClientRequest::Coin(last_input)).await.unwrap();
+        assert!(answer.retry().is_some(), "a shard without a majority gave {answer:?}");
+    }
     let three_claims = eventually("three claims", async || {
-        let running = (0..NODES).filter(|node| !paused.contains(node));
+        let running = (0..NODES).filter(|node| !absent.contains(node));
         join_all(running.map(|node| claims(cluster, node))).await.contains(&3).then_some(())
     });
     tokio::select! {
@@ -70,7 +103,14 @@ async fn crash_the_validator(cluster: &mut TestCluster, payment: &SignedPayment,
     }
     cluster.local.node_mut(NODES).kill();
     cluster.clients.truncate(NODES);
-    paused.iter().for_each(|&node| cluster.local.node_mut(node).resume());
+    if outage == Outage::Paused {
+        absent.iter().for_each(|&node| cluster.local.node_mut(node).resume());
+    } else {
+        absent.iter().for_each(|&node| cluster.local.node_mut(node).start().unwrap());
+        for node in absent {
+            eventually("the node to answer", async || cluster.admin(node).stats().await.ok()).await;
+        }
+    }
     let resumed = Instant::now();
 
     // No client asks anything until the shards have cleared up by themselves.
