@@ -99,7 +99,7 @@ fn sample(route: &str) -> (String, Bytes) {
         }
         "POST /v1/payments" => submission.to_string().into(),
         "POST /v1/batches" => json!({ "payments": [submission] }).to_string().into(),
-        "GET /v1/ledger" | "GET /v1/leaders" | "GET /v1/coins/{id}" => Vec::new(),
+        "GET /v1/ledger" | "GET /v1/coins/{id}" => Vec::new(),
         "GET /v1/payments/{id}" | "GET /v1/payments/{id}/record" => Vec::new(),
         _ => panic!("add a sample request for {route}"),
     };
@@ -132,7 +132,7 @@ impl Site {
                 methods.as_object().unwrap().keys().map(|it| format!("{} {path}", it.to_uppercase())),
             );
         }
-        assert!(routes.len() >= 15, "{routes:?}");
+        assert!(routes.len() >= 14, "{routes:?}");
         Self { address, routes }
     }
 

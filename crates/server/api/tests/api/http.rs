@@ -118,7 +118,7 @@ async fn every_route_refuses_a_bad_credential() {
     };
     let lines: Vec<_> =
         paths.iter().map(line).map(|line| line.replace("{id}", "1")).chain(["GET /admin".into()]).collect();
-    assert_eq!(lines.len(), 8);
+    assert_eq!(lines.len(), 7);
 
     for (token, revoked, code) in [
         (None, false, "credential_missing"),
