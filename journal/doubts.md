@@ -34,8 +34,12 @@ once caught up.
 last start takes the same generation as that start, and the incarnations break the tie. If the old disk won, the peer replaced the
 entry in its table and said nothing. The peer now keeps the loser, and names it in its recovery responses (35f3879). 100 seeds pass.
 
-A node is still not always told. If it starts on the old disk often enough before it reaches a peer, its generation passes the
-forgotten one. A copy that was taken during the last start has forgotten no start at all. So the operator's rule stands.
+That was still too seldom. If a node starts often enough before it reaches a peer, its generation passes the forgotten one. An independent review found that
+`twin-vouched-alone` had been shortened to avoid this case, and failed in 20 seeds of 50 once half of its vouches lasted again. The peer now names whichever start was
+displaced, and a replica remembers its own starts since it last rejoined, so it can tell whether that start is one of them. 100 seeds pass. Of seeds 0 to 1,499,
+213 had a group that waited, which is one in seven as before.
+
+A node is still not always told. A peer keeps only one displaced start, so its answer is lost if the node restarts before it hears it. A copy that was taken during the last start has forgotten no start at all. So the operator's rule stands.
 
 ## Telling a kill from a power cut
 

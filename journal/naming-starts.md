@@ -99,5 +99,5 @@ In the other, the model kept answers by node, where the code keeps them by repli
 | Five replicas, a third process, twins of two nodes, a second split | A second split is like the first now that nothing is inherited. The simulator has the others, but for a third process. |
 | Generations above two | Only their order matters, but a longer duel is not searched. |
 | The source shard after the split | It can only create the new replica, which the model lets any member do at any time. |
-| A vouch that is still in force when the stand-in runs | **This is unsafe,** and outside the guarantees. News of the stand-in voids the vouch, but only if its generation is not lower. A node that restarted several times unheard is above it. The first version of `twin-vouched-alone` showed this by accident. |
+| A vouch that is still in force when the stand-in runs | It is outside the guarantees. News of the stand-in voids the vouch, [now also if its generation is lower](doubts.md). Only the attacks `vouched-twin` and `twin-vouched-alone` cover that. |
 | A machine that is reverted with its memory | It is the same start twice, which no table can tell apart. The guarantees now say so. |

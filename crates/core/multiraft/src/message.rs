@@ -8,7 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 
 use crate::disk::{Cursor, Piece, Position};
-use crate::starts::ReplicaStarts;
+use crate::starts::{ReplicaStarts, Start};
 
 /// A message about one group. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -80,8 +80,8 @@ pub(crate) enum Payload {
     },
     RecoveryResponse {
         round: u64,
-        /// Another start that took the recipient's generation and lost the tie, so that the table no longer shows it.
-        tied_with: Option<Incarnation>,
+        /// The recipient's start that the table showed before its present one.
+        displaced: Option<Start>,
         recovery_state: RecoveryState,
     },
     /// Tells the recipient that the table in this envelope has a higher start for it.

@@ -49,3 +49,33 @@ impl ReplicaStarts {
         self.0.retain(|(id, _)| keep(*id));
     }
 }
+
+/// The starts of a replica's own node that its disk knows of. A peer that names any other shows that the disk is old,
+/// however often the node has since restarted unheard and so raised its generation.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OwnStarts {
+    /// The last one that rejoined. It has learned whatever lower starts promised, so those no longer matter.
+    rejoined: Option<Start>,
+    since: Vec<Start>,
+}
+
+impl OwnStarts {
+    /// Forgetting a start can only cause a needless doubt.
+    const MOST_KEPT: usize = 32;
+
+    pub fn rejoined_as(start: Start) -> Self {
+        Self { rejoined: Some(start), since: Vec::new() }
+    }
+
+    /// Returns whether the start is news. One that skipped the rejoin never is, since it precedes the replica's record.
+    pub fn add(&mut self, start: Start) -> bool {
+        let is_news = start.generation > 0 && Some(start) > self.rejoined && !self.since.contains(&start);
+        if is_news {
+            if self.since.len() == Self::MOST_KEPT {
+                self.since.remove(0);
+            }
+            self.since.push(start);
+        }
+        is_news
+    }
+}

@@ -5,7 +5,7 @@ use tollgate_topology::ReplicaId;
 
 use crate::disk::Position;
 use crate::message::RecoveryState;
-use crate::starts::ReplicaStarts;
+use crate::starts::{OwnStarts, ReplicaStarts};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SavedGroup {
@@ -22,7 +22,8 @@ pub(crate) struct SavedReplica {
     /// The entry before the log's first.
     pub base: Position,
     pub starts: ReplicaStarts,
-    pub tie_losers: ReplicaStarts,
+    pub displaced: ReplicaStarts,
+    pub own_starts: OwnStarts,
     /// The replica is in doubt unless this is the disk's count of doubts.
     pub doubts_cleared: u64,
 }
@@ -37,7 +38,8 @@ impl SavedReplica {
             commit: base.index,
             base,
             starts,
-            tie_losers: ReplicaStarts::default(),
+            displaced: ReplicaStarts::default(),
+            own_starts: OwnStarts::default(),
             doubts_cleared: 0,
         }
     }

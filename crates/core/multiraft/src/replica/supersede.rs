@@ -1,7 +1,7 @@
 //! Keeping a replica's table of starts, and refusing envelopes from superseded ones. [`crate::starts`] gives the rules.
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Incarnation, ReplicaId};
+use tollgate_topology::ReplicaId;
 
 use super::{Replica, Unsynced};
 use crate::disk::Disk;
@@ -61,6 +61,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn claim_start(&mut self, io: &HostContext<D>, other: Option<Start>) {
         let generation = other.map_or(0, |other| other.generation) + 1;
         self.starts.set(self.id, Start { generation, incarnation: io.incarnation });
+        self.own_starts.add(self.own_start());
     }
 
     /// Makes recovery requests and responses wait for the log job that saves the table, as votes do.
@@ -89,31 +90,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         reached("starts: a generation raised");
         // This must come first: once the higher generation is saved, nothing else shows that the disk was behind.
-        self.doubt_disk(io, start.incarnation, reported_by);
+        self.doubt_disk(io, start, reported_by);
         self.claim_start(io, Some(start));
         self.restart_recovery_round(io);
         true
     }
 
-    /// Handles the news that this node has run as a start which its disk does not know.
-    pub fn doubt_disk(&self, io: &HostContext<D>, other_start: Incarnation, reported_by: ReplicaId) {
-        if self.recovery.has_joined() {
+    /// Doubts the disk if it does not know that this node has run as `start`.
+    pub fn doubt_disk(&mut self, io: &HostContext<D>, start: Start, reported_by: ReplicaId) {
+        if self.recovery.has_joined() || !self.own_starts.add(start) {
             return;
         }
         let doubts = io.disk.doubts();
-        io.disk.doubt(other_start);
+        io.disk.doubt(start.incarnation);
         if doubts != io.disk.doubts() {
             tracing::warn!(
                 reported_by = %reported_by.node,
                 "this disk is old: the node has since run on another. No vouch covers a replica until it has caught up"
             );
         }
-    }
-
-    /// The start that the member's present one displaced within one generation. A restored disk often takes the same
-    /// generation as the start that it has forgotten, and could not otherwise learn of that start if it wins the tie.
-    pub fn tied_with(&self, id: ReplicaId) -> Option<Incarnation> {
-        Some(self.tie_losers.of(id)?.incarnation)
     }
 
     fn learn_start(&mut self, io: &HostContext<D>, id: ReplicaId, start: Start) -> bool {
@@ -128,9 +123,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.starts.retain(|id| id == self.id || !self.heard.has_removed(id));
         }
         self.starts.set(id, start);
-        self.tie_losers.retain(|other| other != id && !applied.has_removed(other));
-        if let Some(loser) = known.filter(|known| known.generation == start.generation) {
-            self.tie_losers.set(id, loser);
+        self.displaced.retain(|other| !applied.has_removed(other));
+        if let Some(known) = known {
+            self.displaced.set(id, known);
         }
         if known.is_some_and(|known| known.incarnation != start.incarnation) {
             self.forget(io, id.node);
