@@ -34,8 +34,15 @@ impl RecordingClient {
     /// sample of the others. `rate` is that of the load, and so what the cluster is known to bear.
     pub async fn close(self: &Arc<Self>, rate: u64) {
         self.record.write(&RecordEntry::Closing(self.record.now()));
-        let SeenPayments { acked, in_doubt, rejected_or_retried, accepted_at_once, misstated, .. } =
-            mem::take(&mut *self.seen_payments.lock());
+        let SeenPayments {
+            acked,
+            in_doubt,
+            rejected_or_retried,
+            accepted_at_once,
+            misstated,
+            old_parents,
+            ..
+        } = mem::take(&mut *self.seen_payments.lock());
         let mut coins = HashMap::new();
         coins.extend(in_doubt.values().flat_map(|payment| coins_of(payment, usize::MAX)));
         let sampled = rejected_or_retried.payments.iter().chain(&accepted_at_once.payments);
@@ -49,6 +56,8 @@ impl RecordingClient {
         let look_for =
             |closing: Arc<Closing>, id| async move { _ = closing.ask(ClientRequest::Status(id)).await };
         closing.for_each(doubts.clone(), look_for).await;
+        // Such a parent may never have been sent, and only its status can show the checker that it expired.
+        closing.for_each(old_parents.into_iter().collect(), look_for).await;
         closing.for_each(acked.into_iter().flatten().collect(), look_for).await;
         closing.for_each(coins.into_values().collect(), Closing::try_to_spend).await;
         // "Not found" is final only now, when their inputs have been spent by other payments.

@@ -116,6 +116,7 @@ impl RecordingClient {
             })
         }));
         let is_early = |id: &PaymentId| self.trusts_clocks.load(Relaxed) && is_premature(*id);
+        let old_parents = Vec::from_iter(parents_of_spent.iter().copied().filter(|id| !is_premature(*id)));
         parents_of_spent.retain(is_early);
         if !parents_of_spent.is_empty() {
             self.record.write_all(
@@ -127,6 +128,7 @@ impl RecordingClient {
         }
         if !payments.is_empty() {
             let mut seen_payments = self.seen_payments.lock();
+            seen_payments.old_parents.extend(old_parents);
             payments.into_iter().for_each(|(payment, reply)| seen_payments.note(payment, reply));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tollgate_payment::{Input, Payment, PaymentId};
 
 use crate::record::RecordedReply;
@@ -26,6 +26,8 @@ pub struct SeenPayments {
     pub accepted_at_once: PaymentSample,
     /// The truth about the coins that some payment has misstated.
     pub misstated: Vec<Input>,
+    /// Payments past their expiry, an output of which was called spent or missing. That may be because they expired.
+    pub old_parents: HashSet<PaymentId>,
 }
 
 /// A uniform sample of a stream of unknown length. It keeps the payments whose IDs have enough zero bits at one place,

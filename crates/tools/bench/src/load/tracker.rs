@@ -238,8 +238,7 @@ impl LoadTracker {
             (RequestRole::Resubmission(id), _, ClientResponse::Submit(verdict)) => match verdict {
                 Verdict::Accepted => self.agrees(id, true),
                 Verdict::EXPIRED => self.agrees(id, false),
-                // The inputs of an expired payment are spent again, and a node may name either fault.
-                _ => is_rejection(reply.response, RejectReason::SpentOrMissing) && self.expired.contains(&id),
+                _ => is_rejection(reply.response, RejectReason::SpentOrMissing) && self.may_lack_an_input(id),
             },
             (role, &ClientRequest::Status(id), ClientResponse::Status(status)) => match (role, status) {
                 (RequestRole::StatusAfterAck, status) => status == PaymentStatus::Accepted,
@@ -267,6 +266,16 @@ impl LoadTracker {
             None => !self.expired.contains(&id),
         };
         known == accepted && (accepted || self.may_have_expired(id))
+    }
+
+    /// The inputs of an expired payment are spent again, and a node may name either fault. A parent may also pass the
+    /// horizon before we hear that it has expired. Its child must then never be accepted.
+    fn may_lack_an_input(&mut self, id: PaymentId) -> bool {
+        let Some(undecided) = self.undecided.get(&id) else { return self.expired.contains(&id) };
+        let signed = SignedPayment::decode(undecided.submission.clone()).expect("we encoded it");
+        let may_have_lapsed = |parent| self.undecided.contains_key(&parent) && !is_premature(parent);
+        signed.payment().inputs().any(|input| may_have_lapsed(input.coin.payment))
+            && self.undecided.get_mut(&id).is_some_and(|it| !*it.told_accepted.get_or_insert(false))
     }
 
     fn may_have_expired(&self, id: PaymentId) -> bool {
