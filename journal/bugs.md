@@ -452,6 +452,41 @@ In the scenarios of hot coins, a surge ran on after its end (62e15d8), capacity 
 (2861763), and the recording client stalled the clients that it timed (fe6dffe). That last change also packs a storm before its release, and
 waits up to 500 ms for the status to name a leader. `hot-coins.md` and `admission.md` have the evidence.
 
+### From 3d41e86 on
+
+An independent review read every change to a test since 3d41e86, and compared each new test with the reproduction that it came from.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| attack: `twin-vouched-alone` (10f0527) | It still failed after its fix, so its vouch was made to end before the hang. | **Eased too far.** Half of its vouches now last for 300 s. That failed in 20 seeds of 50, and [the system was fixed](doubts.md). |
+| planted bugs (10f0527) | `trust-unsplit` and `adopt-own-generation` were removed. | Right: the code that held them is gone. Their attacks remain, and the model of rejoining still plants both. |
+| twin checker (7c8fdda) | It ignores a message that Raft discards for its term. | Right: such a message can give no vote and no acknowledgement. The sketch that it came from excused every fenced receiver, and it does not. But the model now *assumes* that the fence holds after a removal, and only the simulator checks that. |
+| twins on real nodes (57e5d1c) | A stand-in is prepared with `move-disk`. | As strict: without it the copy would join as a new node, and be no twin. |
+| torn writes, `zone-loss` (07029b9, def867a) | A kill without a reboot no longer causes a refusal. | As strict: `zone-loss` may no longer take the last resort, and the refusals are tested after an imitated reboot, and for an old disk too. |
+| simulator: the operator (d71a8f2, a693408) | It no longer knows the truth. A referee releases what then waits, and at most a quarter of runs may wait. | Stricter: the referee does only what the old operator did, but later, and only for a group without a majority. No limit on time changed. The quarter is a new demand, and 213 of 1,500 runs wait. Passing shows progress *given* a well-judged `--accept-loss` in those runs. |
+| attacks: `keep_log_for` (da5a29f) | The older attacks keep the log for 1 s. | As strict: that was the value before, and they need snapshots. Random runs draw both values. |
+| archive: overlapping uploads (a7a6f68) | Two planted bugs and the tests of offers of different lengths went with that mechanism. | Stricter, with three new planted bugs and a store whose creates are not atomic. But the test of a backlog on a slow link was deleted, and the growing time limit that replaced the shrinking offer had none. It now has. |
+| a copy of the archive (bdaac55) | The node on the copy no longer leads, so the test waits for its alarm. | As strict: a second case hides the copy from the probe, and there the node must lead as before. |
+| queries of the archive (d9bfad9, 915196f) | The node's limits were raised after `old-ledger` failed. | Right: the system changed, and the scenario did not. The unit test has the same shares. |
+| history and sealing (b47de3d) | The sealed ranges are finer. | Stricter than the reproductions: exactly 500 rows, and a bound on how many far expiries are accepted. The tests of one token and of a lost mount keep their reproductions' limits. |
+| directory: slow nodes (e163aad) | Leaders hand over by themselves, and `nobody_is_slow_when_everybody_is` was deleted. | Eased: nothing replaced that test. The attack `all-slow` now does. |
+| `slow-disk` (8c18ae1) | It watches throughout that the node is not made a leader again. | Stricter for the slowest disk, but it watched the other two for 1 s instead of 3 s. It is 3 s again. |
+| attack: `slow-leader` (2d07422) | It times payments with a claim, and allows them six more hops. | Right for those, but the tighter limit for mints was lost. Half of the runs have it again. |
+| attack: `rings` (eef8c0e) | It gained a handover, a longer limit, and lost the demand that no claim is left. | Eased. Half of the runs are as they first were. |
+| the claims model (ca15220, 7219552) | The old cases run without Offers, which are on by default. | As strict for later tickets. With Offers, only smaller cases run unless `TOLLGATE_FULL_MODEL` is set. |
+| routing to homes (7ec7fab, 68d5d70) | Its tests were deleted with it, and the gateways' workload now balances. | Right. Figures for that workload cannot be compared with older ones. The older scenarios' clients still send everything again, with no window. |
+| admission (b4911e3, 5c9947e) | The unit tests follow the new rules, which refuse later. | Right: they restate the rules. The limits of `overload` and `hostile-client` are unchanged. |
+| the soak (5d7012d) | It runs for 20 s, where its sketch was run for 200 s. | The same checks, but only a few faults. Set `TOLLGATE_SOAK_SECONDS` before a release. |
+
+The same review changed three tests that were wrong:
+
+- **A validator that dies with three of its five claims.** The test paused two nodes, and demanded that the payment is not accepted. With Offers the two late Claims can commit it. That case
+  now demands all or nothing. The old demand goes with a new case, in which the shard has no leader and so never stores those Claims.
+- **A child of a forgotten parent.** [Under overload](starved-retries.md), `old-ledger` took `spent_or_missing` for wrong, though [the protocol](../docs/protocol.md) gives that answer for the
+  output of an old payment that was never accepted. The generator now allows it if a parent is undecided and past its expiry, and then demands that the child is never accepted.
+  The checker's rule is unchanged, but the closing checks now ask for the status of each such parent, which it needs as proof.
+- **The API's routes.** Four tests counted a route that had been removed.
+
 ## A large, slow cluster collapsed under its own connection attempts
 
 In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every

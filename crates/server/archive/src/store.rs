@@ -185,3 +185,18 @@ fn found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
         Err(source) => Err(Error::Unreadable { source }),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backlog_drains_through_a_link_too_slow_for_the_first_time_limit() {
+        let (store, mut stored) = (Store::discarding().with_time_limit(Duration::from_millis(10)), 0);
+        for _attempt in 0..20 {
+            let upload = tokio::time::sleep(5 * store.limit);
+            stored += u32::from(store.timed_put("segment.parquet", upload).await.is_ok());
+        }
+        assert!(stored >= 8, "{stored} of 20 attempts succeeded");
+    }
+}

@@ -96,8 +96,9 @@ pub fn late_offer(script: &mut AttackScript) {
     script.wait(MOMENT);
 }
 
-/// Payments in rings, each of which wants a coin that the next wants too. A leader hands over meanwhile, which
-/// may lose a Settle or a Release. Nobody may have to wait until such a claim is 3 s old.
+/// Payments in rings, each of which wants a coin that the next wants too. Wait-die and the validators must end every
+/// claim, and leave none to the resolver. In half of the runs a leader hands over, which may lose a Settle or a Release.
+/// Even then nobody may have to wait until such a claim is 3 s old.
 pub fn rings(script: &mut AttackScript) {
     script.world.clients.paused = true;
     script.split();
@@ -116,6 +117,12 @@ pub fn rings(script: &mut AttackScript) {
             script.ask(node, ClientRequest::Submit(draft.seal().expect("the sums agree")));
         }
         script.wait(MOMENT / 30);
+    }
+    if script.world.rng.chance(0.5) {
+        script
+            .expect_within(RESOLVE_AFTER / 2, "the answers", |script| script.world.clients.calls.is_empty());
+        script.expect_within(MOMENT, "the end of the claims", |script| script.world.no_claims().is_ok());
+        return;
     }
     let (delay, heir) = (script.world.rng.up_to(2 * MOMENT), script.members::<3>()[1]);
     script.wait(delay);

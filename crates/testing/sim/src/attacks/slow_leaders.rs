@@ -24,7 +24,11 @@ pub fn use_shipped_limits(mix: &mut Mix) {
 /// over, so the time is that of the handover itself.
 pub fn slow_leader(script: &mut AttackScript) {
     const DELAY: Duration = Duration::from_millis(2);
-    let (leader, [first, second]) = (leader(script), [(); 2].map(|()| payments(script)));
+    let (leader, has_claims) = (leader(script), script.world.rng.chance(0.5));
+    let [first, second] = [(); 2].map(|()| match has_claims {
+        true => payments(script),
+        false => (0..PAYMENTS).map(|_| script.new_mint()).collect(),
+    });
     script.world.delay_syncs(script.server(leader), DELAY);
     let longest = longest_payment(script, first);
     assert!(!script.leads(leader), "the slow node still leads");
@@ -34,7 +38,7 @@ pub fn slow_leader(script: &mut AttackScript) {
     // - the election, and the first append, from which the old leader learns the result;
     // - the news to the validator, the second copy, its commit and the reply;
     // - if that was a Claim, the hop to the home, its commit and the reply, and two hops if the Offer must be sent again.
-    let (hops, syncs) = (4 + 3 + 5 + 6, 1 + 2 + 2 + 1);
+    let (hops, syncs) = if has_claims { (4 + 3 + 5 + 6, 1 + 2 + 2 + 1) } else { (4 + 3 + 5, 1 + 2 + 2) };
     let Mix { conditions, poll_lag, log_delay, .. } = script.world.mix;
     let limit =
         hops * (conditions.longest_hop() + poll_lag) + syncs * (log_delay + DELAY + poll_lag) + PAYMENT_GAP;
@@ -67,6 +71,17 @@ pub fn hot_shard(script: &mut AttackScript) {
     script.world.delay_syncs(script.server(last), Duration::from_millis(100));
     script.expect_within(Duration::from_secs(1), "the handover", |script| !script.leads(last));
     members.into_iter().for_each(|node| script.world.delay_syncs(script.server(node), Duration::ZERO));
+}
+
+pub fn all_slow(script: &mut AttackScript) {
+    let term = script.term_on(leader(script));
+    let servers = 0..script.world.servers.len();
+    servers
+        .clone()
+        .for_each(|server| script.world.delay_syncs(server, Duration::from_millis(21 + 2 * server as u64)));
+    script.wait(Duration::from_secs(60));
+    assert_eq!(script.term_on(leader(script)), term, "the leadership moved");
+    servers.for_each(|server| script.world.delay_syncs(server, Duration::ZERO));
 }
 
 fn leader(script: &AttackScript) -> NodeId {

@@ -47,7 +47,9 @@ async fn play(harness: &mut Harness) -> Result<()> {
         );
         // The slowest disk lasts longest, since a node could be given its shards back when the handover is forgotten.
         let is_last = SYNC_DELAYS_MS.last() == Some(&delay_ms);
-        let until = Instant::now() + Duration::from_secs(if is_last { harness.seconds + 1 } else { 1 });
+        let until = Instant::now()
+            + HANDS_OVER_WITHIN
+            + Duration::from_secs(if is_last { harness.seconds } else { 0 });
         let mut leads_again = false;
         while Instant::now() < until {
             harness.wait(0.2).await;
