@@ -478,13 +478,15 @@ An independent review read every change to a test since 3d41e86, and compared ea
 | admission (b4911e3, 5c9947e) | The unit tests follow the new rules, which refuse later. | Right: they restate the rules. The limits of `overload` and `hostile-client` are unchanged. |
 | the soak (5d7012d) | It runs for 20 s, where its sketch was run for 200 s. | The same checks, but only a few faults. Set `TOLLGATE_SOAK_SECONDS` before a release. |
 
-The same review changed three tests that were wrong:
+The same review changed four tests that were wrong:
 
 - **A validator that dies with three of its five claims.** The test paused two nodes, and demanded that the payment is not accepted. With Offers the two late Claims can commit it. That case
   now demands all or nothing. The old demand goes with a new case, in which the shard has no leader and so never stores those Claims.
 - **A child of a forgotten parent.** [Under overload](starved-retries.md), `old-ledger` took `spent_or_missing` for wrong, though [the protocol](../docs/protocol.md) gives that answer for the
   output of an old payment that was never accepted. The generator now allows it if a parent is undecided and past its expiry, and then demands that the child is never accepted.
   The checker's rule is unchanged, but the closing checks now ask for the status of each such parent, which it needs as proof.
+- **`http`.** A node that was cut off had to refuse a query for an invented ID, whose expiry happened to lie in 2015. Once it led that shard and had sealed, it answered `expired`,
+  which is true and final without a majority. The ID now has a present expiry, and the demand is the same.
 - **The API's routes.** Four tests counted a route that had been removed.
 
 ## A large, slow cluster collapsed under its own connection attempts

@@ -4,7 +4,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_payment::{ClientRequest, Input, PaymentId};
+use tollgate_payment::{ClientRequest, DEFAULT_LIFETIME, Expiry, Input, PaymentId};
 use tollgate_topology::IdRange;
 
 use super::{Scenario, mixed::MixedFault};
@@ -16,8 +16,6 @@ pub const SCENARIO: Scenario =
     Scenario::new("http", "Use the HTTP API while nodes are killed, paused and cut off", |harness| {
         Box::pin(play(harness))
     });
-
-const UNKNOWN: PaymentId = PaymentId([0x55; 32]);
 
 async fn play(harness: &mut Harness) -> Result<()> {
     harness.recording_client.use_http(Some(Http::new(&harness.traffic.endpoints)?));
@@ -49,12 +47,14 @@ async fn cut_off_one(harness: &mut Harness) -> Result<()> {
     let reply = recording_client.ask_until_final(submit(&payment)).await;
     ensure!(reply == RecordedReply::Accepted, "a payment was answered {reply:?}");
 
+    // It must not have expired, since answers below the horizon are final and need no majority.
+    let unknown = PaymentId([0x55; 32]).with_expiry(Expiry::after(DEFAULT_LIFETIME));
     let requests = [
         ClientRequest::Status(payment.id()),
-        ClientRequest::Status(UNKNOWN),
+        ClientRequest::Status(unknown),
         ClientRequest::Coin(coins[0]),
         ClientRequest::Coin(payment.payment().spend(0)),
-        ClientRequest::Coin(Input { coin: UNKNOWN.coin(0), ..coins[0] }),
+        ClientRequest::Coin(Input { coin: unknown.coin(0), ..coins[0] }),
         submit(&payment),
         submit(&rival),
     ];
