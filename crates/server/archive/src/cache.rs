@@ -1,4 +1,4 @@
-//! A cache of things that never change, bounded in bytes.
+//! A cache by name, bounded in bytes.
 
 use std::{collections::HashMap, mem, sync::Arc};
 
@@ -9,11 +9,13 @@ const ENTRY_BYTES: usize = 256;
 
 /// The cache has two generations, each with half of the budget. A hit moves an entry to the young generation. When that
 /// is full, the old generation is dropped and the young one becomes the old.
+#[derive(Debug)]
 pub(crate) struct Cache<T> {
     generation_bytes: usize,
     state: Mutex<Generations<T>>,
 }
 
+#[derive(Debug)]
 struct Generations<T> {
     young: HashMap<String, (Arc<T>, usize)>,
     old: HashMap<String, (Arc<T>, usize)>,

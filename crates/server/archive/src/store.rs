@@ -1,6 +1,5 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{fs::File, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -10,10 +9,12 @@ use object_store::{
     memory::InMemory, path::Path, prefix::PrefixStore,
 };
 
-use crate::{Error, Result, archive::compute};
+use crate::{Error, Result, archive::compute, cache::Cache};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
+/// Enough to remember the time limits of about a thousand slow files.
+const DOUBLINGS_BYTES: usize = 512 << 10;
 
 /// Where an archive lives. Cloning it is cheap.
 #[derive(Debug, Clone)]
@@ -22,14 +23,14 @@ pub struct Store {
     limit: Duration,
     directory: Option<PathBuf>,
     pub(crate) discards_tables: bool,
-    /// How often the time limit for moving a whole file has been doubled.
-    doublings: Arc<AtomicU32>,
+    /// For each file that has timed out, how often the time limit for moving it whole has been doubled.
+    doublings: Arc<Cache<u32>>,
 }
 
 impl Store {
     /// Any store that honours create-only puts, and whose listings show every finished put.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        let (limit, doublings) = (Duration::from_secs(30), Arc::default());
+        let (limit, doublings) = (Duration::from_secs(30), Arc::new(Cache::new(DOUBLINGS_BYTES)));
         Self { objects, limit, directory: None, discards_tables: false, doublings }
     }
 
@@ -101,7 +102,10 @@ impl Store {
 
     async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
         let create = mode == PutMode::Create;
-        match self.timed_put(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into())).await? {
+        match self
+            .timed_transfer(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into()))
+            .await?
+        {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) if create => {
                 self.sync_name(name).await.map(|()| false)
@@ -111,8 +115,7 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        let limit = self.limit * (1 << self.doublings.load(Relaxed));
-        found(within(limit, name, async { self.objects.get(&name.into()).await?.bytes().await }).await?)
+        found(self.timed_transfer(name, async { self.objects.get(&name.into()).await?.bytes().await }).await?)
     }
 
     /// Returns fewer bytes if the object ends within the range.
@@ -157,15 +160,13 @@ impl Store {
     }
 
     /// A segment's size is fixed before its upload. So on a slow link its time limit has to grow, or it would fail for
-    /// ever.
-    async fn timed_put<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
-        if !name.ends_with(".parquet") {
-            return self.timed(name, call).await;
-        }
-        let doublings = self.doublings.load(Relaxed);
+    /// ever. Each file has a limit of its own, since the success of a small one says nothing about a large one.
+    async fn timed_transfer<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
+        let doublings = self.doublings.get(name).map_or(0, |doublings| *doublings);
         let result = within(self.limit * (1 << doublings), name, call).await;
-        let next = if result.is_ok() { doublings.saturating_sub(1) } else { doublings + 1 };
-        self.doublings.store(next.min(MAX_DOUBLINGS), Relaxed);
+        if result.is_err() && name.ends_with(".parquet") {
+            self.doublings.insert(name, Arc::new(MAX_DOUBLINGS.min(doublings + 1)), 0);
+        }
         result
     }
 
@@ -188,14 +189,65 @@ fn found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
     use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(30);
+
+    fn slow_store() -> (Arc<ThrottledStore<InMemory>>, Store) {
+        let link = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        (link.clone(), Store::new(link).with_time_limit(LIMIT))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_upload_gets_through_a_slow_link_amid_small_ones() {
+        let (link, store) = slow_store();
+        let upload = async |name: &str, time| {
+            link.config_mut(|config| config.wait_put_per_call = time);
+            store.create(name, "rows".into()).await.is_ok()
+        };
+        let mut outcomes = Vec::new();
+        for small in 0..4 {
+            outcomes.push(upload("large.parquet", 5 * LIMIT).await);
+            assert!(upload(&format!("{small}.parquet"), LIMIT / 2).await);
+        }
+        assert_eq!(outcomes, [false, false, false, true]);
+        assert!(
+            !upload("hung.parquet", 2 * LIMIT + LIMIT / 2).await,
+            "another file starts from the usual limit"
+        );
+    }
+
+    /// A leader must read back a segment that is already there, as after an upload that ended just too late.
+    #[tokio::test(start_paused = true)]
+    async fn a_large_file_can_be_read_through_a_slow_link() {
+        let (link, store) = slow_store();
+        store.create("large.parquet", "rows".into()).await.unwrap();
+        link.config_mut(|config| config.wait_get_per_call = 3 * LIMIT);
+        let mut outcomes = Vec::new();
+        for _ in 0..3 {
+            assert!(!store.create("large.parquet", "rows".into()).await.unwrap());
+            outcomes.push(store.get("large.parquet").await.is_ok());
+        }
+        assert_eq!(outcomes, [false, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_limit_stops_growing() {
+        let (link, store) = slow_store();
+        link.config_mut(|config| config.wait_put_per_call = 33 * LIMIT);
+        for _ in 0..10 {
+            assert!(matches!(store.create("hung.parquet", "rows".into()).await, Err(Error::Slow { .. })));
+        }
+    }
 
     #[tokio::test]
     async fn a_backlog_drains_through_a_link_too_slow_for_the_first_time_limit() {
         let (store, mut stored) = (Store::discarding().with_time_limit(Duration::from_millis(10)), 0);
         for _attempt in 0..20 {
             let upload = tokio::time::sleep(5 * store.limit);
-            stored += u32::from(store.timed_put("segment.parquet", upload).await.is_ok());
+            stored += u32::from(store.timed_transfer("segment.parquet", upload).await.is_ok());
         }
         assert!(stored >= 8, "{stored} of 20 attempts succeeded");
     }
