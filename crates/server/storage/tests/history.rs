@@ -245,3 +245,45 @@ fn rows_with_any_expiry_are_kept_sent_and_freed() {
     node.disk.submit(DiskJob::ForgetHistory(IdRange::ALL));
     eventually("all rows are freed", || files(&dir.path().join("history")).len() == 1);
 }
+
+/// The horizons go round the 128 groups several times, at different speeds, amid rows that expire whole rounds later.
+#[test]
+fn no_row_above_its_horizon_is_lost_as_the_groups_wrap_around() {
+    const ROUND_S: u32 = 128 * 64;
+    let (dir, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let (lower, upper) = IdRange::ALL.split(1 << 29).unwrap();
+    let (mut horizons, mut kept) = ([(lower, 0), (upper, 0)], Vec::new());
+    for life in 0..4 {
+        let options = StorageOptions { history_buffer_rows: 3_000, ..TINY };
+        let node = TestStorage::open_with(dir.path(), options).unwrap();
+        node.host(shard(0));
+        assert_eq!(node.count_held(&kept), kept.len());
+        for step in 0..6 {
+            let mut added = rows(life * 100 + step, 500);
+            for (id, _) in &mut added {
+                let horizon = horizons[usize::from(upper.contains(id))].1;
+                let rounds = random.random::<u32>().trailing_zeros() / 2;
+                *id = id.with_expiry(Expiry(horizon + id.expiry().0 + rounds * ROUND_S));
+            }
+            node.insert(&added);
+            kept.extend(added);
+            kept.sort_by_key(|(id, _)| *id);
+
+            let (range, horizon) = &mut horizons[random.random_range(0..2)];
+            let target = *horizon + [1, 64, 100, ROUND_S - 64, ROUND_S + 1][random.random_range(0..5)];
+            let due = kept.extract_if(.., |(id, _)| range.contains(id) && id.expiry().0 < target);
+            let (due, expiries) = (Vec::from_iter(due), Expiry(*horizon)..Expiry(target));
+            let job =
+                DiskJob::ReadExpired { group: shard(0), range: (*range).into(), expiries, max_rows: 20_000 };
+            let DiskDone::ExpiredRead(part) = node.run(job).unwrap() else { panic!("another job ended") };
+            assert_eq!(part.rows, due);
+            *horizon = target;
+            node.disk.submit(DiskJob::ForgetExpired(*range, Expiry(target)));
+            make_durable(&node);
+            assert_eq!((node.count_held(&kept), node.count_held(&due)), (kept.len(), 0));
+        }
+        let pieces = node.snapshot(shard(0), 1).unwrap().into_iter();
+        let sent = pieces.flat_map(|piece| if let Piece::History(rows) = piece { rows } else { Vec::new() });
+        assert_eq!(Vec::from_iter(sent), kept);
+    }
+}
