@@ -40,6 +40,7 @@ use tollgate_topology::GroupId;
 pub use writer::{LogJob, LogWriter};
 
 use self::{
+    purge::SyncRewrites,
     synced::{LastSynced, SyncedFile},
     torn::{TornWrites, WriteStamp},
 };
@@ -155,7 +156,8 @@ impl LogReader {
         sync_and_evict_tails(&files)?;
         files.iter().try_for_each(|path| check_header(path).at(path))?;
         catch_panic(|| {
-            let engine = Engine::open_with_file_system(config, Arc::new(torn.clone()))?;
+            let sync_rewrites = Arc::new(SyncRewrites(dir.clone()));
+            let engine = Engine::open_with(config, Arc::new(torn.clone()), vec![sync_rewrites])?;
             // The engine does not sync the names of the first files that it makes.
             dir::sync(dir)?;
             let region_table = load(&engine, HEAD, REGION_TABLE)?.unwrap_or_default();

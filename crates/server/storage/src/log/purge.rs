@@ -5,9 +5,9 @@
 //! disk on a quiet node or copies gigabytes on a busy one. Our policy counts live bytes: it copies the few
 //! that idle groups leave in a file, and waits for busy groups to drop theirs after a checkpoint.
 
-use std::{collections::BTreeMap, fs::File};
+use std::{collections::BTreeMap, fs::File, path::PathBuf};
 
-use raft_engine::internals::LogQueue;
+use raft_engine::internals::{EventListener, FileBlockHandle, LogQueue};
 
 use super::Engine;
 
@@ -54,6 +54,21 @@ impl Purge {
             engine.purge_manager().must_rewrite_rewrite_queue();
         }
         files.into_iter().for_each(crate::deleted::free_slowly);
+    }
+}
+
+/// Syncs each write to the rewrite queue in this folder before the next begins.
+///
+/// The engine would make several writes and then sync once, but its recovery checks the entries of only the last. A power
+/// cut could then leave a hole in an earlier one, whose broken entries would take the place of their sound older copies.
+pub struct SyncRewrites(pub PathBuf);
+
+impl EventListener for SyncRewrites {
+    fn on_append_log_file(&self, written: FileBlockHandle) {
+        if written.id.queue == LogQueue::Rewrite {
+            let path = self.0.join(format!("{:016}.rewrite", written.id.seq));
+            File::open(path).and_then(|file| file.sync_data()).expect("cannot sync the rewrite queue");
+        }
     }
 }
 
