@@ -13,6 +13,8 @@ pub enum DirectoryCommand {
         profile: NodeProfile,
         /// A random number that stays the same across retries, so that they all get the same node ID.
         token: u64,
+        /// The node whose data the newcomer has found on its disk, and will give up once it has joined.
+        discards: Option<NodeId>,
     },
     Drain(NodeId),
     Undrain(NodeId),
@@ -54,7 +56,7 @@ pub struct JoinInfo {
 
 #[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
 pub enum CommandError {
-    /// The directory did not answer in time. This is the only error that is worth a retry.
+    /// The directory did not answer in time, so a retry is worthwhile.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,
     #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]
@@ -83,6 +85,8 @@ pub enum CommandError {
     TooLittleMemory { missing_bytes: u64 },
     #[error("it shares {group} with {node}, which is down; wait until that is back or repaired")]
     PartnerDown { group: GroupId, node: NodeId },
+    #[error("{0} has no majority up without the data on this disk")]
+    DataNeeded(GroupId),
     #[error("it is up and still holds {0} replicas; drain it first")]
     NotDrained(u32),
 }

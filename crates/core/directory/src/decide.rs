@@ -23,7 +23,10 @@ pub(crate) fn command(
         |id| view.node(id).filter(|node| !node.lifecycle.is_retired()).ok_or(CommandError::UnknownNode(id));
     let facts = match command {
         DirectoryCommand::Join { token, .. } if state.joined.contains_key(token) => Vec::new(),
-        DirectoryCommand::Join { profile, token } => return join(profile, *token, view, cluster),
+        DirectoryCommand::Join { profile, token, discards } => {
+            discards.map_or(Ok(()), |old| check_discard(old, cluster))?;
+            return join(profile, *token, view, cluster);
+        }
         &DirectoryCommand::Drain(id) => {
             let node = present(id)?;
             if node.lifecycle != NodeLifecycle::Draining && node.profile.role.hosts_shards() {
@@ -114,6 +117,14 @@ fn join(
     let id = NodeId(view.nodes.len() as u32 + 1);
     facts.push(Fact::Node(NodeRecord { id, profile: profile.clone(), lifecycle: NodeLifecycle::Active }));
     Ok(DirectoryEntry { facts, joined: Some((token, id)), receipt: None })
+}
+
+/// A disk that has only moved looks like a copy, and so do all disks whose machines' IDs have changed. Its data may be
+/// given up only if every group can be repaired without it.
+fn check_discard(old: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
+    let remains = |node| node != old && cluster.hosts[node].is_present();
+    let needy = cluster.groups_on(old).find(|group| !group.route.membership.has_quorum(remains));
+    needy.map_or(Ok(()), |group| Err(CommandError::DataNeeded(group.route.group)))
 }
 
 fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), CommandError> {

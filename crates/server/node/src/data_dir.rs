@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{JoinInfo, View};
 use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_file};
+use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place, process};
 
@@ -25,8 +26,8 @@ pub(crate) enum Found {
     Own(Box<JoinInfo>, Storage),
     /// Nothing, or damaged data that has now been set aside.
     Nothing,
-    /// Data that belongs at this other place, where a process may still be using the original.
-    Copy(Place),
+    /// This node's data, which belongs at this other place, where a process may still be using the original.
+    Copy(NodeId, Place),
 }
 
 impl DataDir {
@@ -58,7 +59,7 @@ impl DataDir {
     fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
         match load(&self.0.join(PLACE))? {
-            Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(place)),
+            Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
             None if has_been_opened(&self.0) => Err(damaged("the place file is missing")),
             _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
         }

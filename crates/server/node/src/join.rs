@@ -4,10 +4,12 @@ use std::{net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use backon::{BackoffBuilder, ExponentialBuilder};
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{
     CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo, NodeProfile,
 };
 use tollgate_pki::Identity;
+use tollgate_topology::NodeId;
 
 use crate::{lanes::Lanes, node::PeerCall, starting::Starting};
 
@@ -16,12 +18,20 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Longer than the seed keeps retrying a command to the directory.
 const SEED_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The fields of [`DirectoryCommand::Join`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct JoinRequest {
+    pub profile: NodeProfile,
+    pub token: u64,
+    pub discards: Option<NodeId>,
+}
+
 /// Tries the seeds in turn until the cluster accepts or refuses this node. `reason` says why it has to join.
 pub async fn join(
     identity: &Identity,
     from: IpAddr,
     seeds: &[String],
-    profile: NodeProfile,
+    request: JoinRequest,
     starting: &Starting,
     reason: &str,
 ) -> Result<JoinInfo> {
@@ -30,9 +40,9 @@ pub async fn join(
         "this node {reason}, and there are no `seeds` to join through. \
          A new cluster is formed with `tollgate init`"
     );
-    let request = borsh::to_vec(&PeerCall::Join(profile, rand::random()))?;
+    let request = borsh::to_vec(&PeerCall::Join(request))?;
     let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(LONGEST_PAUSE);
-    let explain = |why| starting.explain(format!("{reason}, and waits to join the cluster: {why}"));
+    let explain = |why: &str| starting.explain(format!("{reason}, and waits to join the cluster: {why}"));
     explain("no seed has answered yet");
     for pause in backoff.without_max_times().build() {
         for seed in seeds {
@@ -42,6 +52,11 @@ pub async fn join(
                 Ok(Err(CommandError::Unavailable)) => {
                     explain("a seed answers, but the directory does not");
                     tracing::warn!(seed, "cannot join yet: the directory does not answer")
+                }
+                Ok(Err(needed @ CommandError::DataNeeded(_))) => {
+                    explain(&needed.to_string());
+                    tracing::warn!("cannot join yet: {needed}");
+                    break;
                 }
                 Ok(Err(refusal)) => bail!("the cluster refuses this node: {refusal}"),
                 Err(error) => tracing::warn!(seed, "cannot join yet: {error:#}"),
@@ -60,7 +75,8 @@ async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> R
 
 /// Handles a request to join, at the seed. `caller` is the name in the joining node's certificate, to which
 /// its new ID will be bound.
-pub async fn answer(lanes: &Lanes, caller: &str, profile: NodeProfile, token: u64) -> Vec<u8> {
+pub async fn answer(lanes: &Lanes, caller: &str, request: JoinRequest) -> Vec<u8> {
+    let JoinRequest { profile, token, discards } = request;
     if profile.name != caller {
         tracing::warn!(
             caller,
@@ -69,6 +85,6 @@ pub async fn answer(lanes: &Lanes, caller: &str, profile: NodeProfile, token: u6
         );
         return Vec::new();
     }
-    let outcome = lanes.command(DirectoryCommand::Join { profile, token }).await;
+    let outcome = lanes.command(DirectoryCommand::Join { profile, token, discards }).await;
     borsh::to_vec(&outcome).expect("a vector takes any bytes")
 }

@@ -22,7 +22,13 @@ use crate::config::NodeConfig;
 use crate::data_dir::Found;
 use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
-use crate::{DataDir, admission::Admission, join::join, meters::Meters, starting::Starting};
+use crate::{
+    DataDir,
+    admission::Admission,
+    join::{JoinRequest, join},
+    meters::Meters,
+    starting::Starting,
+};
 use crate::{lanes, lanes::Lanes, process, routes, signatures, slowness, traces, upkeep};
 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
@@ -110,8 +116,9 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
     let (JoinInfo { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
         Found::Own(join_info, storage) => (*join_info, storage),
         found => {
-            let mut reason = "has an empty data directory".to_owned();
-            if let Found::Copy(place) = &found {
+            let (mut reason, mut discards) = ("has an empty data directory".to_owned(), None);
+            if let Found::Copy(node, place) = found {
+                discards = Some(node);
                 reason = format!(
                     "has a copy of the data at {place} (if that was moved here, stop and run `tollgate node move-disk`)"
                 );
@@ -120,9 +127,10 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
             let starting = Starting::serve(&config, &identity, &api_listener, api_runtime.handle())?;
             let profile = config.profile(&identity.certificate().name);
             let from = peer_listener.local_addr()?.ip();
-            let join_info = join(&identity, from, &config.seeds, profile, &starting, &reason).await?;
-            // Not before: if every node's disk was moved, none can join, and their data is all that there is.
-            if let Found::Copy(_) = found {
+            let request = JoinRequest { profile, token: rand::random(), discards };
+            let join_info = join(&identity, from, &config.seeds, request, &starting, &reason).await?;
+            // Not before, since the directory admits the node only if its groups can do without the data.
+            if discards.is_some() {
                 tollgate_storage::set_aside(&data_dir.0)?;
             }
             data_dir.stamp(&join_info)?;

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tollgate_api::{Caller, Denied, Replier, Scope, Service};
 use tollgate_archive::Probe;
-use tollgate_directory::{NodeProfile, View};
+use tollgate_directory::View;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::LaneStats;
 use tollgate_mesh::{Handler, Mesh, MeshMessage};
@@ -174,8 +174,7 @@ impl Service for Node {
 /// What one node may ask of another without a link.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum PeerCall {
-    /// The number is the same in every repetition of the request.
-    Join(NodeProfile, u64),
+    Join(join::JoinRequest),
     CheckProbe(Option<Probe>),
     SoundReplicas,
     ReadSpool(SpoolQuery),
@@ -196,9 +195,7 @@ impl Handler for PeerHandler {
     fn answer(&self, caller: String, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
         Box::pin(async move {
             match borsh::from_slice(&request) {
-                Ok(PeerCall::Join(profile, token)) => {
-                    join::answer(&self.lanes, &caller, profile, token).await
-                }
+                Ok(PeerCall::Join(request)) => join::answer(&self.lanes, &caller, request).await,
                 Ok(PeerCall::CheckProbe(probe)) => {
                     borsh::to_vec(&self.archive.sees(probe).await).expect("a vector takes any bytes")
                 }

@@ -149,7 +149,10 @@ impl World {
     /// Asks the directory to admit a server, which starts once it is admitted.
     pub fn join(&mut self, server: usize) {
         let token = *self.joining.entry(server).or_insert_with(|| self.rng.bits());
-        self.command(token, DirectoryCommand::Join { profile: self.servers[server].profile.clone(), token });
+        self.command(
+            token,
+            DirectoryCommand::Join { profile: self.servers[server].profile.clone(), token, discards: None },
+        );
     }
 
     pub fn commanded(&mut self, tag: u64, outcome: CommandOutcome) {

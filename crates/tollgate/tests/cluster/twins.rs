@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tollgate_admin::{AlarmKind, NodeState, Vouch};
 use tollgate_client::Error;
-use tollgate_local::LocalCluster;
+use tollgate_local::{LocalCluster, Spec};
 
 use crate::support::{PATIENCE, TestCluster, eventually, with_home};
 
@@ -61,6 +61,27 @@ async fn a_copy_that_is_opened_elsewhere_joins_as_a_new_node() {
     copy.wait_until_ready().await.unwrap();
     assert_eq!(cluster.admin(2).stats().await.unwrap().id, 4);
     assert!(copy.node(2).data_dir().join("set-aside/identity").exists());
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_moved_disk_that_a_shard_cannot_do_without_is_kept() {
+    // With two nodes, each group has one replica.
+    let mut cluster = TestCluster::start_as(Spec::new(2)).await;
+    let coins = cluster.coins(12).await;
+    let node = cluster.local.node_mut(1);
+    node.kill();
+    fs::rename(node.data_dir(), node.dir().join("moved")).unwrap();
+    std::os::unix::fs::symlink("moved", node.data_dir()).unwrap();
+    node.start().unwrap();
+    let says_why = async || {
+        cluster.admin(1).own_alarms().await.err()?.to_string().contains("no majority up").then_some(())
+    };
+    eventually("an explanation", says_why).await;
+
+    cluster.local.node_mut(1).kill();
+    move_disk(&cluster.local, 1);
+    cluster.local.start().await.unwrap();
     cluster.assert_spendable(&coins).await;
 }
 

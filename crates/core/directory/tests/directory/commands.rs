@@ -5,7 +5,7 @@ use tollgate_directory::{
 };
 use tollgate_topology::NodeId;
 
-use crate::model::{SimulatedCluster, profile};
+use crate::model::{SimulatedCluster, genesis, profile};
 
 fn drain(model: &mut SimulatedCluster, node: u32) -> Result<CommandReply, CommandError> {
     model.command(DirectoryCommand::Drain(NodeId(node)))
@@ -16,10 +16,28 @@ fn a_join_gets_one_id_however_often_it_is_sent() {
     let mut model = SimulatedCluster::new(3);
     model.unreliability = 0.2;
     for _ in 0..5 {
-        let outcome = model.command(DirectoryCommand::Join { profile: profile(4, 0), token: 7 });
+        let outcome =
+            model.command(DirectoryCommand::Join { profile: profile(4, 0), token: 7, discards: None });
         let Ok(CommandReply::Joined(join_info)) = outcome else { panic!("{outcome:?}") };
         assert_eq!((join_info.node, join_info.view.nodes.len()), (NodeId(4), 4));
     }
+}
+
+#[test]
+fn a_node_may_not_give_up_data_that_a_group_needs_for_its_majority() {
+    let mut model = SimulatedCluster::new(6);
+    let rejoin = |model: &mut SimulatedCluster, node: u32| {
+        let profile = model.view().node(NodeId(node)).unwrap().profile.clone();
+        model.command(DirectoryCommand::Join { profile, token: node.into(), discards: Some(NodeId(node)) })
+    };
+    // The directory takes both for up, since their last reports are fresh.
+    model.stop(4);
+    model.stop(5);
+    assert!(rejoin(&mut model, 4).is_ok());
+    assert!(matches!(rejoin(&mut model, 5), Err(CommandError::DataNeeded(_))));
+
+    let mut unreplicated = SimulatedCluster::found(genesis(2, 1, 1).unwrap(), 1_000);
+    assert!(matches!(rejoin(&mut unreplicated, 2), Err(CommandError::DataNeeded(_))));
 }
 
 #[test]

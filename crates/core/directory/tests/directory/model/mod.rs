@@ -130,7 +130,9 @@ impl SimulatedCluster {
 
     pub fn join(&mut self, profile: NodeProfile) -> Result<NodeId, CommandError> {
         let token = self.random.random();
-        let CommandReply::Joined(join_info) = self.command(DirectoryCommand::Join { profile, token })? else {
+        let CommandReply::Joined(join_info) =
+            self.command(DirectoryCommand::Join { profile, token, discards: None })?
+        else {
             panic!("no welcome")
         };
         self.saved_views.insert(join_info.node, join_info.view);
