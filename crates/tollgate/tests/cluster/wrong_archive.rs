@@ -127,3 +127,39 @@ async fn one_node_without_the_archive_stops_neither_uploads_nor_horizons() {
         "{spooled} payments are not archived, and every horizon is {lag_s} s old"
     );
 }
+
+/// With one node down, the panel is divided. That must not clear the copy, whose newer files would then seem lost.
+#[tokio::test]
+async fn a_node_on_a_copy_keeps_its_alarm_when_another_node_goes_down() {
+    let settings = vec![("archive_interval_s".into(), "0.2".into())];
+    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let [mount, old_copy] = ["mount", "old-copy"].map(|name| cluster.local.dir().join(name));
+    cluster.local.stop().await;
+    copy(&cluster.local.archive_dir(), &old_copy);
+    symlink(cluster.local.archive_dir(), &mount).unwrap();
+    cluster.local.node_mut(1).set("archive", mount.display());
+    cluster.local.start().await.unwrap();
+    cluster.coins(20).await;
+    let is_archived = async || (cluster.admin(1).stats().await.ok()?.spool_records == 0).then_some(());
+    eventually("empty spools", is_archived).await;
+    let checked = cluster.local.node(1).data_dir().join("archive-checked");
+    let is_known = async || fs::read_to_string(&checked).ok()?.contains("mount").then_some(());
+    eventually("the check of the mount", is_known).await;
+
+    fs::remove_file(&mount).unwrap();
+    symlink(&old_copy, &mount).unwrap();
+    cluster.local.node_mut(1).restart().unwrap();
+    let log_path = cluster.local.node(1).log_path();
+    let since_alarm =
+        async || Some(fs::read_to_string(&log_path).ok()?.split_once("does not share")?.1.to_owned());
+    eventually("node-2's alarm", since_alarm).await;
+    cluster.local.node_mut(2).kill();
+    sleep(Duration::from_secs(15)).await;
+    let log = since_alarm().await.unwrap();
+    assert_eq!(log.lines().find(|line| line.contains("cannot read back")), None);
+    let has_alarm = async || {
+        let alarms = cluster.admin(0).status().await.ok()?.alarms;
+        alarms.iter().any(|it| it.message.starts_with("node-2 cannot use the archive")).then_some(())
+    };
+    eventually("node-2's alarm to stand", has_alarm).await;
+}

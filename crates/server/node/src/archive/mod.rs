@@ -198,10 +198,10 @@ async fn check_connection(node: &Node, genesis: &Genesis) -> (Result<(), Error>,
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
     let Some(location) = location else { return (probed.map(drop), false) };
     let answers = sharing::ask_panel(node, probed.as_ref().ok().map(|(probe, _)| *probe)).await;
-    let is_alone = answers.has_other_archive();
+    let (is_alone, is_disputed) = (answers.has_other_archive(), answers.is_disputed());
     let result = probed.and_then(|(_, archive)| match answers.into_result() {
-        // Nodes that are down are no reason to distrust an archive that has passed before.
-        Err(Error::Unconfirmed { .. }) if is_known => Ok(()),
+        // Nodes that are down are no reason to distrust an archive that has passed before, but one that differs is.
+        Err(Error::Unconfirmed { .. }) if is_known && !is_disputed => Ok(()),
         answer => answer.map(|()| _ = shared.get_or_init(|| archive)),
     });
     if result.is_ok() && !is_known {

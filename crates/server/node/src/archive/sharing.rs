@@ -52,6 +52,11 @@ impl Answers {
         self.blind.len() >= self.seeing.len() + self.silent.len()
     }
 
+    /// Whether any node of the panel uses an archive that this node does not reach.
+    pub fn is_disputed(&self) -> bool {
+        !self.blind.is_empty()
+    }
+
     pub fn into_result(self) -> Result<(), Error> {
         if self.has_other_archive() {
             Err(Error::NotShared { node: self.blind.join(", ") })
