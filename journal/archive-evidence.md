@@ -37,7 +37,8 @@ records, and it does not matter who wins. Sealed files and origins were always l
 
 `init` still races eight creates, four times. It refuses a store that mixes their contents or overwrites a finished object, and only notes one that lets several win, as s3s-fs did.
 
-One thing got harder. A failed upload used to halve the next, so that a backlog drained through a slow link. A cut cannot shrink, so now the time limit doubles instead, from 30 s up to 16 minutes.
+One thing got harder. A failed upload used to halve the next, so that a backlog drained through a slow link. A cut cannot shrink, so now the time limit doubles instead, from 30 s up to 16 minutes. At first the store had one such limit, which
+[was wrong](bugs.md#found-by-attacking-the-second-reviews-fixes), so each file has its own.
 
 | planted bug | a seed that caught it | how |
 | --- | --- | --- |

@@ -503,3 +503,46 @@ should. The simulator saw the rise, but told the reference ledger only after it 
 
 Now it tells the reference ledger first, as it always did for accepted payments. The rule for the answer is unchanged, and so are the checks
 of each rise. The debug trace now shows every rise of a horizon.
+
+## Found by attacking the second review's fixes
+
+Somebody who wrote none of it read the new code for replicas, the log, history and the archive, in order to break it. No wrong answer came of that. These did.
+
+- **Binding a directory to its machine could discard a shard's only data.** A node whose machine ID, host name or path had changed joined afresh whenever the directory
+  answered, and set its data aside. A container that is made anew gets a new host name, and its second such start deleted what the first had set aside. With one replica,
+  one node was enough. A join now names the node whose data it discards, and the directory refuses it while any of that node's groups has no majority up without it.
+  The tests are `a_moved_disk_that_a_shard_cannot_do_without_is_kept` and `a_node_may_not_give_up_data_that_a_group_needs_for_its_majority`. If two disks of a shard
+  move at once, the first still joins. The shard then waits for `move-disk` on the second and for a vouch, but its majority's data stays in place.
+- **A power cut during a purge could pass for damage.** `raft-engine` makes several writes to its rewrite queue before it syncs, and its recovery checks the entries of only the
+  last. We copied four entries of 70 kB within that queue, put the old file back, and zeroed one block of the first write. Two entries then failed their checksums,
+  although their sound copies were still there. That would have cost the node its data. The fault is old, but [zeros ahead of the log](overwritten-log.md) make such
+  holes likelier. Each write is now synced. No test guards this, since ours cannot cut the power between a write and its sync.
+- **A large segment could time out for ever on a slow link,** in two ways. The store had one doubled time limit, which every small upload halved again. And a read never
+  raised it, although a leader must read back a segment that is already there. Each file now has its own limit. The tests are in `archive/src/store.rs`.
+- **Slow witnesses never counted.** A comment said that a late answer counts for the next attempt, but it was dropped unless that attempt was already waiting. With a store
+  that takes over 4 s to read, every answer comes while the leader uploads again. A lane now remembers its last 256 answers. The test is in `lane/src/witnesses.rs`.
+- **A node on a copy of the archive cleared itself when another node went down.** The panel was then divided, which counted as no news. The node dropped its true alarm, led
+  again, and told the operator to restore files that were not lost. One node that sees another archive now keeps the check from passing. The test is
+  `a_node_on_a_copy_keeps_its_alarm_when_another_node_goes_down`.
+
+What held, by a test: history lost no row while two horizons went round its 128 groups, through seals, restarts and snapshots
+(`no_row_above_its_horizon_is_lost_as_the_groups_wrap_around`).
+
+What held, by reading alone:
+
+| attack | why it fails |
+| --- | --- |
+| A range map guesses a new shard's members from its source, with the source's starts that need not rejoin. Two starts could then both skip. | A guess has version zero, and a host ignores those. That is the only guard. |
+| Zeros ahead of the log hide a synced write, or make an older file look damaged. | They are written only beyond the end and within the room that closing cuts off. Recovery syncs its own truncation. |
+| A power cut amid the first write of `place`. | It is replaced atomically, before the storage's `format` file exists. |
+| Two leaders upload different records, when a cut is applied after a trim, a split or a snapshot. | The first cut applied counts on every replica, a checkpoint carries it, and a short trim leaves it in place. |
+| A follower that is down for 60 s fills the leader's disk. | The log is still cut at the previous checkpoint. |
+| A handover for slowness reaches a fenced or leaving voter, or interrupts a change of members. | Such a voter states no slowness or is left out, and the leader waits for the change. |
+| Gradual freeing shortens a file that is still needed. | Only a file with no name left is shortened, after its folder is synced. |
+| The walk through the archive runs past a shard's front or horizon after a split. | Both only grow, and a walk stops at the replica's own. |
+
+What remains:
+
+- A power cut to a whole cluster under load may put every node in doubt. That costs nothing if they all return. If one does not, its shards need `--accept-loss`.
+- An old disk that restarts more often than the starts which it has forgotten, while it is cut off, outranks them and never learns to doubt itself.
+- A slow leader whose only candidate was itself slow as the leader within the last 20 s keeps the leadership for as long as it stays slow, since that looks like a hot shard.

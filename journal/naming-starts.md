@@ -63,7 +63,7 @@ opened elsewhere joins as a new node. The price is a snapshot of every shard for
   rejoining handles. The hardware's UUID would tell clones apart better, but only root can read it.
 - **The copy is set aside only once the join has succeeded.** If every machine's ID changes at once, no directory answers, and all the data stays.
 - **A new risk:** if two disks of one shard move at once while the directory is up, both nodes join afresh and the shard stalls. We did that to six real
-  nodes. Putting the data back as the runbook says ended the stall, and the audit passed.
+  nodes. Putting the data back as the runbook says ended the stall, and the audit passed. The directory [now refuses the second join](bugs.md#found-by-attacking-the-second-reviews-fixes).
 - **Refusing to start** would be more cautious still, but a stand-in that a supervisor starts would then wait for a person.
 
 We meant to delete the crash vector in exchange, and did not. Binding cannot see a clone that keeps its machine's ID. Nor can it see a copy of a founder's folder from

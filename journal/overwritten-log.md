@@ -42,7 +42,7 @@ the file `synced`, on another thread. The round that begins a new file, once in 
 
 ## What changes for recovery
 
-Nothing in the rules. But a journal used to hide an unfinished write, since the new blocks read as zeros until the commit. Now its blocks show as soon as they
+Nothing in the rules, though the engine's rewrite queue [had to be synced more often](bugs.md#found-by-attacking-the-second-reviews-fixes). But a journal used to hide an unfinished write, since the new blocks read as zeros until the commit. Now its blocks show as soon as they
 reach the disk. So we expect a power cut to leave a visibly torn write more often, and with it a [doubt](damaged-logs.md) that a vouch must name.
 
 The tests of damage, kills and torn writes, and the fuzz target, all write their logs this way. `log_end.rs` adds a log of several allocations and files, whose writes lie on both sides of 128 KiB.
