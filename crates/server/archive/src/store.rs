@@ -23,7 +23,7 @@ pub struct Store {
     limit: Duration,
     directory: Option<PathBuf>,
     pub(crate) discards_tables: bool,
-    /// For each file that has timed out, how often the time limit for moving it whole has been doubled.
+    /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
 }
 
@@ -161,11 +161,20 @@ impl Store {
 
     /// A segment's size is fixed before its upload. So on a slow link its time limit has to grow, or it would fail for
     /// ever. Each file has a limit of its own, since the success of a small one says nothing about a large one.
+    /// It starts from what the last file of its folder needed, so that a backlog does not time out segment by segment.
     async fn timed_transfer<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
-        let doublings = self.doublings.get(name).map_or(0, |doublings| *doublings);
+        if !name.ends_with(".parquet") {
+            return self.timed(name, call).await;
+        }
+        let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
+        let [own, last] = [name, folder].map(|key| self.doublings.get(key).map_or(0, |it| *it));
+        let (doublings, began) = (own.max(last), tokio::time::Instant::now());
         let result = within(self.limit * (1 << doublings), name, call).await;
-        if result.is_err() && name.ends_with(".parquet") {
+        let needed = (0..doublings).find(|it| began.elapsed() < self.limit * (1 << it)).unwrap_or(doublings);
+        if result.is_err() {
             self.doublings.insert(name, Arc::new(MAX_DOUBLINGS.min(doublings + 1)), 0);
+        } else if needed != last {
+            self.doublings.insert(folder, Arc::new(needed), 0);
         }
         result
     }
@@ -217,6 +226,17 @@ mod tests {
             !upload("hung.parquet", 2 * LIMIT + LIMIT / 2).await,
             "another file starts from the usual limit"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_segment_of_a_backlog_times_out() {
+        let (link, store) = slow_store();
+        link.config_mut(|config| config.wait_put_per_call = 3 * LIMIT);
+        let mut outcomes = Vec::new();
+        for segment in [0, 0, 0, 1, 2] {
+            outcomes.push(store.create(&format!("stream/{segment}.parquet"), "rows".into()).await.is_ok());
+        }
+        assert_eq!(outcomes, [false, false, true, true, true]);
     }
 
     /// A leader must read back a segment that is already there, as after an upload that ended just too late.
