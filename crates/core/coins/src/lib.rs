@@ -8,10 +8,12 @@
 
 mod bucket;
 mod part;
+mod prefetch;
 mod starts;
 mod table;
 mod tag;
 
 pub use part::CoinTotals;
+pub use prefetch::prefetch;
 pub use table::{CoinChunk, CoinTable, STORED_COIN_BYTES};
 pub use tag::{CoinTag, TagKey};

@@ -96,6 +96,7 @@ impl<H: History> Shard<H> {
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         self.state.warm_inputs(requests.iter().filter_map(|request| match &request.op {
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write @ Write::Claim { .. }) => Some(write),
+            Op::Grant(grant) => proposer.commit_awaiting(grant),
             _ => None,
         }));
         for request in requests {
@@ -292,7 +293,7 @@ impl<H: History> StateMachine for Shard<H> {
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
             self.tracer.note(writes.iter(), self.tuning.sampling, false);
-            for (write, tags) in writes.iter().zip(self.state.prepare(&writes)) {
+            for (write, tags) in writes.iter().zip(self.state.prepare(writes.iter())) {
                 self.state.apply_prepared(write, &tags);
             }
             writes.clear();

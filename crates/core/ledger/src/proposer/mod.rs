@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use tollgate_coins::CoinTag;
+use tollgate_coins::{CoinTag, prefetch};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
@@ -38,7 +38,7 @@ use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
-use crate::state::WriteTags;
+use crate::state::{WriteTags, prefetch_entry};
 use crate::{
     Grant, LedgerTuning, Obstacle, Offers, Op, Read, Requester, ShardReply, ShardRequest, ShardState,
     SpoolStats, Ticket, Waiting, Write, entry,
@@ -439,6 +439,7 @@ impl Proposer {
                 self.take_read(state, caller, read);
             }
         }
+        self.prefetch_oldest(count);
         for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
@@ -463,6 +464,15 @@ impl Proposer {
             }
         }
         self.screen_backlog(state);
+    }
+
+    /// Writes leave the cache while their entry is replicated. The second loop needs what the first one fetches.
+    fn prefetch_oldest(&self, count: usize) {
+        self.queue.range(..count).for_each(prefetch);
+        for pending in self.queue.range(..count) {
+            coins_taken(IdRange::ALL, &pending.write)
+                .for_each(|(_, coin)| prefetch_entry(&self.taking, &coin));
+        }
     }
 
     fn apply_write<H: History>(

@@ -32,7 +32,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now, Timestamp};
 
 pub use self::audit::ShardAudit;
-pub(crate) use self::tags::WriteTags;
+pub(crate) use self::tags::{WriteTags, prefetch_entry};
 use self::time::ShardTime;
 pub(crate) use self::time::is_past_expiry;
 use crate::{Obstacle, Read, ShardReply, Spool, SpoolSlice, SpoolStart, Ticket, Write};

@@ -1,7 +1,10 @@
 //! The tags that a write needs, made once, and ahead of time so that many coins can be fetched into the cache together.
 
+use std::hash::{BuildHasher, Hash};
+
+use hashbrown::HashMap;
 use smallvec::SmallVec;
-use tollgate_coins::CoinTag;
+use tollgate_coins::{CoinTag, prefetch};
 use tollgate_payment::{Input, Payment};
 
 use super::ShardState;
@@ -16,9 +19,22 @@ pub(crate) struct WriteTags {
 }
 
 impl<H> ShardState<H> {
-    /// The tags with which to apply each of these writes. It also prefetches their coins.
-    pub(crate) fn prepare<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> Vec<WriteTags> {
-        let tags: Vec<WriteTags> = writes.into_iter().map(|write| self.tags(write)).collect();
+    /// The tags with which to apply each of these writes. It also prefetches their coins and claims.
+    pub(crate) fn prepare<'a>(
+        &self,
+        writes: impl ExactSizeIterator<Item = &'a Write> + Clone,
+    ) -> Vec<WriteTags> {
+        for write in writes.clone() {
+            if let Write::Settle { coin } = write {
+                prefetch_entry(&self.claims, coin);
+            }
+        }
+        let tags: Vec<WriteTags> = writes.clone().map(|write| self.tags(write)).collect();
+        for (write, tags) in writes.zip(&tags) {
+            if let (Write::Settle { .. }, [tag]) = (write, &tags.inputs[..]) {
+                prefetch_entry(&self.claimed_tags, tag);
+            }
+        }
         self.coins.warm(tags.iter().flat_map(|it| it.inputs.iter().chain(&it.outputs)).copied());
         tags
     }
@@ -62,6 +78,14 @@ impl<H> ShardState<H> {
 
     fn output_tags(&self, payment: &Payment) -> SmallVec<[CoinTag; 2]> {
         (0..payment.output_count()).map(|index| self.tag(&payment.spend(index))).collect()
+    }
+}
+
+/// Prefetches the entry that probably has this key. Comparing the keys would mean waiting for it.
+pub(crate) fn prefetch_entry<K: Hash, V>(map: &HashMap<K, V>, key: &K) {
+    if let Some((key, value)) = map.raw_entry().from_hash(map.hasher().hash_one(key), |_| true) {
+        prefetch(key);
+        prefetch(value);
     }
 }
 
