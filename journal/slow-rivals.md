@@ -43,6 +43,9 @@ Over 600 seeds of the attacks as they are now, the longest took 760 ms and 1,300
 We expected handovers alone to reproduce the seconds. They gave 1.6 s at most, and it took the stalls as well. Our first fix for 1 remembered only the last
 slowed ticket of a coin, and `slow-contest` then failed in 4 seeds of 300. With all of them remembered, it passed 1,000.
 
+At first every outranked first attempt gave way at once (eca3a10). The simulator was content, but in one run of two `storm` put 5,506 requests in the hot shard's log,
+against an aim of 99, since each such attempt needs an Abort. Now only one payment for each holder does so. The table is from before that change.
+
 ## What is still open
 
 - One stall of 100 ms makes a log count as slow for 5 s. If the validator of a slowed ticket dies, or its Release is lost without a change of leader, a rival waits for 3 s.

@@ -45,6 +45,8 @@ struct Holder {
     seniority: Option<Ticket>,
     /// Those on the claim that have met a slow log, each with how old the claim was when it joined.
     slowed: Vec<(Ticket, Duration)>,
+    /// The one payment whose first attempts give way to this holder at once.
+    first_to_yield: Option<PaymentId>,
 }
 
 impl Contests {
@@ -165,9 +167,10 @@ impl Proposer {
     /// holds claims waits only for younger ones, so there can be no deadlock. A first attempt counts as the youngest.
     ///
     /// Two first attempts have no order of age, so the one with the lower ID waits while the other gives way. An ID
-    /// can be chosen, so it earns only the grace period. A copy of the holder has that too.
+    /// can be chosen, so it earns only the grace period. A copy of the holder has that too. So have all first attempts
+    /// but one payment's, since each that gives way costs an Abort, and a storm of them would fill the log.
     pub(super) fn wait_for_holder(
-        &self,
+        &mut self,
         pending: &PendingWrite,
         coin: CoinId,
         holder: PaymentId,
@@ -176,8 +179,12 @@ impl Proposer {
             return Some(self.patience(pending));
         }
         let own = payment_of(&pending.write)?;
-        (own == holder || (own < holder && self.contests.seniority(&coin).is_none()))
-            .then_some(self.tuning.grace)
+        let Holder { seniority, first_to_yield, .. } = self.contests.mark(coin);
+        let is_outranked = own > holder || seniority.is_some();
+        let gives_way = own != holder
+            && is_outranked
+            && (pending.waiting.seniority.is_some() || *first_to_yield.get_or_insert(own) == own);
+        (!gives_way).then_some(self.tuning.grace)
     }
 
     /// The coin for which a dry run should wait a little before it passes. Most holders soon spend their coins, and an

@@ -177,6 +177,17 @@ fn of_two_first_attempts_only_the_higher_id_gives_way_at_once() {
     }
 }
 
+/// Each would log an Abort, while those that wait learn for nothing that the coin is spent.
+#[test]
+fn a_storm_of_first_attempts_does_not_give_way_at_once() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    leader.call(claim(&pay(coin, 0), 2));
+    let calls =
+        Vec::from_iter((1..100).map(|nonce| leader.send(commit(&pay(coin, nonce), 2 + nonce), false)));
+    assert_eq!(calls.into_iter().filter_map(|call| leader.reply(call)).count(), 1);
+}
+
 /// Otherwise both payments could wait for each other.
 #[test]
 fn a_waiter_gives_way_when_a_more_senior_copy_joins_the_holder() {
