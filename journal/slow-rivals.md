@@ -21,7 +21,8 @@ The attack `rivals` races 200 contests over four shards, with hops of 3 to 21 ms
 2. **A waiter missed that the holder had become senior.** Only the first of two queued Claims of a payment woke the coin's waiters. If the second was
    the senior copy, both payments waited for each other until the resolver aborted them. Now every grant wakes them.
 3. **A validator forgot a Claim that was then granted.** It dropped a call that it no longer wanted at a change of leader, or after a second, although a leader parks
-   a Claim for two. Nobody released the grant. Now it remembers the call for as long as a leader may park it.
+   a Claim for two. Nobody released the grant. Now it remembers the call for as long as a leader may park it. It does the same when one copy of a resent Claim is refused,
+   since the other may be granted (found later, by seed 136 of `rivals`).
 4. **Both rivals gave way, and slowly.** Each claimed the other's coin at home, waited for 200 ms, and started again. Often they crossed a second time, for 200 ms more. That is
    the 0.65 to 0.9 s. Now the higher ID gives way at once. An ID can be chosen, so the lower one earns nothing but the 200 ms that every attempt had before.
 
@@ -49,4 +50,3 @@ against an aim of 99, since each such attempt needs an Abort. Now only one payme
 ## What is still open
 
 - One stall of 100 ms makes a log count as slow for 5 s. If the validator of a slowed ticket dies, or its Release is lost without a change of leader, a rival waits for 3 s.
-- A Claim that is sent again while it is parked is parked twice. If the first copy is refused and the second granted, only the resolver releases it.

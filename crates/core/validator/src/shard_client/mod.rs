@@ -77,13 +77,19 @@ struct Outstanding<T> {
     parked: bool,
 }
 
+impl<T> Outstanding<T> {
+    fn is_claim(&self) -> bool {
+        matches!(self.request.op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }))
+    }
+}
+
 struct ShardLimit {
     range: IdRange,
     calls_left: usize,
     reason: RetryReason,
 }
 
-impl<T> ShardClient<T> {
+impl<T: Copy> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
         let (calls, probes, healths, limits, replies) = Default::default();
         let mut outbox = Outbox::default();
@@ -224,6 +230,15 @@ impl<T> ShardClient<T> {
             outstanding.parked = true;
             return None;
         }
+        // Another copy of a refused Claim may yet be granted, so the call stays until it is abandoned.
+        if outstanding.copied
+            && outstanding.is_claim()
+            && matches!(reply, ShardReply::Refused { .. } | ShardReply::Busy(_))
+        {
+            outstanding.owed_since = None;
+            self.replies.count(None);
+            return Some((outstanding.purpose, outstanding.request.op.clone()));
+        }
         if *reply != ShardReply::Elsewhere {
             let Outstanding { purpose, request, sent, owed_since, copied, parked, .. } =
                 self.calls.remove(place);
@@ -363,10 +378,8 @@ impl<T> ShardClient<T> {
     /// since nobody else would know to release it.
     fn abandon(&mut self, now: Now, place: usize) {
         let call = &mut self.calls[place];
-        let is_claim =
-            matches!(call.request.op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }));
         let until = call.sent + PARK_LIMIT + TIME_FOR_REPLY;
-        if is_claim && now < until {
+        if call.is_claim() && now < until {
             (call.owed_since, call.resend_at) = (None, until);
         } else {
             self.calls.remove(place);
