@@ -1,5 +1,6 @@
 //! The `tollgate` command.
 
+mod allocator;
 mod credential;
 mod feed;
 mod folders;
@@ -16,7 +17,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A sharded cluster that validates payments and never lets a coin be spent twice.
 #[derive(Parser)]
