@@ -1,6 +1,5 @@
 //! The `tollgate` command.
 
-mod allocator;
 mod credential;
 mod feed;
 mod folders;
@@ -17,7 +16,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded cluster that validates payments and never lets a coin be spent twice.
 #[derive(Parser)]
