@@ -478,7 +478,7 @@ An independent review read every change to a test since 3d41e86, and compared ea
 | admission (b4911e3, 5c9947e) | The unit tests follow the new rules, which refuse later. | Right: they restate the rules. The limits of `overload` and `hostile-client` are unchanged. |
 | the soak (5d7012d) | It runs for 20 s, where its sketch was run for 200 s. | The same checks, but only a few faults. Set `TOLLGATE_SOAK_SECONDS` before a release. |
 
-The same review changed four tests that were wrong:
+The same review changed six tests that were wrong:
 
 - **A validator that dies with three of its five claims.** The test paused two nodes, and demanded that the payment is not accepted. With Offers the two late Claims can commit it. That case
   now demands all or nothing. The old demand goes with a new case, in which the shard has no leader and so never stores those Claims.
@@ -487,6 +487,9 @@ The same review changed four tests that were wrong:
   The checker's rule is unchanged, but the closing checks now ask for the status of each such parent, which it needs as proof.
 - **`http`.** A node that was cut off had to refuse a query for an invented ID, whose expiry happened to lie in 2015. Once it led that shard and had sealed, it answered `expired`,
   which is true and final without a majority. The ID now has a present expiry, and the demand is the same.
+- **A node on a copy keeps its alarm.** The test looked for that alarm in the cluster's status, which shows one of each kind, and the other node's hid it. It now asks the node itself.
+  The logs also showed a bug: the alarm lapsed for 9 s when a milder error followed. That is fixed, and the test forbids it.
+- **A join under another name.** The test encodes its request by hand, and lacked a new field.
 - **The API's routes.** Four tests counted a route that had been removed.
 
 ## A large, slow cluster collapsed under its own connection attempts

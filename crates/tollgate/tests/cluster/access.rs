@@ -279,7 +279,8 @@ async fn a_certificate_joins_only_under_its_own_name() {
     let settings = toml::toml! { peer_listen = "127.0.0.1:1" };
     let profile = tollgate_node::config::NodeConfig::from_table(settings).unwrap().profile("alias");
     let join_call = 0u8;
-    let (seed, request) = (cluster.local.node(1), borsh::to_vec(&(join_call, profile, 7u64)).unwrap());
+    let (seed, request) =
+        (cluster.local.node(1), borsh::to_vec(&(join_call, profile, 7u64, None::<u32>)).unwrap());
     let (thief, from) = (stolen_identity(&cluster), cluster.local.node(0).peer_listen.ip());
     tollgate_mesh::call(&thief, from, &seed.peer_address.to_string(), &request).await.unwrap();
     assert_eq!(cluster.admin(1).status().await.unwrap().nodes.len(), 3);

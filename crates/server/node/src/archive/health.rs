@@ -128,7 +128,9 @@ impl ArchiveHealth {
             return;
         }
         let since = troubles.get(&group).map_or_else(Instant::now, |earlier| earlier.since);
-        let (is_transient, is_mismatch) = (error.is_transient(), matches!(error, Error::Mismatch { .. }));
+        // An alarm that has been raised ends only with a success, and not because a milder error follows.
+        let is_transient = error.is_transient() && troubles.get(&group).is_none_or(|it| it.is_transient);
+        let is_mismatch = matches!(error, Error::Mismatch { .. });
         troubles.insert(group, Trouble { since, is_transient, is_mismatch, message: error.to_string() });
     }
 }
