@@ -476,6 +476,7 @@ An independent review read every change to a test since 3d41e86, and compared ea
 | the claims model (ca15220, 7219552) | The old cases run without Offers, which are on by default. | As strict for later tickets. With Offers, only smaller cases run unless `TOLLGATE_FULL_MODEL` is set. |
 | routing to homes (7ec7fab, 68d5d70) | Its tests were deleted with it, and the gateways' workload now balances. | Right. Figures for that workload cannot be compared with older ones. The older scenarios' clients still send everything again, with no window. |
 | admission (b4911e3, 5c9947e) | The unit tests follow the new rules, which refuse later. | Right: they restate the rules. The limits of `overload` and `hostile-client` are unchanged. |
+| ledger: dry runs (eca3a10) | A dry run may now wait briefly for a holder, so its test allows 200 ms. | Right: the rule changed. It must still pass while the coin is held, and the attack `rivals` bounds the time. |
 | the soak (5d7012d) | It runs for 20 s, where its sketch was run for 200 s. | The same checks, but only a few faults. Set `TOLLGATE_SOAK_SECONDS` before a release. |
 
 The same review changed six tests that were wrong:
