@@ -119,6 +119,20 @@ impl RangeMap {
         self.routes[position].merge(news) || added || has_split
     }
 
+    /// Takes a leader's own word over a route that names another leader for its term. Returns whether there was one.
+    ///
+    /// A term has only one leader, but a group that is restored from old disks goes through its terms a second time.
+    pub fn correct_leader(&mut self, from_leader: &Route) -> bool {
+        let position = self.position(from_leader.range.first);
+        let known = &mut self.routes[position];
+        let is_wrong = (known.group, known.term) == (from_leader.group, from_leader.term)
+            && known.leader != from_leader.leader;
+        if is_wrong {
+            known.leader = from_leader.leader;
+        }
+        is_wrong
+    }
+
     /// Adds a route that starts at `first` and is otherwise a copy of `template`, unless a route starts there already.
     fn divide_at(&mut self, first: u32, template: &Route) -> bool {
         let position = self.position(first);

@@ -119,6 +119,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.is_serving() && term > self.raft.term() {
             self.raft.step_down(term);
             self.stop_serving(io);
+            // The followers know nothing of this term, and would wait out their election timeout.
+            self.campaign_eagerly(io);
         }
     }
 

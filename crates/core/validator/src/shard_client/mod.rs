@@ -277,17 +277,24 @@ impl<T: Copy> ShardClient<T> {
 
     pub fn learn(&mut self, route: &Route) {
         if self.map.learn(route) {
-            self.outbox.follow(&self.map);
-            self.news = true;
-            if let Some(health) = self.healths.get_mut(&route.group) {
-                health.follow_new_route();
-            }
+            self.follow_new_route(route.group);
+        }
+    }
+
+    fn follow_new_route(&mut self, group: GroupId) {
+        self.outbox.follow(&self.map);
+        self.news = true;
+        if let Some(health) = self.healths.get_mut(&group) {
+            health.follow_new_route();
         }
     }
 
     /// `serving` says that the node which answers the probe is the leader.
     pub fn take_probe_answer(&mut self, now: Now, from: NodeId, route: &Route, serving: bool) {
         self.learn(route);
+        if serving && self.map.correct_leader(route) {
+            self.follow_new_route(route.group);
+        }
         let leader = self.map.route(route.range.first).serving_node();
         let Some(health) = self.healths.get_mut(&route.group) else { return };
         if serving {

@@ -1,14 +1,14 @@
 //! A node restarts with a view from before the cluster grew, and every other node in that view is dead.
 //!
-//! Only its own replicas and tombstones name nodes that are still alive.
+//! Only its own replicas and tombstones name nodes that are still alive. The last attack has a view that is too new instead.
 
 use std::time::Duration;
 
 use tollgate_directory::DirectoryCommand;
 use tollgate_payment::{ClientRequest, Payment};
-use tollgate_topology::{ChangeKind, GroupId, NodeId};
+use tollgate_topology::{ChangeKind, GroupId, NodeId, RangeMap, Route};
 
-use super::script::{AttackScript, SHARD};
+use super::script::{AttackScript, MOMENT, SHARD};
 
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
 
@@ -80,6 +80,28 @@ pub fn guessed_members(script: &mut AttackScript) {
             script.world.call_lane(server, lane_key, ClientRequest::Submit(mint.clone()));
         });
     }
+}
+
+/// A shard that is restored from backups goes through its terms again, with other leaders. A node that remembers the
+/// first time must find the leader, and in less than an election timeout.
+pub fn reused_term(script: &mut AttackScript) {
+    let [leader, misled, named] = script.members();
+    let server = script.server(misled);
+    let term = script.term_on(leader) + script.world.rng.pick(&[0, 1, 5]);
+    script.world.crash(server);
+    let map = &mut script.world.servers[server].view.shards;
+    let routes = map.routes().iter().map(|route| match route.group {
+        SHARD => Route { term, leader: Some(named), ..route.clone() },
+        _ => route.clone(),
+    });
+    *map = RangeMap::new(routes);
+    script.world.start(server);
+    script.wait(Duration::from_secs(2));
+
+    script.world.clients.paused = true;
+    let mint = script.new_mint();
+    script.ask(misled, ClientRequest::Submit(mint.clone()));
+    script.expect_within(4 * MOMENT, "the payment", |script| script.is_accepted(mint.id()));
 }
 
 /// Adds three nodes, moves the groups to them, and destroys two of the three founders. Returns the third, which keeps
