@@ -10,24 +10,27 @@ use std::time::Duration;
 
 use tollgate_payment::{ClientResponse, RetryReason};
 
-/// Each payment that is served lets this many requests be read.
-const READ_PER_PAYMENT: usize = 6;
+/// Each payment that is served lets this many requests be read. Up to this ratio nothing waits in the socket, so every
+/// refusal is prompt. When a node is offered three times its capacity, a flood is served about a sixth of what it sends.
+const READ_PER_PAYMENT: i64 = 8;
 /// A look-up is so little work that it pays for hardly any refusals.
-const READ_PER_LOOK_UP: usize = 2;
+const READ_PER_LOOK_UP: i64 = 2;
 /// One more may be read at this interval, so that a stream which is served nothing can start again.
 const TRICKLE_EVERY: Duration = Duration::from_millis(2);
-const MAX_CREDIT: usize = 2048;
+/// Enough to go on reading a flood while a slow sync holds its answers up.
+const MAX_CREDIT: i64 = 8192;
 const LIMITED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Intake {
-    credit: usize,
+    /// A batch is read whole, so this may be negative.
+    credit: i64,
     trickled_at: Duration,
     limited_until: Duration,
 }
 
 impl Intake {
-    /// How soon to try again after [`take`](Self::take) has allowed nothing, unless an answer comes first.
+    /// How soon to ask again after [`may_read`](Self::may_read) has said no, unless an answer comes first.
     pub const RETRY_AFTER: Duration = Duration::from_millis(20);
 
     pub fn note_answers<'a>(&mut self, now: Duration, answers: impl IntoIterator<Item = &'a ClientResponse>) {
@@ -45,15 +48,15 @@ impl Intake {
         }
     }
 
-    /// How many of the `waiting` requests may go on to the node now.
-    pub fn take(&mut self, now: Duration, waiting: usize) -> usize {
-        if now >= self.limited_until {
-            return waiting;
-        }
+    pub fn note_read(&mut self, requests: usize) {
+        self.credit -= requests as i64;
+    }
+
+    /// Whether the stream's next batch may be read now.
+    pub fn may_read(&mut self, now: Duration) -> bool {
         let trickle = now.saturating_sub(self.trickled_at).div_duration_f32(TRICKLE_EVERY) as u32;
         self.trickled_at += trickle * TRICKLE_EVERY;
-        let credit = MAX_CREDIT.min(self.credit + trickle as usize);
-        self.credit = credit.saturating_sub(waiting);
-        credit.min(waiting)
+        self.credit = MAX_CREDIT.min(self.credit + i64::from(trickle));
+        self.credit > 0 || now >= self.limited_until
     }
 }

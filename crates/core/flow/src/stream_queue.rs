@@ -17,11 +17,11 @@ use crate::{Cause, Demand};
 
 /// No payment waits for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// A stream becomes a flood when one of its payments has waited this long.
+/// A stream becomes a flood when its newest payment can expect to wait this long. That is well below [`LONGEST_WAIT`], so
+/// what it has queued by then can still be served.
 const PATIENCE: Duration = Duration::from_millis(600);
-/// The same for a stream that has offered [`SURGE_PERCENT`] of what it was served, and so is unlikely to catch up.
-const PATIENCE_IN_SURGE: Duration = Duration::from_millis(200);
-const SURGE_PERCENT: u64 = 300;
+/// In a stall nothing is served, so any stream seems to offer far too much. With this bound, 100 ms never make a flood.
+const MOST_CREDIBLE_PERCENT: u64 = 600;
 /// The limit for a payment that arrives as part of a flood.
 const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 /// A stream is a flood for this long after each refusal.
@@ -84,7 +84,8 @@ impl StreamQueue {
     /// Takes out some payments that have waited too long. Call it until it returns `None`.
     pub fn shed(&mut self, now: Duration) -> Option<(Cause, vec::IntoIter<TaggedRequest>)> {
         let longest = now.saturating_sub(self.payments.front()?.0);
-        if longest > PATIENCE || (longest > PATIENCE_IN_SURGE && self.demand.percent() > SURGE_PERCENT) {
+        // What arrived during that wait takes longer to serve, by the ratio of offered to served requests.
+        if longest * self.demand.percent().clamp(100, MOST_CREDIBLE_PERCENT) as u32 / 100 > PATIENCE {
             self.prolong_flood(now);
         }
         let (cause, position) = if longest > LONGEST_WAIT {
@@ -117,8 +118,12 @@ impl StreamQueue {
         now < self.flood.end
     }
 
-    /// Whether its payments are refused if they need a shard that signals backpressure.
-    pub fn is_sheddable(&self, now: Duration, minimum_share: u64) -> bool {
-        self.is_flood(now) && self.demand.percent() > HEAVY_PERCENT && self.demand.served() >= minimum_share
+    /// Whether the request that `arrived` then, and the payments behind it, are refused if they need a shard that signals
+    /// backpressure. Those from before the flood are not, since they have waited too long for a refusal to be prompt.
+    pub fn is_sheddable(&self, now: Duration, arrived: Duration, minimum_share: u64) -> bool {
+        self.is_flood(now)
+            && self.payments.front().map_or(arrived, |(next, _)| arrived.min(*next)) >= self.flood.start
+            && self.demand.percent() > HEAVY_PERCENT
+            && self.demand.served() >= minimum_share
     }
 }

@@ -41,8 +41,13 @@ fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
         work = work.min(0) + WORK_PER_MS;
         for (number, client) in clients.iter_mut().enumerate() {
             let (_, queue) = queues.enter(&number, || (number, StreamQueue::default()));
-            let mut requests = vec![payment.clone(); client.intake.take(now, client.unread)];
-            client.unread -= requests.len();
+            let mut requests = Vec::new();
+            while client.unread > 0 && client.intake.may_read(now) {
+                let batch = client.unread.min(256);
+                requests.extend(vec![payment.clone(); batch]);
+                client.intake.note_read(batch);
+                client.unread -= batch;
+            }
             requests.push((0, ClientRequest::Status(PaymentId([0; 32]))));
             queue.push(now, requests.len(), requests);
             while let Some((_, refused)) = queue.shed(now) {

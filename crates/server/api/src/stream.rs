@@ -5,13 +5,13 @@
 //! reading when too much is unanswered, or [too much is refused](Intake). HTTP/2 flow control then holds back that client and no other.
 
 use std::sync::Arc;
-use std::{mem, time::Duration, vec};
+use std::{mem, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
-use tollgate_flow::{Intake, TaggedRequest};
+use tollgate_flow::Intake;
 use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
@@ -40,11 +40,8 @@ struct RequestStream {
     replier: Replier,
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     credential_check: Interval,
-    /// The rest of the last batch that was read, which waits for the intake.
-    waiting: vec::IntoIter<TaggedRequest>,
     intake: Intake,
     opened: Instant,
-    /// It includes those that are waiting.
     unanswered: usize,
     unanswered_look_ups: usize,
     held_bytes: Quota<()>,
@@ -63,7 +60,6 @@ impl StreamSetup {
             replier,
             replies,
             credential_check,
-            waiting: Default::default(),
             intake: Intake::default(),
             opened: Instant::now(),
             unanswered: 0,
@@ -84,8 +80,7 @@ impl RequestStream {
             if let Some(ending) = self.ending.take_if(|_| self.unanswered == 0) {
                 return ending.map(|()| None);
             }
-            self.ask();
-            let is_waiting = self.waiting.len() > 0;
+            let may_read = self.intake.may_read(self.opened.elapsed());
             let (open, has_room) = (self.ending.is_none(), self.has_room());
             tokio::select! {
                 biased;
@@ -97,10 +92,10 @@ impl RequestStream {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
                 Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
-                () = async { sleep(Intake::RETRY_AFTER).await }, if is_waiting => {}
-                batch = self.opening.requests.message(), if open && has_room && !is_waiting => {
+                () = async { sleep(Intake::RETRY_AFTER).await }, if !may_read => {}
+                batch = self.opening.requests.message(), if open && has_room && may_read => {
                     self.ending = match batch {
-                        Ok(Some(batch)) => self.unpack(batch).err().map(Err),
+                        Ok(Some(batch)) => self.ask(batch).err().map(Err),
                         Ok(None) => Some(Ok(())),
                         Err(status) => Some(Err(status)),
                     };
@@ -117,7 +112,7 @@ impl RequestStream {
             && !self.opening.meter.is_half_full()
     }
 
-    fn unpack(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
+    fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {
         // One parked payment keeps its whole batch in memory, so the batch counts until the last is dropped.
         let mut own = self.held_bytes.nothing_for(());
         own.overdraw(batch.payments.len());
@@ -125,18 +120,11 @@ impl RequestStream {
         let requests = batch.unpack()?;
         self.unanswered += requests.len();
         self.unanswered_look_ups += requests.iter().filter(|(_, request)| request.is_look_up()).count();
-        self.waiting = requests.into_iter();
+        self.intake.note_read(requests.len());
+        if !requests.is_empty() {
+            self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
+        }
         Ok(())
-    }
-
-    /// Passes on as many of the waiting requests as the intake allows.
-    fn ask(&mut self) {
-        let requests = match self.intake.take(self.opened.elapsed(), self.waiting.len()) {
-            0 => return,
-            all if all == self.waiting.len() => mem::take(&mut self.waiting).collect(),
-            some => self.waiting.by_ref().take(some).collect(),
-        };
-        self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
     }
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.

@@ -73,17 +73,17 @@ async fn a_stream_that_is_refused_is_read_only_a_few_times_as_fast_as_it_is_serv
     let overloaded = ClientResponse::Submit(Verdict::Retry(Retry::new(RetryReason::Overloaded, 100)));
     api.answer(&[overloaded]).await;
 
+    // A batch that has been read is passed on whole, and the next waits until it has been paid for.
     requests.send((0..16_000).map(|tag| submission(tag, 10))).await.unwrap();
-    let (first, replier) = api.next_asked().await;
-    assert!(first.len() < 4000, "{}", first.len());
-    replier.send(first.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
-    let mut tags = Vec::from_iter(first.iter().map(|(tag, _)| *tag));
-    while tags.len() < 16_000 {
-        let (asked, replier) = api.next_asked().await;
-        tags.extend(asked.iter().map(|(tag, _)| *tag));
-        replier.send(asked.iter().map(|(tag, _)| (*tag, ACCEPTED)).collect());
-    }
-    assert!(tags.into_iter().eq(0..16_000));
+    requests.send([submission(16_000, 10)]).await.unwrap();
+    let (batch, replier) = api.next_asked().await;
+    assert_eq!(batch.len(), 16_000);
+    let began = std::time::Instant::now();
+    replier.send(vec![(0, overloaded)]);
+    // A slow machine may take so long that the limit has lapsed.
+    assert!(api.hears_nothing().await || began.elapsed() >= Duration::from_secs(1));
+    replier.send((1..1000).map(|tag| (tag, ACCEPTED)).collect());
+    assert_eq!(api.next_asked().await.0, [submission(16_000, 10)]);
 }
 
 #[tokio::test]

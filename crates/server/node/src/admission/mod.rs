@@ -220,7 +220,7 @@ impl Admission {
                         parts.push(StreamBatch {
                             stream: it.stream.clone(),
                             is_flood: it.queue.is_flood(now),
-                            is_sheddable: it.queue.is_sheddable(now, minimum_share),
+                            is_sheddable: it.queue.is_sheddable(now, arrived, minimum_share),
                             arrived: self.began + arrived,
                             requests: Vec::with_capacity(32),
                         });

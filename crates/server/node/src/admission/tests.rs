@@ -136,14 +136,26 @@ fn a_flood_is_sheddable_only_after_its_minimum_share() {
         greedy.ask(&admission, now, 100);
         assert!(!take(&admission, now, 1)[0].is_flood);
     }
-    bursty.ask(&admission, now, 5000);
-    let now = now + 210 * MS;
     bursty.ask(&admission, now, 1);
+    let now = now + 210 * MS;
+    bursty.ask(&admission, now, 5000);
     let parts = take(&admission, now, 20);
     assert!(parts.iter().all(|part| part.is_flood));
     let kept = parts.iter().position(|part| part.is_sheddable).unwrap();
     let share = bursty.share_of(&parts[..kept]);
     assert!(share.abs_diff((8000 + share) / 8) < 128, "{share} is not an eighth of all that was served");
+}
+
+#[test]
+fn what_was_queued_before_a_flood_began_is_not_refused_late_for_backpressure() {
+    let (admission, start) = with_room_for(100_000);
+    let flood = TestClient::of(1);
+    flood.ask(&admission, start, 1280);
+    flood.ask(&admission, start + 300 * MS, 5000);
+    let parts = take(&admission, start + 300 * MS, 20);
+    let (old, new) = parts.split_at(parts.partition_point(|part| part.arrived < start + 150 * MS));
+    assert!(old.iter().all(|part| part.is_flood && !part.is_sheddable));
+    assert!(new.iter().all(|part| part.is_sheddable) && !new.is_empty());
 }
 
 #[test]
@@ -154,10 +166,10 @@ fn a_surge_becomes_a_flood_whose_queue_is_kept_short_until_it_ends() {
         flood.ask(&admission, start + ms * MS, payments);
         flood.refused(RetryReason::Overloaded)
     };
-    assert_eq!([(0, 3000), (190, 5), (210, 10), (250, 1), (270, 1)].map(&mut refused_at), [0, 0, 0, 0, 10]);
-    let served: usize = take(&admission, start + 270 * MS, 30).iter().map(|it| it.requests.len()).sum();
+    assert_eq!([(0, 3000), (90, 5), (110, 10), (150, 1), (170, 1)].map(&mut refused_at), [0, 0, 0, 0, 10]);
+    let served: usize = take(&admission, start + 170 * MS, 30).iter().map(|it| it.requests.len()).sum();
     assert_eq!(served, 3007);
-    assert_eq!([(530, 10), (700, 10)].map(&mut refused_at), [0, 0]);
+    assert_eq!([(430, 10), (600, 10)].map(&mut refused_at), [0, 0]);
 }
 
 #[test]
