@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore, client::Resumption};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{task::spawn_blocking, time::sleep};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::harness::Harness;
@@ -120,7 +120,9 @@ impl AnonymousAttackers {
         time: Duration,
     ) -> Result<()> {
         self.handshakes.store(0, Relaxed);
-        let mut attackers = JoinSet::new();
+        // Opening a socket can block its thread for tens of milliseconds, while Linux doubles the table of open files. On the
+        // harness's runtime that would stop the clients that are measured, and pass for the cluster's latency.
+        let attackers = tokio::runtime::Runtime::new()?;
         for (node, number) in nodes.iter().flat_map(|&node| (0..per_node).map(move |number| (node, number))) {
             let (anonymous, attack) = (self.clone(), attacks[number % attacks.len()].clone());
             let from = Ipv4Addr::new(127, 0, 1, 1 + (number / attacks.len() % ADDRESSES) as u8);
@@ -132,7 +134,7 @@ impl AnonymousAttackers {
             });
         }
         sleep(time).await;
-        attackers.shutdown().await;
+        spawn_blocking(move || drop(attackers)).await?;
         ensure!(self.handshakes.load(Relaxed) > 0, "no attacker could connect");
         Ok(())
     }
