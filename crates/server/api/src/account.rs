@@ -60,8 +60,8 @@ impl ClientQuotas {
         Self {
             connections: Quota::new(limits.connections_per_client),
             requests: Quota::new(limits.requests_per_client),
-            request_bytes: Quota::new(limits.body_bytes_per_client),
-            response_bytes: Quota::new(limits.response_bytes_per_client),
+            request_bytes: Quota::of_memory(limits.body_bytes_per_client),
+            response_bytes: Quota::of_memory(limits.response_bytes_per_client),
         }
     }
 }

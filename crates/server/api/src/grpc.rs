@@ -31,6 +31,7 @@ struct Grpc {
     service: Arc<dyn Service>,
     limits: Limits,
     streams: Quota<ClientId>,
+    stream_buffers: Quota<ClientId>,
     stopping: CancellationToken,
 }
 
@@ -54,7 +55,9 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
 
     let feed = FeedServer::new(FeedService::new(service.clone(), limits, stopping.clone()));
     let streams = Quota::new(limits.streams_per_client);
-    let ours = TollgateServer::new(Grpc { service: service.clone(), limits, streams, stopping });
+    let stream_buffers = Quota::of_memory(limits.stream_buffer_bytes_per_client);
+    let ours =
+        TollgateServer::new(Grpc { service: service.clone(), limits, streams, stream_buffers, stopping });
     // This is an interceptor, so that a caller without a credential is refused before any message is read.
     let authenticate = |scope, or_else| {
         let service = service.clone();
@@ -182,6 +185,7 @@ impl Tollgate for Grpc {
             caller,
             token: token(&request).map(String::from),
             meter: meter(&request),
+            buffers: self.stream_buffers.nothing_for(caller.client),
             requests: request.into_inner(),
         };
         Ok(Response::new(opening.into_answers()))

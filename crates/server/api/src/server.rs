@@ -62,6 +62,8 @@ pub struct Limits {
     pub stream_look_ups: usize,
     /// A stream is also not read while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
+    /// For what one client's streams keep between batches: their buffers, and the answers that they owe.
+    pub stream_buffer_bytes_per_client: usize,
     /// For the requests of one client that are being read or answered, on every route.
     pub body_bytes_per_client: usize,
     /// For the responses that one client has yet to read, on every route.
@@ -92,6 +94,7 @@ impl Default for Limits {
             stream_requests: 1 << 17,
             stream_look_ups: 1 << 14,
             stream_bytes: 64 << 20,
+            stream_buffer_bytes_per_client: 128 << 20,
             body_bytes_per_client: 256 << 20,
             response_bytes_per_client: 64 << 20,
             idle_timeout: Duration::from_secs(10),

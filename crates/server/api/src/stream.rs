@@ -17,7 +17,7 @@ use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
 use tonic::{Status, Streaming};
 
-use crate::meter::Meter;
+use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::quota::{Quota, Share, keep_with};
 use crate::{Caller, Limits, Replier, Service};
 
@@ -31,6 +31,7 @@ pub(crate) struct StreamSetup {
     pub caller: Caller,
     pub token: Option<String>,
     pub meter: Meter,
+    pub buffers: Share<ClientId>,
     pub requests: Streaming<v1::Questions>,
     pub _share: Share<ClientId>,
 }
@@ -42,6 +43,8 @@ struct RequestStream {
     credential_check: Interval,
     intake: Intake,
     opened: Instant,
+    /// The decoder keeps its buffer for as long as the stream lasts.
+    largest_batch_bytes: usize,
     unanswered: usize,
     unanswered_look_ups: usize,
     held_bytes: Quota<()>,
@@ -62,6 +65,7 @@ impl StreamSetup {
             credential_check,
             intake: Intake::default(),
             opened: Instant::now(),
+            largest_batch_bytes: 0,
             unanswered: 0,
             unanswered_look_ups: 0,
             held_bytes,
@@ -116,8 +120,18 @@ impl RequestStream {
         // One parked payment keeps its whole batch in memory, so the batch counts until the last is dropped.
         let mut own = self.held_bytes.nothing_for(());
         own.overdraw(batch.payments.len());
-        batch.payments = keep_with(mem::take(&mut batch.payments), (own, self.opening.meter.split_off()));
+        let metered = self.opening.meter.split_off();
+        self.largest_batch_bytes = self.largest_batch_bytes.max(metered.as_ref().map_or(0, Share::amount));
+        batch.payments = keep_with(mem::take(&mut batch.payments), (own, metered));
         let requests = batch.unpack()?;
+        // Not reading frees none of this, so a stream for which there is no room has to end.
+        let answer_bytes = (self.unanswered + requests.len()) * size_of::<(Tag, ClientResponse)>();
+        let missing = (self.largest_batch_bytes + answer_bytes).saturating_sub(self.opening.buffers.amount());
+        if !self.opening.buffers.grow(missing) {
+            // It ends at once, since waiting for the client to read its answers would keep the buffer.
+            self.unanswered = 0;
+            return Err(Status::resource_exhausted(SENDING_TOO_MUCH));
+        }
         self.unanswered += requests.len();
         self.unanswered_look_ups += requests.iter().filter(|(_, request)| request.is_look_up()).count();
         self.intake.note_read(requests.len());

@@ -204,6 +204,7 @@ fn server(node: &Arc<Node>) -> ApiServer {
         requests_per_client: usize::MAX,
         streams_per_client: usual.connections,
         feeds_per_client: usual.feeds,
+        stream_buffer_bytes_per_client: usize::MAX,
         body_bytes_per_client: usize::MAX,
         response_bytes_per_client: usize::MAX,
         ..usual

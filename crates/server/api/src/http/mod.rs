@@ -8,7 +8,7 @@ mod text;
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
-use axum::{Json, Router, extract::State, routing::get};
+use axum::{Extension, Json, Router, extract::State, routing::get};
 use bytes::Bytes;
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
@@ -22,7 +22,11 @@ use self::extract::{JsonBody, PathId, StatedCoin};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
 use crate::auth::{Payer, bearer_token};
+use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::{ApiError, Service};
+
+/// About what each payment of a batch holds until the last is decided, even one that took 15 bytes and is malformed.
+const BYTES_PER_OUTCOME: usize = 256;
 
 type Node = State<Arc<dyn Service>>;
 
@@ -123,11 +127,15 @@ async fn submit(
 ))]
 async fn submit_batch(
     State(service): Node,
+    Extension(meter): Extension<Meter>,
     JsonBody(caller, batch): JsonBody<Batch>,
 ) -> Result<Json<BatchReply>, ApiError> {
     if batch.payments.len() > MAX_BATCH_REQUESTS {
         return Err(ApiError::too_large(MAX_BATCH_REQUESTS, "payments").at_field("payments"));
     }
+    meter
+        .charge(batch.payments.len() * BYTES_PER_OUTCOME)
+        .map_err(|_| ApiError::rate_limited(SENDING_TOO_MUCH))?;
     let payments: Vec<_> = batch.payments.into_iter().map(Submission::into_payment).collect();
     let requests = payments.iter().flatten().map(|payment| ClientRequest::Submit(payment.bytes().clone()));
     let mut answers = service.ask_all(caller, requests.collect()).await.into_iter();

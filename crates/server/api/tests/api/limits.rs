@@ -87,6 +87,19 @@ async fn a_stream_that_is_refused_is_read_only_a_few_times_as_fast_as_it_is_serv
 }
 
 #[tokio::test]
+async fn an_idle_stream_counts_for_the_buffer_of_its_largest_batch() {
+    let limits = Limits { stream_buffer_bytes_per_client: 150_000, ..Limits::default() };
+    let mut api = TestServer::with_limits(limits).await;
+    let (idle, _answers) = api.stream().await;
+    idle.send([submission(1, 100_000)]).await.unwrap();
+    api.answer(&[ACCEPTED]).await;
+
+    let (second, mut answers) = api.stream().await;
+    second.send([submission(2, 100_000)]).await.unwrap();
+    assert!(answers.next().await.unwrap_err().to_string().contains("too much at once"));
+}
+
+#[tokio::test]
 async fn each_client_has_only_so_many_streams() {
     let api = TestServer::with_limits(Limits { streams_per_client: 1, ..Limits::default() }).await;
     let first = api.stream().await;
