@@ -64,3 +64,56 @@ introduced that hole, and the hostile reading had missed it.
 
 We expected the random mix to find twins' bugs once it had twins. It found none of the three, even with a fault aimed at them. They need four or five events in a fixed order, which
 scripted attacks can arrange and chance does not.
+
+## An independent check of Offers, handovers and the new rules for disks
+
+Somebody who wrote none of the code listed what the README, the guarantees, and the pages on the protocol, the archive, the feed and the runbook promise. They
+then wrote a new client, recorder and checker in Go, from those pages and the two `.proto` files. It is kept outside this repository.
+
+**The load** is about 270 payments a second, nearly all with two or more inputs, beside 1,500 a second from `tollgate bench`. It has rivals with overlapping inputs, copies sent to
+several endpoints, chains sent all at once, expiries within a second or two, abandoned payments that their owner cancels, doomed payments and forgeries. A request that has had no answer
+for 700 ms is also sent to another endpoint. After each ack every endpoint is asked about the payment and one of its coins. Every request is recorded, with its answer and both times.
+At the end it looks up every payment and coin, sends every decided payment again, spends every spent coin again, and spends every unspent one, the losers' inputs included.
+
+**The checker** judges that record against the six promises, and checks that rejections are true, that final answers stay, and that the supply adds up. It compares the archive's
+files and a live feed with the bytes that were sent, and checks that a token for one owner sees nobody else's payments. It caught 22 of 22 corrupted records, and on 3d41e86 it reports
+the known leak through look-ups.
+
+**The nine schedules** each last about a minute. Every node has its own network namespace, so a cut loses packets silently.
+
+| schedule | faults |
+| --- | --- |
+| crashes | `kill -9` of a node, a zone, two zones and all nodes; a pause; SIGTERM |
+| partitions | a node or a zone cut off, three sides, two zones that only reach the third, one-way and flapping cuts |
+| disks | an old or empty disk, while the only other holder of the last payments is hidden |
+| twins | a clone starts while a node hangs, and the node then wakes beside the replica that missed the clone's payments |
+| vouch | a vouch after `kill -9` with a partner down, and one for a disk that was told it is old, which was refused |
+| reshard | 24 shards split into about 85 while nodes are added, drained, rebuilt, killed, paused and cut off |
+| archive | an old copy of the archive under one node, with and without a restart; no archive at all |
+| slowness | syncs of 30 to 1,500 ms on a node or a zone, with kills, pauses and cuts |
+| five | five replicas, two of them down, cut off or on old disks at once |
+
+All runs shared one 32-core machine with other work, at load averages of 70 to 300. Some used further schedules with more changes of leader, or resent sooner.
+
+| commit | runs judged | accepted | wrong answers | runs with a decision later than 10 s |
+| --- | --- | --- | --- | --- |
+| 3d41e86 | 2 | 32,000 | none, but the leak | 2 |
+| ef07dc8 | 3 | 55,000 | none | 1 |
+| 5c58376 | 23 | 420,000 | none | 7 |
+| d032314 | 15 | 299,000 | none | 0 |
+
+**Rivals could wait for more than 10 s.** On ef07dc8, two valid payments that shared two coins were both told `input_held` for 11.1 s, while no payment without a rival took over 1.3 s.
+Resending after 200 ms made it happen in three runs of three on 5c58376, for up to 20.5 s. It also happened without Offers, without handovers, and on 3d41e86, but those six runs starved the machine.
+Four pauses of a node, with no other fault, did not cause it. Even the milder runs had a median latency of 0.2 to 0.8 s, so their shards may not have been healthy as the guarantees define it.
+After [the fixes for slow rivals](slow-rivals.md) it has not recurred, but the machine was calmer by then. Side by side in three schedules, the slowest decisions took 8.2, 9.6 and 5.0 s
+before those fixes, and 4.2, 2.1 and 2.5 s after them. So the fault is smaller, and we have not shown that it is gone.
+
+**Two runs on d032314 did not finish,** and their records were not judged.
+
+- A node that restarted with syncs of 1.5 s was not ready after 60 s. With syncs of 300 ms, a restart took 29 s, which suggests about a hundred syncs in a row. The schedule was wrong, since
+  readiness is promised only once faults end. It now reports the wait, ends the fault, and allows the same 60 s again. With the same seed, the node was then ready in 0.3 s, and every promise held.
+- A node died of SIGHUP while it was paused. We do not know what sent the signal. A second run of that schedule and seed finished, and every promise held.
+
+Once, `archive_unusable` ("cannot answer for an old payment") was still raised on two nodes 23 s after the archive was back.
+
+These runs did not cover power loss, wrong clocks, damaged or full disks, or overload. The check must be repeated after any later fix.
