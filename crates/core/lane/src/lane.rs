@@ -384,6 +384,10 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.has_backpressure = has_backpressure;
     }
 
+    pub fn hold_proposals(&mut self, holds: bool) {
+        self.host.hold_proposals(holds);
+    }
+
     pub fn receive(&mut self, now: Now, from: NodeId, message: LaneMessage) {
         self.tracer.received(now, &message);
         match message {

@@ -111,6 +111,10 @@ impl Mesh {
         self.hub.slowness_us.store(slowness.0, Relaxed);
     }
 
+    pub fn next_round(&self) -> std::time::Instant {
+        self.hub.started.into_std() + self.hub.pacer.lock().paid()
+    }
+
     pub fn stats(&self) -> MeshStats {
         self.hub.stats()
     }

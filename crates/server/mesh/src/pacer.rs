@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use tollgate_probe::knobs::{knob, knob_us};
 use tollgate_topology::{NodeId, Now};
 
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to grid routing.
@@ -44,6 +45,7 @@ pub struct Pacer {
     paid: Now,
     /// What the last round cost.
     last_cost: Duration,
+    longest_turn: Duration,
     /// Each outbox's strongest reason, and when it wants to go.
     waiting: BTreeMap<NodeId, (Class, Now)>,
     /// The lanes that have a turn to take or under way.
@@ -64,6 +66,14 @@ impl Pacer {
         let wanted = if class == Class::Lazy { now + LAZY_WAIT } else { now };
         let (strongest, soonest) = self.waiting.entry(node).or_insert((class, wanted));
         (*strongest, *soonest) = (class.max(*strongest), wanted.min(*soonest));
+    }
+
+    pub fn note_turn(&mut self, took: Duration) {
+        self.longest_turn = self.longest_turn.max(took);
+    }
+
+    pub fn paid(&self) -> Now {
+        self.paid
     }
 
     pub fn join(&mut self, lane: usize) {
@@ -99,7 +109,12 @@ impl Pacer {
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
         if self.due().is_some_and(|due| due <= now) {
-            self.last_cost = self.take(now, taken, |_, wanted| wanted <= now + LAZY_SLACK);
+            let cost = self.take(now, taken, |_, wanted| wanted <= now + LAZY_SLACK);
+            let turn = std::mem::take(&mut self.longest_turn) * knob("turnpct", 0) as u32 / 100;
+            let (extra, longest) =
+                (knob_us("fixed", 0) + turn.min(knob_us("turncap", 10_000)), knob_us("longest", 10_000));
+            self.paid = (self.paid + extra).min(now + longest);
+            self.last_cost = (cost + extra).min(longest);
         }
     }
 
@@ -120,9 +135,15 @@ impl Pacer {
         let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));
-        let cost = self.packet_cost * taken.len() as u32;
-        self.paid = (self.paid.max(now.saturating_sub(MAX_CREDIT)) + cost).min(now + LONGEST_ROUND);
-        cost.min(LONGEST_ROUND)
+        let packet_cost = match knob("pps", 0) {
+            0 => self.packet_cost,
+            pps => Duration::from_secs(1) / pps as u32,
+        };
+        let (longest, credit) =
+            (knob_us("longest", 10_000), knob_us("credit", MAX_CREDIT.as_micros() as u64));
+        let cost = packet_cost * taken.len() as u32;
+        self.paid = (self.paid.max(now.saturating_sub(credit)) + cost).min(now + longest);
+        cost.min(longest)
     }
 
     /// When the flusher should look again, unless [`Pacer::must_wake`] says sooner.

@@ -28,7 +28,8 @@ impl<'a> Round<'a> {
     }
 
     /// Ends the lane's turn. The last lane of a round calls `if_last`, and then writes the packets of them all.
-    pub fn finish(self, if_last: impl FnOnce()) {
+    pub fn finish(self, took: std::time::Duration, if_last: impl FnOnce()) {
+        self.hub.pacer.lock().note_turn(took);
         if self.hub.pacer.lock().finish(self.lane) {
             if_last();
             self.hub.flush(Pacer::take_prepared_round);

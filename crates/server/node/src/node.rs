@@ -47,6 +47,7 @@ pub struct Node {
     pub spent: RwLock<SpentCoins>,
     pub backpressure: RwLock<Backpressure>,
     pub lanes: Lanes,
+    pub responses: crate::lanes::Responses,
     pub mesh: Mesh,
     pub storage: Storage,
     pub archive: Arc<NodeArchive>,

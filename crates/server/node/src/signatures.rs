@@ -30,8 +30,21 @@ pub fn serve(node: &Node) {
     // These threads start new payments, so they get a lower priority than the lanes, which finish them.
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
+    let mut last_batch = Instant::now();
     loop {
+        use tollgate_probe::knobs::knob_us;
+        if node.admission.queued() < 64 << 10 {
+            let now = Instant::now();
+            let mut due = last_batch + knob_us("sig", 0);
+            let lead = knob_us("siglead", 0);
+            if !lead.is_zero() {
+                let round = node.mesh.next_round();
+                due = due.max(if round > now + lead { round - lead } else { now });
+            }
+            std::thread::sleep(due.saturating_duration_since(now));
+        }
         let parts = node.admission.next_batch();
+        last_batch = Instant::now();
         let started = Instant::now();
         let mut waits = node.meters.queue.lock();
         parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));

@@ -141,6 +141,10 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.superseded
     }
 
+    pub fn hold_proposals(&mut self, holds: bool) {
+        self.io.tuning.max_uncommitted_entries = if holds { 0 } else { 16 };
+    }
+
     /// Gives away every leadership, and takes none from now on.
     pub fn hand_over(&mut self) {
         self.io.stopping = true;

@@ -64,7 +64,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             serving.next_proposal = io.now + io.tuning.proposal_gap;
             self.raft.propose(state.machine.take_proposal()).expect("a serving leader may propose");
         }
-        if serving.read.is_none() && state.machine.close_reads() {
+        if serving.read.is_none() && io.tuning.max_uncommitted_entries > 0 && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }

@@ -11,7 +11,7 @@ use super::{CheckedBatch, LaneInput};
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
 /// node.
-const MAX_WAITING_REQUESTS: usize = 128;
+const MAX_WAITING_REQUESTS: usize = 256;
 /// The lane signals [backpressure](crate::backpressure) if it blocks a signature thread for this long.
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
 /// It also does so if a blocked request that is not from a flood has been at the node for this long.
@@ -32,6 +32,7 @@ struct Mail {
     /// The latest sync of the log, which implies the earlier ones.
     synced: Option<DiskDone>,
     requests: usize,
+    has_entries: bool,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
 }
@@ -40,6 +41,11 @@ impl Mailbox {
     pub fn post(&self, inputs: impl IntoIterator<Item = LaneInput>) {
         self.mail.lock().inputs.extend(inputs);
         self.has_mail.notify_one();
+    }
+
+    pub fn post_entries(&self) {
+        self.mail.lock().has_entries = true;
+        self.is_wanted.notify_one();
     }
 
     /// Unlike other input, a sync interrupts the wait for a round.
@@ -52,7 +58,7 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= MAX_WAITING_REQUESTS {
+        while mail.requests >= tollgate_probe::knobs::knob("wait", MAX_WAITING_REQUESTS as u64) as usize {
             let modest =
                 requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
             mail.overloaded_after =
@@ -76,13 +82,14 @@ impl Mailbox {
 
     /// Lets input gather until `deadline`. Returns early with a sync of the log, or if a signature thread is blocked,
     /// since the lane then has no time to spare.
-    pub fn gather(&self, deadline: Instant) -> Option<DiskDone> {
-        let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && mail.synced.is_none();
+    pub fn gather(&self, deadline: Instant) -> (Option<DiskDone>, bool) {
+        let may_wait =
+            |mail: &mut Mail| mail.overloaded_after.is_none() && mail.synced.is_none() && !mail.has_entries;
         let mut mail = self.mail.lock();
         if Instant::now() < deadline {
             self.is_wanted.wait_while_until(&mut mail, may_wait, deadline);
         }
-        mail.synced.take()
+        (mail.synced.take(), std::mem::take(&mut mail.has_entries))
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
@@ -90,6 +97,7 @@ impl Mailbox {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
         mail.requests = 0;
+        mail.has_entries = false;
         let overloaded_after = mail.overloaded_after.take();
         drop(mail);
         self.has_room.notify_all();

@@ -2,6 +2,7 @@
 
 mod mailbox;
 mod open_requests;
+mod responses;
 mod thread;
 
 use std::sync::Arc;
@@ -20,8 +21,11 @@ use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{GroupId, NodeId, Slowness};
 
 use self::mailbox::Mailbox;
+pub use self::responses::Responses;
 pub use self::thread::serve;
 use crate::admission::AdmittedStream;
+
+const REPLICA_TAG: u8 = 6;
 
 /// Requests of one stream, with their signatures checked.
 pub struct CheckedBatch {
@@ -99,7 +103,13 @@ impl Lanes {
         let mut messages = messages.peekable();
         while let Some(lane) = messages.peek().map(|message| self.index_of(message.lane_key)) {
             let run = std::iter::from_fn(|| messages.next_if(|next| self.index_of(next.lane_key) == lane));
+            let (mut has_entries, least) = (false, tollgate_probe::knobs::knob("fwake", 1 << 40) as usize);
+            let run =
+                run.inspect(|it| has_entries |= it.payload.len() > least && it.payload[0] == REPLICA_TAG);
             self.0[lane].post(run.map(LaneInput::FromPeer));
+            if has_entries {
+                self.0[lane].post_entries();
+            }
         }
     }
 

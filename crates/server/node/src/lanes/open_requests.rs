@@ -8,7 +8,7 @@ use tollgate_api::Tag;
 use tollgate_payment::{ClientResponse, Verdict};
 use tollgate_topology::Now;
 
-use crate::{admission::AdmittedStream, meters::Meters};
+use crate::{admission::AdmittedStream, node::Node};
 
 #[derive(Default)]
 pub struct OpenRequests {
@@ -48,13 +48,13 @@ impl OpenRequests {
         self.requests.insert(OpenRequest { stream, tag, cost, arrived, at: now }) as u64
     }
 
-    /// Sends each stream its answers, all at once.
-    pub fn answer(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, meters: &Meters) {
+    /// Hands the responses to the node, which sends each stream those of all lanes at once.
+    pub fn answer(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, node: &Node) {
         if responses.is_empty() {
             return;
         }
         let usual = responses.len().div_ceil(self.streams.len());
-        let (mut times, mut accepted) = (meters.ledger.lock(), meters.accepted.lock());
+        let (mut times, mut accepted) = (node.meters.ledger.lock(), node.meters.accepted.lock());
         for (key, answer) in responses.drain(..) {
             let asked = self.requests.remove(key as usize);
             times.record(now - asked.at, 1);
@@ -74,9 +74,8 @@ impl OpenRequests {
         for number in self.answered.drain(..) {
             let mut waiting = self.streams.remove(&number).expect("it was just answered");
             waiting.requests -= waiting.responses.len();
-            waiting
-                .stream
-                .answer(std::mem::take(&mut waiting.responses), std::mem::take(&mut waiting.answered_cost));
+            let cost = std::mem::take(&mut waiting.answered_cost);
+            node.responses.add(node.started + now, &waiting.stream, &mut waiting.responses, cost);
             if waiting.requests > 0 {
                 self.streams.insert(number, waiting);
             }

@@ -53,20 +53,50 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         last_tag: 0,
     };
     let mailbox = &node.lanes.0[index];
+    let mut last_entry = Instant::now();
     loop {
-        mailbox.wait_for_input(node.started + runner.lane.deadline());
+        let deadline = node.started + runner.lane.deadline();
+        mailbox.wait_for_input(node.responses.deadline().map_or(deadline, |it| it.min(deadline)));
+        node.responses.send_overdue();
         let round = node.mesh.join_round(index);
         // A follower's reply has waited for a round and a sync already, so replication gets a turn of its own after a
         // sync. What that turn logs is held until the round, so it does not lead to a further sync.
-        while let Some(synced) = mailbox.gather(round.due()) {
-            runner.lane.disk_done(node.started.elapsed(), synced);
-            if Instant::now() < round.due() {
-                runner.turn(mailbox);
-                round.flush_replication();
+        use tollgate_probe::knobs::{knob, knob_us};
+        let entry_gap = knob_us("entry", 20_000);
+        loop {
+            // An entry between two rounds pays only if the round is still far off.
+            let (due, entry_due) = (round.due(), last_entry + entry_gap);
+            let has_entry_turn = !entry_gap.is_zero() && entry_due + entry_gap / 2 < due;
+            let (synced, has_entries) = mailbox.gather(if has_entry_turn { entry_due } else { due });
+            let is_entry_turn = has_entry_turn && Instant::now() >= entry_due;
+            if let Some(synced) = synced {
+                runner.lane.disk_done(node.started.elapsed(), synced);
+            } else if !has_entries && !is_entry_turn {
+                break;
+            }
+            if Instant::now() >= round.due() {
+                break;
+            }
+            if is_entry_turn {
+                last_entry = Instant::now();
+            }
+            runner.lane.hold_proposals(!is_entry_turn && !entry_gap.is_zero());
+            runner.turn(mailbox);
+            if has_entries || is_entry_turn {
+                node.storage.release_log();
+            }
+            round.flush_replication();
+            if knob("ans", 0) == 0 {
+                node.responses.send_due();
             }
         }
+        last_entry = Instant::now();
+        runner.lane.hold_proposals(false);
         runner.turn(mailbox);
-        round.finish(|| node.storage.release_log());
+        round.finish(last_entry.elapsed(), || {
+            node.storage.release_log();
+            node.responses.send_due();
+        });
     }
 }
 
@@ -171,7 +201,7 @@ impl LaneThread<'_> {
         }
         self.send_messages();
         self.node.spans.add(self.lane.take_spans());
-        self.open_requests.answer(now, &mut self.output.responses, &self.node.meters);
+        self.open_requests.answer(now, &mut self.output.responses, self.node);
         if !self.output.contested.is_empty() {
             let mut spent = self.node.spent.write();
             self.output.contested.drain(..).for_each(|(coin, spender)| spent.remember(coin, spender));
