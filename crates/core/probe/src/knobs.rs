@@ -15,6 +15,11 @@ pub fn knob_us(name: &str, usual: u64) -> Duration {
     Duration::from_micros(knob(name, usual))
 }
 
+static OFFERS: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(true);
+pub fn offers() -> bool {
+    OFFERS.load(std::sync::atomic::Ordering::Relaxed)
+}
+
 pub fn start() {
     let Ok(path) = std::env::var("TOLLGATE_KNOBS") else { return };
     std::thread::spawn(move || {
@@ -26,6 +31,7 @@ pub fn start() {
             let line = lines.get(turn as usize % lines.len().max(1)).unwrap_or(&"");
             let pairs = line.split_whitespace().filter_map(|it| it.split_once('='));
             *CURRENT.write().unwrap() = pairs.map(|(k, v)| (k.into(), v.parse().unwrap())).collect();
+            OFFERS.store(knob("offers", 1) == 1, std::sync::atomic::Ordering::Relaxed);
             std::thread::sleep(Duration::from_secs((turn + 1) * TURN_S) - now);
         }
     });

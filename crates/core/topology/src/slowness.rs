@@ -16,7 +16,9 @@ impl Slowness {
 
     /// Whether the difference is too large to be noise: half as much again as `other`, and 1.5 ms more.
     pub fn is_clearly_above(self, other: Self) -> bool {
-        u64::from(self.0) > u64::from(other.0) * SLOWNESS_TRIAL.percent / 100 + SLOWNESS_TRIAL.extra_us
+        u64::from(self.0)
+            > u64::from(other.0) * tollgate_probe::knobs::knob("pct", 150) / 100
+                + tollgate_probe::knobs::knob("extra", 1500)
     }
 }
 

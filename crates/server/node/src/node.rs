@@ -121,7 +121,7 @@ impl Service for Node {
     }
 
     fn slowness_us(&self) -> u32 {
-        if tollgate_topology::SLOWNESS_TRIAL.for_clients { self.meters.slowness_us.load(Relaxed) } else { 0 }
+        if tollgate_probe::knobs::knob("sc", 1) == 1 { self.meters.slowness_us.load(Relaxed) } else { 0 }
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {

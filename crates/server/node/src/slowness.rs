@@ -47,10 +47,18 @@ pub fn measure(node: &Node) {
         let slowness = Slowness::from(lateness.median() + syncs.median());
         node.meters.slowness_us.store(slowness.0, Relaxed);
         if SLOWNESS_TRIAL.for_relays {
-            node.mesh.set_slowness(slowness);
+            node.mesh.set_slowness(if tollgate_probe::knobs::knob("sr", 1) == 1 {
+                slowness
+            } else {
+                Slowness(1)
+            });
         }
         if SLOWNESS_TRIAL.for_leaders {
-            node.lanes.set_slowness(slowness);
+            node.lanes.set_slowness(if tollgate_probe::knobs::knob("sl", 1) == 1 {
+                slowness
+            } else {
+                Slowness(1)
+            });
         }
     }
 }
@@ -108,7 +116,10 @@ impl RecentWindows {
     fn median(&self) -> Duration {
         let mut sorted = Vec::from(self.0.clone());
         sorted.sort_unstable();
-        sorted.get(sorted.len() * SLOWNESS_TRIAL.rank / WINDOWS).copied().unwrap_or_default()
+        sorted
+            .get(sorted.len() * tollgate_probe::knobs::knob("rank", 2) as usize / WINDOWS)
+            .copied()
+            .unwrap_or_default()
     }
 }
 

@@ -25,7 +25,7 @@ pub use self::responses::Responses;
 pub use self::thread::serve;
 use crate::admission::AdmittedStream;
 
-const REPLICA_TAG: u8 = 6;
+const REPLICA_TAG: u8 = 8;
 
 /// Requests of one stream, with their signatures checked.
 pub struct CheckedBatch {

@@ -86,7 +86,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
                 node.storage.release_log();
             }
             round.flush_replication();
-            if knob("ans", 0) == 0 {
+            if knob("ans", 1) == 0 {
                 node.responses.send_due();
             }
         }
