@@ -384,6 +384,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.has_backpressure = has_backpressure;
     }
 
+    /// While this is set, leaders make no entries and confirm no reads, so that their batches grow.
     pub fn hold_proposals(&mut self, holds: bool) {
         self.host.hold_proposals(holds);
     }

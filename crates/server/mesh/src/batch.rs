@@ -50,7 +50,7 @@ impl<'a> SendBatch<'a> {
         let (kind, class) = match options {
             SendOptions { urgent: false, .. } => (FrameKind::Lazy, Class::Lazy),
             SendOptions { may_relay: true, .. } => (FrameKind::Urgent, Class::Request),
-            SendOptions { may_relay: false, .. } => (FrameKind::Urgent, Class::Replication),
+            SendOptions { may_relay: false, .. } => (FrameKind::Replication, Class::Replication),
         };
         let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
         let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };

@@ -27,6 +27,8 @@ pub enum FrameKind {
     /// Ends every packet, and holds the sender's slowness. Alone it is a keepalive, which tells a peer that its writes
     /// arrive.
     Heard,
+    /// An urgent message that is never relayed. The receiver should not leave it for its next round.
+    Replication,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,7 +56,7 @@ pub enum BadFrame {
 
 impl FrameKind {
     pub fn is_message(self) -> bool {
-        matches!(self, Self::Urgent | Self::Lazy)
+        matches!(self, Self::Urgent | Self::Lazy | Self::Replication)
     }
 }
 

@@ -52,6 +52,8 @@ pub struct MeshMessage {
     pub from: NodeId,
     /// If true, no certificate proves `from`: only the relay asserts it.
     pub relayed: bool,
+    /// If true, it was sent as urgent and not to be relayed.
+    pub is_replication: bool,
     pub lane_key: u8,
     /// The mesh stops reading while 64 MiB of payloads are alive, so a queue of messages needs no bound
     /// of its own. Decode a payload and drop it; never keep a slice of it.
@@ -109,10 +111,6 @@ impl Mesh {
     /// Sets what this node's packets say of its slowness. Other nodes avoid a slow one as a relay.
     pub fn set_slowness(&self, slowness: Slowness) {
         self.hub.slowness_us.store(slowness.0, Relaxed);
-    }
-
-    pub fn next_round(&self) -> std::time::Instant {
-        self.hub.started.into_std() + self.hub.pacer.lock().paid()
     }
 
     pub fn stats(&self) -> MeshStats {

@@ -46,6 +46,8 @@ pub struct Pacer {
     /// What the last round cost.
     last_cost: Duration,
     longest_turn: Duration,
+    /// The packets written since the last round, which the next one pays for.
+    unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
     waiting: BTreeMap<NodeId, (Class, Now)>,
     /// The lanes that have a turn to take or under way.
@@ -70,10 +72,6 @@ impl Pacer {
 
     pub fn note_turn(&mut self, took: Duration) {
         self.longest_turn = self.longest_turn.max(took);
-    }
-
-    pub fn paid(&self) -> Now {
-        self.paid
     }
 
     pub fn join(&mut self, lane: usize) {
@@ -109,12 +107,17 @@ impl Pacer {
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
         if self.due().is_some_and(|due| due <= now) {
-            let cost = self.take(now, taken, |_, wanted| wanted <= now + LAZY_SLACK);
+            self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
+            let packet_cost = match knob("pps", 0) {
+                0 => self.packet_cost,
+                pps => Duration::from_secs(1) / pps as u32,
+            };
             let turn = std::mem::take(&mut self.longest_turn) * knob("turnpct", 0) as u32 / 100;
-            let (extra, longest) =
-                (knob_us("fixed", 0) + turn.min(knob_us("turncap", 10_000)), knob_us("longest", 10_000));
-            self.paid = (self.paid + extra).min(now + longest);
-            self.last_cost = (cost + extra).min(longest);
+            let cost = packet_cost * std::mem::take(&mut self.unpaid_packets) + knob_us("fixed", 0) + turn;
+            let cost = cost.max(knob_us("least", 0));
+            let longest = knob_us("longest", LONGEST_ROUND.as_micros() as u64);
+            self.paid = (self.paid.max(now.saturating_sub(MAX_CREDIT)) + cost).min(now + longest);
+            self.last_cost = cost.min(longest);
         }
     }
 
@@ -125,25 +128,16 @@ impl Pacer {
         }
     }
 
-    /// Takes the outboxes of replication ahead of their round.
-    pub fn take_replication(&mut self, now: Now, taken: &mut Taken) {
-        self.take(now, taken, |class, _| class == Class::Replication);
+    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off.
+    pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
+        self.take(taken, |class, _| class == Class::Replication);
     }
 
-    /// Takes outboxes and pays for them. Returns what they cost.
-    fn take(&mut self, now: Now, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) -> Duration {
+    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) {
         let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));
-        let packet_cost = match knob("pps", 0) {
-            0 => self.packet_cost,
-            pps => Duration::from_secs(1) / pps as u32,
-        };
-        let (longest, credit) =
-            (knob_us("longest", 10_000), knob_us("credit", MAX_CREDIT.as_micros() as u64));
-        let cost = packet_cost * taken.len() as u32;
-        self.paid = (self.paid.max(now.saturating_sub(credit)) + cost).min(now + longest);
-        cost.min(longest)
+        self.unpaid_packets += taken.len() as u32;
     }
 
     /// When the flusher should look again, unless [`Pacer::must_wake`] says sooner.
@@ -209,13 +203,14 @@ mod tests {
     }
 
     #[test]
-    fn replication_can_go_ahead_of_its_round_which_then_comes_later() {
-        let (mut pacer, mut taken) = (Pacer { paid: START + STEP, ..Pacer::new(1_000) }, Vec::new());
+    fn replication_can_go_ahead_of_its_round_which_then_pays_for_it() {
+        let (mut pacer, mut taken) = (Pacer { paid: START + STEP, ..Pacer::new(250) }, Vec::new());
         pacer.add(START, NodeId(1), Class::Request);
         pacer.add(START, NodeId(2), Class::Replication);
         pacer.take_replication(START, &mut taken);
         assert_eq!(taken, [(Class::Replication, NodeId(2))]);
-        assert_eq!(pacer.set_alarm(), Some(START + STEP + Duration::from_millis(1)));
+        assert_eq!(flushed(&mut pacer, START + STEP), [(Class::Request, NodeId(1))]);
+        assert_eq!(pacer.turn_due(0), START + STEP + Duration::from_millis(8));
     }
 
     #[test]

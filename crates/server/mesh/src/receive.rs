@@ -106,10 +106,11 @@ fn sort(
             continue;
         }
         match (header.kind, batch.peer(from)) {
-            (FrameKind::Urgent | FrameKind::Lazy, _) => {
+            (FrameKind::Urgent | FrameKind::Lazy | FrameKind::Replication, _) => {
                 messages.push(MeshMessage {
                     from,
                     relayed: from != peer,
+                    is_replication: header.kind == FrameKind::Replication,
                     lane_key,
                     payload: burst.slice(payload),
                 });

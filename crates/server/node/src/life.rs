@@ -53,7 +53,6 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)
         .thread_name(process::NETWORK_THREAD)
-        .on_thread_park(|| nap("nap", "napmax"))
         .enable_all()
         .build()?;
     // Whatever arrives at the public port is handled here, and waits when replication needs the processors.
@@ -67,20 +66,6 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
     // The lanes run until the process exits and still use the mesh, so the runtimes must not be dropped.
     std::mem::forget((runtime, api_runtime));
     ending
-}
-
-static NODE: OnceLock<Arc<Node>> = OnceLock::new();
-
-/// Sleeps until just before the next round, so that one wake-up reads all the packets of a round.
-fn nap(lead: &str, longest: &str) {
-    use tollgate_probe::knobs::knob_us;
-    let (lead, longest) = (knob_us(lead, 0), knob_us(longest, 10_000));
-    if let Some(node) = NODE.get().filter(|_| !lead.is_zero()) {
-        let nap = node.mesh.next_round().saturating_duration_since(Instant::now() + lead).min(longest);
-        if nap > Duration::from_micros(300) {
-            std::thread::sleep(nap);
-        }
-    }
 }
 
 async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
@@ -187,7 +172,6 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         config,
     });
     handler.node.get_or_init(|| node.clone());
-    NODE.get_or_init(|| node.clone());
     upkeep::start(&node, credentials)?;
     tracing::info!(name = node.identity.certificate().name, %id, ledger = %ledger.id, ?threads, "starting");
 

@@ -32,16 +32,9 @@ pub fn serve(node: &Node) {
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
     let mut last_batch = Instant::now();
     loop {
-        use tollgate_probe::knobs::knob_us;
         if node.admission.queued() < 64 << 10 {
-            let now = Instant::now();
-            let mut due = last_batch + knob_us("sig", 0);
-            let lead = knob_us("siglead", 0);
-            if !lead.is_zero() {
-                let round = node.mesh.next_round();
-                due = due.max(if round > now + lead { round - lead } else { now });
-            }
-            std::thread::sleep(due.saturating_duration_since(now));
+            let gap = tollgate_probe::knobs::knob_us("sig", 0);
+            std::thread::sleep((last_batch + gap).saturating_duration_since(Instant::now()));
         }
         let parts = node.admission.next_batch();
         last_batch = Instant::now();

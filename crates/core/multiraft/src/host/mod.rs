@@ -141,8 +141,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.superseded
     }
 
+    /// While this is set, leaders make no entries and confirm no reads, so that their batches grow.
     pub fn hold_proposals(&mut self, holds: bool) {
-        self.io.tuning.max_uncommitted_entries = if holds { 0 } else { 16 };
+        self.io.holds_proposals = holds;
     }
 
     /// Gives away every leadership, and takes none from now on.

@@ -65,6 +65,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             checkpoint_awaited: Default::default(),
             vouches: Default::default(),
             stopping: false,
+            holds_proposals: false,
             slow_handovers: 0,
             slowness: None,
         };

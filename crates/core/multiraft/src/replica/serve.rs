@@ -50,7 +50,8 @@ impl Serving {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         self.start_serving_if_elected(io);
-        let may_propose = self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
+        let may_propose =
+            !io.holds_proposals && self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
         if serving
@@ -64,7 +65,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             serving.next_proposal = io.now + io.tuning.proposal_gap;
             self.raft.propose(state.machine.take_proposal()).expect("a serving leader may propose");
         }
-        if serving.read.is_none() && io.tuning.max_uncommitted_entries > 0 && state.machine.close_reads() {
+        if serving.read.is_none() && !io.holds_proposals && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }

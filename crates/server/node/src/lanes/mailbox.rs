@@ -4,8 +4,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-use tollgate_multiraft::disk::DiskDone;
-
 use super::{CheckedBatch, LaneInput};
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
@@ -16,6 +14,8 @@ const MAX_WAITING_REQUESTS: usize = 256;
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
 /// It also does so if a blocked request that is not from a flood has been at the node for this long.
 const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
+/// Replication gets no turn of its own if the round is due within this time.
+const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
 
 /// Only client requests need a bound here. The mesh bounds its messages, and replicas bound their disk jobs.
 #[derive(Default)]
@@ -29,30 +29,22 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Mail {
     inputs: Vec<LaneInput>,
-    /// The latest sync of the log, which implies the earlier ones.
-    synced: Option<DiskDone>,
+    has_replication: bool,
     requests: usize,
-    has_entries: bool,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
 }
 
 impl Mailbox {
     pub fn post(&self, inputs: impl IntoIterator<Item = LaneInput>) {
-        self.mail.lock().inputs.extend(inputs);
+        let (mut mail, mut has_replication) = (self.mail.lock(), false);
+        mail.inputs.extend(inputs.into_iter().inspect(|input| has_replication |= input.is_replication()));
+        mail.has_replication |= has_replication;
+        drop(mail);
         self.has_mail.notify_one();
-    }
-
-    pub fn post_entries(&self) {
-        self.mail.lock().has_entries = true;
-        self.is_wanted.notify_one();
-    }
-
-    /// Unlike other input, a sync interrupts the wait for a round.
-    pub fn post_synced(&self, done: DiskDone) {
-        self.mail.lock().synced = Some(done);
-        self.has_mail.notify_one();
-        self.is_wanted.notify_one();
+        if has_replication {
+            self.is_wanted.notify_one();
+        }
     }
 
     /// Blocks while the lane is behind.
@@ -74,22 +66,23 @@ impl Mailbox {
 
     /// Waits until there is input, or until `deadline`.
     pub fn wait_for_input(&self, deadline: Instant) {
-        let is_empty = |mail: &mut Mail| mail.inputs.is_empty() && mail.synced.is_none();
+        let is_empty = |mail: &mut Mail| mail.inputs.is_empty();
         if Instant::now() < deadline {
             self.has_mail.wait_while_until(&mut self.mail.lock(), is_empty, deadline);
         }
     }
 
-    /// Lets input gather until `deadline`. Returns early with a sync of the log, or if a signature thread is blocked,
-    /// since the lane then has no time to spare.
-    pub fn gather(&self, deadline: Instant) -> (Option<DiskDone>, bool) {
-        let may_wait =
-            |mail: &mut Mail| mail.overloaded_after.is_none() && mail.synced.is_none() && !mail.has_entries;
+    /// Lets input gather until `round`, or until a signature thread is blocked, since the lane then has no time to spare.
+    /// Returns true, early, if replication needs a turn before the round.
+    pub fn gather(&self, round: Instant) -> bool {
+        let margin = tollgate_probe::knobs::knob_us("margin", ROUND_IS_NEAR.as_micros() as u64);
+        let needs_turn = |mail: &Mail| mail.has_replication && Instant::now() + margin < round;
         let mut mail = self.mail.lock();
-        if Instant::now() < deadline {
-            self.is_wanted.wait_while_until(&mut mail, may_wait, deadline);
+        if Instant::now() < round {
+            let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && !needs_turn(mail);
+            self.is_wanted.wait_while_until(&mut mail, may_wait, round);
         }
-        (mail.synced.take(), std::mem::take(&mut mail.has_entries))
+        needs_turn(&mail)
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
@@ -97,7 +90,7 @@ impl Mailbox {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
         mail.requests = 0;
-        mail.has_entries = false;
+        mail.has_replication = false;
         let overloaded_after = mail.overloaded_after.take();
         drop(mail);
         self.has_room.notify_all();

@@ -25,8 +25,6 @@ pub use self::responses::Responses;
 pub use self::thread::serve;
 use crate::admission::AdmittedStream;
 
-const REPLICA_TAG: u8 = 8;
-
 /// Requests of one stream, with their signatures checked.
 pub struct CheckedBatch {
     pub stream: Arc<AdmittedStream>,
@@ -75,6 +73,17 @@ enum LaneInput {
     HandOver,
 }
 
+impl LaneInput {
+    /// Whether it moves a log entry towards its commit, and so should not wait for the next round.
+    fn is_replication(&self) -> bool {
+        match self {
+            Self::FromPeer(message) => message.is_replication,
+            Self::Disk(done) => matches!(done, DiskDone::Logged { .. }),
+            _ => false,
+        }
+    }
+}
+
 /// A handle on every lane's mailbox. Input for a lane that is still loading its replicas waits there.
 #[derive(Clone)]
 pub struct Lanes(Arc<[Mailbox]>);
@@ -103,13 +112,7 @@ impl Lanes {
         let mut messages = messages.peekable();
         while let Some(lane) = messages.peek().map(|message| self.index_of(message.lane_key)) {
             let run = std::iter::from_fn(|| messages.next_if(|next| self.index_of(next.lane_key) == lane));
-            let (mut has_entries, least) = (false, tollgate_probe::knobs::knob("fwake", 1 << 40) as usize);
-            let run =
-                run.inspect(|it| has_entries |= it.payload.len() > least && it.payload[0] == REPLICA_TAG);
             self.0[lane].post(run.map(LaneInput::FromPeer));
-            if has_entries {
-                self.0[lane].post_entries();
-            }
         }
     }
 

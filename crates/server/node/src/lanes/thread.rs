@@ -6,19 +6,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use tokio::sync::oneshot;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, Superseded};
 use tollgate_mesh::SendOptions;
-use tollgate_multiraft::disk::{Corrupt, DiskDone};
+use tollgate_multiraft::disk::Corrupt;
 use tollgate_storage::LaneDisk;
 use tollgate_topology::Now;
 
 use super::{CheckedBatch, CheckedRequest, LaneInput, Mailbox, open_requests::OpenRequests};
 use crate::{archive, node::Node, process};
+
+/// A leader makes an entry between two rounds only if it is this far from both.
+const ENTRY_GAP: Duration = Duration::from_millis(4);
 
 struct LaneThread<'a> {
     node: &'a Arc<Node>,
@@ -59,34 +62,17 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         mailbox.wait_for_input(node.responses.deadline().map_or(deadline, |it| it.min(deadline)));
         node.responses.send_overdue();
         let round = node.mesh.join_round(index);
-        // A follower's reply has waited for a round and a sync already, so replication gets a turn of its own after a
-        // sync. What that turn logs is held until the round, so it does not lead to a further sync.
-        use tollgate_probe::knobs::{knob, knob_us};
-        let entry_gap = knob_us("entry", 20_000);
-        loop {
-            // An entry between two rounds pays only if the round is still far off.
-            let (due, entry_due) = (round.due(), last_entry + entry_gap);
-            let has_entry_turn = !entry_gap.is_zero() && entry_due + entry_gap / 2 < due;
-            let (synced, has_entries) = mailbox.gather(if has_entry_turn { entry_due } else { due });
-            let is_entry_turn = has_entry_turn && Instant::now() >= entry_due;
-            if let Some(synced) = synced {
-                runner.lane.disk_done(node.started.elapsed(), synced);
-            } else if !has_entries && !is_entry_turn {
-                break;
-            }
-            if Instant::now() >= round.due() {
-                break;
-            }
-            if is_entry_turn {
-                last_entry = Instant::now();
-            }
-            runner.lane.hold_proposals(!is_entry_turn && !entry_gap.is_zero());
+        while mailbox.gather(round.due()) {
+            // Each entry costs every replica a sync, so only a long round gets a second one.
+            let gap = tollgate_probe::knobs::knob_us("entry", ENTRY_GAP.as_micros() as u64);
+            let now = Instant::now();
+            let may_propose = last_entry + gap <= now && now + gap <= round.due();
+            last_entry = if may_propose { now } else { last_entry };
+            runner.lane.hold_proposals(!may_propose);
             runner.turn(mailbox);
-            if has_entries || is_entry_turn {
-                node.storage.release_log();
-            }
+            node.storage.release_log();
             round.flush_replication();
-            if knob("ans", 1) == 0 {
+            if tollgate_probe::knobs::knob("ans", 0) == 0 {
                 node.responses.send_due();
             }
         }
@@ -102,10 +88,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
 
 fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
     let (lanes, count) = (node.lanes.clone(), node.lanes.count());
-    let disk = node.storage.lane(index, count, move |done| match done {
-        DiskDone::Logged { .. } => lanes.0[index].post_synced(done),
-        _ => lanes.0[index].post([LaneInput::Disk(done)]),
-    });
+    let disk = node.storage.lane(index, count, move |done| lanes.0[index].post([LaneInput::Disk(done)]));
     let config = LaneConfig {
         origin: Origin {
             node: node.id,
@@ -284,7 +267,14 @@ mod tests {
     fn a_relay_cannot_pass_on_what_only_travels_directly() {
         let is_taken = |message: &LaneMessage, relayed| {
             let payload = borsh::to_vec(message).unwrap().into();
-            decode(&tollgate_mesh::MeshMessage { from: NodeId(2), relayed, lane_key: 0, payload }).is_ok()
+            decode(&tollgate_mesh::MeshMessage {
+                from: NodeId(2),
+                relayed,
+                is_replication: false,
+                lane_key: 0,
+                payload,
+            })
+            .is_ok()
         };
         let group = GroupId::shard(0, 0);
         assert!(is_taken(&LaneMessage::Probe { group, term: 1, lane: 0 }, true));
