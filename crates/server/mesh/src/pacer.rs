@@ -112,9 +112,9 @@ impl Pacer {
                 0 => self.packet_cost,
                 pps => Duration::from_secs(1) / pps as u32,
             };
-            let turn = std::mem::take(&mut self.longest_turn) * knob("turnpct", 0) as u32 / 100;
-            let cost = packet_cost * std::mem::take(&mut self.unpaid_packets) + knob_us("fixed", 0) + turn;
-            let cost = cost.max(knob_us("least", 0));
+            let turn = std::mem::take(&mut self.longest_turn) * knob("turns", 16) as u32;
+            let cost = packet_cost * std::mem::take(&mut self.unpaid_packets);
+            let cost = cost.max(turn.min(knob_us("least", 5000)));
             let longest = knob_us("longest", LONGEST_ROUND.as_micros() as u64);
             self.paid = (self.paid.max(now.saturating_sub(MAX_CREDIT)) + cost).min(now + longest);
             self.last_cost = cost.min(longest);
