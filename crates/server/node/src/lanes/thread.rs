@@ -69,6 +69,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
             let may_propose = last_entry + gap <= now && now + gap <= round.due();
             last_entry = if may_propose { now } else { last_entry };
             runner.lane.hold_proposals(!may_propose);
+            runner.lane.hold_requests(tollgate_probe::knobs::knob("hreq", 0) == 1);
             runner.turn(mailbox);
             node.storage.release_log();
             round.flush_replication();
@@ -78,6 +79,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         }
         last_entry = Instant::now();
         runner.lane.hold_proposals(false);
+        runner.lane.hold_requests(false);
         runner.turn(mailbox);
         round.finish(last_entry.elapsed(), || {
             node.storage.release_log();
