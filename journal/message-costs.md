@@ -43,7 +43,7 @@ files in memory.
 
 With all of them, two clusters side by side took 287.8 and 281.8 µs a payment, which is within the noise.
 
-`Lane::hold_requests` (ef3f9ea) also merges the messages of the turns within one round. With one extra turn after each sync, it gained nothing that we can show.
+`Lane::hold_requests` (ef3f9ea) also merges the messages of the turns within one round. With one extra turn after each sync, it gained nothing that we can show. Nor did it on 63 machines ([fewer turns](fewer-turns.md)), so it is gone.
 
 ## A cache in front of the allocator (e898510, removed in the next commit)
 

@@ -124,7 +124,6 @@ pub struct Lane<D: Disk + History> {
     disk_full_elsewhere: BTreeMap<GroupId, Now>,
     alarms: Vec<Alarm>,
     has_backpressure: bool,
-    holds_requests: bool,
     slowness: Option<Slowness>,
     is_unfit_to_lead: bool,
     stopping: bool,
@@ -211,7 +210,6 @@ impl<D: Disk + History + 'static> Lane<D> {
             disk_full_elsewhere: BTreeMap::new(),
             alarms: Vec::new(),
             has_backpressure: false,
-            holds_requests: false,
             slowness: None,
             is_unfit_to_lead: false,
             stopping: false,
@@ -367,12 +365,6 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.memory = memory;
     }
 
-    /// While this is set, requests for other nodes and all replies are kept back, so that their messages grow. It is for
-    /// a turn whose messages would wait for a later turn's packets anyway.
-    pub fn hold_requests(&mut self, holds: bool) {
-        self.holds_requests = holds;
-    }
-
     /// Sets the traffic of the whole node. The lane only passes it on to the directory.
     pub fn set_traffic(&mut self, traffic: Traffic) {
         self.traffic = traffic;
@@ -520,7 +512,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         self.again = self.deliver(now, output);
         // Replies from this lane's own shards lead to new requests, which the next poll takes up.
         self.take_replies(now);
-        self.poll_validator(now, self.holds_requests.then_some(self.me.node), output);
+        self.poll_validator(now, None, output);
         self.again |= self.deliver(now, output);
         let has_backlog = self.shards_mut().any(|shard| shard.has_backlog());
         self.again |= has_backlog;
@@ -695,9 +687,6 @@ impl<D: Disk + History + 'static> Lane<D> {
                 GroupMachine::Shard(shard) => {
                     shard.take_grants().for_each(|(client, grant)| self.validator.send_grant(client, grant));
                     shard.take_traced_syncs().for_each(|sync| self.tracer.synced(group, sync));
-                    if self.holds_requests {
-                        continue;
-                    }
                     for (to, replies) in shard.take_replies() {
                         // A deposed leader's last word to each validator is `Elsewhere`.
                         if replies.last().is_some_and(|(_, reply)| *reply == ShardReply::Elsewhere) {

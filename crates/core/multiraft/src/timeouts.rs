@@ -17,6 +17,11 @@ pub const HAND_OVER_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A learner that is silent for this long is removed.
 pub const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A leader hands over once it has been clearly slower than a follower for this long.
+pub const HAND_OVER_AFTER: Duration = Duration::from_millis(500);
+/// For this long after a voter has led, it counts as no quicker than it was as the leader.
+pub const SLOW_LEADER_MEMORY: Duration = Duration::from_secs(20);
+
 /// The receiver of a snapshot repeats its request for a piece after this long.
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// After this long without a piece, the receiver accepts another replica's offer instead.

@@ -66,7 +66,6 @@ pub(crate) struct TaskContext<'a> {
     pub deadline: Now,
     pub task: (usize, u64),
     pub client: ClientId,
-    pub offers: bool,
     pub offer: &'a mut Option<u64>,
     pub shard_client: &'a mut ShardClient<CallOwner>,
     pub commit_order: &'a mut CommitOrder<Call<CallOwner>>,
@@ -223,8 +222,7 @@ impl AttemptContext for TaskContext<'_> {
     }
 
     fn may_offer(&self, payment: &Payment) -> bool {
-        self.offers
-            && !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
+        !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
     }
 
     fn emit(&mut self, effect: Effect) {

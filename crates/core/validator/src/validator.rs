@@ -32,13 +32,11 @@ pub struct ValidatorTuning {
     pub deadline: Duration,
     /// The most tasks that may be under way. Admission control should keep well below this.
     pub max_tasks: usize,
-    /// Whether first attempts offer their Commits.
-    pub offers: bool,
 }
 
 impl Default for ValidatorTuning {
     fn default() -> Self {
-        Self { deadline: REQUEST_DEADLINE, max_tasks: 200_000, offers: true }
+        Self { deadline: REQUEST_DEADLINE, max_tasks: 200_000 }
     }
 }
 
@@ -154,7 +152,6 @@ impl Validator {
             deadline,
             task,
             client,
-            offers: tollgate_probe::knobs::offers(),
             offer: &mut offer,
             shard_client,
             commit_order,
@@ -218,7 +215,6 @@ impl Validator {
             deadline: *began + self.tuning.deadline,
             task: (place, *number),
             client: *client,
-            offers: tollgate_probe::knobs::offers(),
             offer,
             shard_client,
             commit_order,

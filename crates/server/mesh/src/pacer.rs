@@ -1,22 +1,26 @@
 //! The node's one pacing rule: packets leave in rounds, and a round begins when the last one is paid for.
 //!
 //! A round writes one packet to every link that has messages, and each packet is paid for out of a budget. A quiet
-//! node has credit, so it never waits. A busy node with seven links and a budget of 3,000 packets a second has a
-//! round every 2.3 ms, whatever the load, and its batches grow instead.
+//! node has credit, so it never waits. A busy node that writes 18 packets a round, with a budget of 3,000 a second, has a
+//! round every 6 ms, whatever the load, and its batches grow instead.
 //!
 //! Lanes [join](crate::Round) a round, make their messages when it is due, and send it themselves. The flusher
 //! sends the rounds that no lane has joined, which carry relayed messages, and those that a lane is late for.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
-use tollgate_probe::knobs::{knob, knob_us};
 use tollgate_topology::{NodeId, Now};
 
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to grid routing.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
+/// A turn has a fixed cost too: wake-ups, an entry for each shard, and a sync at every replica. So on a node with few
+/// links, a round costs this many times the length of its longest turn, up to a limit.
+const TURNS_PER_ROUND: u32 = 16;
+const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(5);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
@@ -45,6 +49,7 @@ pub struct Pacer {
     paid: Now,
     /// What the last round cost.
     last_cost: Duration,
+    /// The longest turn that a lane has taken for the coming round.
     longest_turn: Duration,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
@@ -70,10 +75,6 @@ impl Pacer {
         (*strongest, *soonest) = (class.max(*strongest), wanted.min(*soonest));
     }
 
-    pub fn note_turn(&mut self, took: Duration) {
-        self.longest_turn = self.longest_turn.max(took);
-    }
-
     pub fn join(&mut self, lane: usize) {
         assert!(self.joined.insert(lane), "a lane takes one turn at a time");
     }
@@ -84,7 +85,8 @@ impl Pacer {
     }
 
     /// Returns whether the round now waits for no lane.
-    pub fn finish(&mut self, lane: usize) -> bool {
+    pub fn finish(&mut self, lane: usize, turn: Duration) -> bool {
+        self.longest_turn = self.longest_turn.max(turn);
         self.joined.remove(&lane);
         self.finished.insert(lane);
         let is_prepared = self.joined.is_subset(&self.finished);
@@ -108,16 +110,11 @@ impl Pacer {
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
         if self.due().is_some_and(|due| due <= now) {
             self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
-            let packet_cost = match knob("pps", 0) {
-                0 => self.packet_cost,
-                pps => Duration::from_secs(1) / pps as u32,
-            };
-            let turn = std::mem::take(&mut self.longest_turn) * knob("turns", 16) as u32;
-            let cost = packet_cost * std::mem::take(&mut self.unpaid_packets);
-            let cost = cost.max(turn.min(knob_us("least", 5000)));
-            let longest = knob_us("longest", LONGEST_ROUND.as_micros() as u64);
-            self.paid = (self.paid.max(now.saturating_sub(MAX_CREDIT)) + cost).min(now + longest);
-            self.last_cost = cost.min(longest);
+            let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
+            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
+            self.last_cost = for_packets.max(for_turn).min(LONGEST_ROUND);
+            self.paid =
+                (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
         }
     }
 
@@ -214,6 +211,18 @@ mod tests {
     }
 
     #[test]
+    fn a_round_with_few_packets_pays_for_its_turn() {
+        for (turn, cost) in [(STEP, 16 * STEP), (100 * STEP, LONGEST_ROUND_FOR_TURN)] {
+            let mut pacer = Pacer { paid: START, ..Pacer::new(3_000) };
+            pacer.join(0);
+            pacer.add(START, NodeId(1), Class::Request);
+            assert!(pacer.finish(0, turn));
+            pacer.take_prepared_round(START, &mut Vec::new());
+            assert_eq!(pacer.turn_due(0), START + cost);
+        }
+    }
+
+    #[test]
     fn a_round_waits_only_briefly_for_a_lane_that_is_stuck() {
         let mut pacer = Pacer::new(3_000);
         pacer.join(0);
@@ -228,9 +237,9 @@ mod tests {
         pacer.join(0);
         pacer.join(1);
         for _ in 0..3 {
-            assert!(!pacer.finish(0));
+            assert!(!pacer.finish(0, STEP));
             pacer.join(0);
-            assert!(pacer.finish(1));
+            assert!(pacer.finish(1, STEP));
             pacer.join(1);
         }
     }

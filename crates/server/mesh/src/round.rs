@@ -1,6 +1,7 @@
 //! Lets the threads that make messages send them too, with no hand-off to the flusher.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crate::{hub::Hub, pacer::Pacer};
 
@@ -22,15 +23,14 @@ impl<'a> Round<'a> {
         self.hub.started.into_std() + self.hub.pacer.lock().turn_due(self.lane)
     }
 
-    /// Sends the messages of replication now. The next round comes later for it.
+    /// Sends the messages of replication now. The coming round pays for them.
     pub fn flush_replication(&self) {
         self.hub.flush(Pacer::take_replication);
     }
 
-    /// Ends the lane's turn. The last lane of a round calls `if_last`, and then writes the packets of them all.
-    pub fn finish(self, took: std::time::Duration, if_last: impl FnOnce()) {
-        self.hub.pacer.lock().note_turn(took);
-        if self.hub.pacer.lock().finish(self.lane) {
+    /// Ends the lane's turn, which took `turn`. The last lane of a round calls `if_last`, and then writes the packets of them all.
+    pub fn finish(self, turn: Duration, if_last: impl FnOnce()) {
+        if self.hub.pacer.lock().finish(self.lane, turn) {
             if_last();
             self.hub.flush(Pacer::take_prepared_round);
         }

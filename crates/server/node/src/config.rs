@@ -46,6 +46,8 @@ pub struct NodeConfig {
     /// The number of cores to size the thread pools for. By default, all of the machine's.
     pub cores: Option<NonZeroUsize>,
     pub lanes: Option<NonZeroU8>,
+    /// Whether lanes ask for real-time priority. By default they do unless `cores` is set, which suggests a shared machine.
+    pub realtime_lanes: Option<bool>,
     pub signature_threads: Option<NonZeroUsize>,
     /// Threads for the links to other nodes.
     pub network_threads: Option<NonZeroUsize>,
@@ -117,6 +119,7 @@ impl Default for NodeConfig {
             secure: false,
             allow_insecure_api: false,
             cores: None,
+            realtime_lanes: None,
             lanes: None,
             signature_threads: None,
             network_threads: None,
@@ -308,6 +311,12 @@ impl NodeConfig {
         }
     }
 
+    /// Never true unless a core is left for the other threads, since a busy real-time thread does not give way.
+    pub(crate) fn has_realtime_lanes(&self) -> bool {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.realtime_lanes.unwrap_or(self.cores.is_none()) && self.threads().lanes < cores
+    }
+
     pub(crate) fn backend(&self) -> Backend {
         match self.signature_backend {
             SignatureBackend::Fastest => Backend::fastest(),
@@ -318,7 +327,6 @@ impl NodeConfig {
     pub(crate) fn lane_tuning(&self) -> tollgate_lane::LaneTuning {
         let mut tuning = tollgate_lane::LaneTuning::default();
         tuning.ledger.sampling = Sampling::one_in(self.trace_one_in);
-        tuning.validator.offers = std::env::var_os("TOLLGATE_NO_OFFERS").is_none();
         // Rounds space a leader's entries here. The gap stands in for them in the simulator.
         tuning.replica.proposal_gap = Duration::ZERO;
         set_bytes(&mut tuning.replica.snapshot_bytes_per_s, self.snapshot_rate);

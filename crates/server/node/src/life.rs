@@ -48,7 +48,6 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
     config.check_exposure()?;
     process::die_with_any_task();
     process::allow_many_files();
-    tollgate_probe::knobs::start();
     let threads = config.threads();
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)

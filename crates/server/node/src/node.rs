@@ -24,6 +24,7 @@ use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
 use crate::archive::NodeArchive;
 use crate::feed::{self, NodeFeed, SpoolQuery};
+use crate::lanes::Responses;
 use crate::restartable::sound_replicas;
 use crate::traces::RecentSpans;
 use crate::{
@@ -47,7 +48,7 @@ pub struct Node {
     pub spent: RwLock<SpentCoins>,
     pub backpressure: RwLock<Backpressure>,
     pub lanes: Lanes,
-    pub responses: crate::lanes::Responses,
+    pub responses: Responses,
     pub mesh: Mesh,
     pub storage: Storage,
     pub archive: Arc<NodeArchive>,
@@ -121,7 +122,7 @@ impl Service for Node {
     }
 
     fn slowness_us(&self) -> u32 {
-        if tollgate_probe::knobs::knob("sc", 1) == 1 { self.meters.slowness_us.load(Relaxed) } else { 0 }
+        self.meters.slowness_us.load(Relaxed)
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {

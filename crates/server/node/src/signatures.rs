@@ -1,7 +1,8 @@
 //! The signature threads. Each takes a batch from admission, decodes and verifies it, and distributes it to
 //! the lanes.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tollgate_api::Tag;
@@ -13,6 +14,10 @@ use tollgate_payment::{
 use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
 use crate::lanes::{CheckedBatch, CheckedRequest};
 use crate::{node::Node, process, spent::SpentCoins};
+
+/// The least time between two batches of one thread, unless a full one waits. Every batch costs wake-ups here and in the
+/// lanes, which would not send it on before their next round anyway.
+const BATCH_GAP: Duration = Duration::from_micros(1_500);
 
 /// A [`StreamBatch`] on its way through the checks.
 struct Checking {
@@ -30,15 +35,13 @@ pub fn serve(node: &Node) {
     // These threads start new payments, so they get a lower priority than the lanes, which finish them.
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
-    let mut last_batch = Instant::now();
+    let mut started = Instant::now();
     loop {
-        if node.admission.queued() < 64 << 10 {
-            let gap = tollgate_probe::knobs::knob_us("sig", 0);
-            std::thread::sleep((last_batch + gap).saturating_duration_since(Instant::now()));
+        if !node.admission.has_full_batch() {
+            std::thread::sleep((started + BATCH_GAP).saturating_duration_since(Instant::now()));
         }
         let parts = node.admission.next_batch();
-        last_batch = Instant::now();
-        let started = Instant::now();
+        started = Instant::now();
         let mut waits = node.meters.queue.lock();
         parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
         drop(waits);

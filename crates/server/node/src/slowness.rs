@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
 use tollgate_storage::StorageStats;
-use tollgate_topology::{SLOWNESS_TRIAL, Slowness};
+use tollgate_topology::Slowness;
 
 use crate::{node::Node, process::NETWORK_THREAD};
 
@@ -46,20 +46,8 @@ pub fn measure(node: &Node) {
 
         let slowness = Slowness::from(lateness.median() + syncs.median());
         node.meters.slowness_us.store(slowness.0, Relaxed);
-        if SLOWNESS_TRIAL.for_relays {
-            node.mesh.set_slowness(if tollgate_probe::knobs::knob("sr", 1) == 1 {
-                slowness
-            } else {
-                Slowness(1)
-            });
-        }
-        if SLOWNESS_TRIAL.for_leaders {
-            node.lanes.set_slowness(if tollgate_probe::knobs::knob("sl", 1) == 1 {
-                slowness
-            } else {
-                Slowness(1)
-            });
-        }
+        node.mesh.set_slowness(slowness);
+        node.lanes.set_slowness(slowness);
     }
 }
 
@@ -116,10 +104,7 @@ impl RecentWindows {
     fn median(&self) -> Duration {
         let mut sorted = Vec::from(self.0.clone());
         sorted.sort_unstable();
-        sorted
-            .get(sorted.len() * tollgate_probe::knobs::knob("rank", 2) as usize / WINDOWS)
-            .copied()
-            .unwrap_or_default()
+        sorted.get(sorted.len() * (WINDOWS / 2) / WINDOWS).copied().unwrap_or_default()
     }
 }
 

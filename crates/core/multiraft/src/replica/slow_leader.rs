@@ -15,10 +15,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IndexedRandom;
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, SLOWNESS_TRIAL, Slowness};
+use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, Slowness};
 
 use super::{Replica, moves::CAUGHT_UP_ENTRIES};
-use crate::timeouts::{ALIVE_FOR, HAND_OVER_AGAIN_AFTER};
+use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LEADER_MEMORY};
 use crate::{StateMachine, disk::Disk, io::HostContext};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
@@ -65,7 +65,7 @@ impl MemberSlowness {
             reached("slowness: it followed the leadership");
             self.as_leader.values_mut().for_each(|(_, heard)| *heard = now);
         }
-        self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOWNESS_TRIAL.memory);
+        self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOW_LEADER_MEMORY);
     }
 }
 
@@ -101,7 +101,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if successors.is_empty() {
             return self.slowness.hand_over_at = None;
         }
-        let due = *self.slowness.hand_over_at.get_or_insert(io.now + SLOWNESS_TRIAL.patience);
+        let due = *self.slowness.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
         if io.now < due || self.raft.is_changing() {
             return;
         }

@@ -159,6 +159,10 @@ impl Admission {
         self.state.lock().queued
     }
 
+    pub fn has_full_batch(&self) -> bool {
+        self.queued() >= BATCH_COST
+    }
+
     /// The total cost of the admitted requests that are not yet answered.
     pub fn held(&self) -> u64 {
         self.account.held()

@@ -50,7 +50,7 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= tollgate_probe::knobs::knob("wait", MAX_WAITING_REQUESTS as u64) as usize {
+        while mail.requests >= MAX_WAITING_REQUESTS {
             let modest =
                 requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
             mail.overloaded_after =
@@ -75,8 +75,7 @@ impl Mailbox {
     /// Lets input gather until `round`, or until a signature thread is blocked, since the lane then has no time to spare.
     /// Returns true, early, if replication needs a turn before the round.
     pub fn gather(&self, round: Instant) -> bool {
-        let margin = tollgate_probe::knobs::knob_us("margin", ROUND_IS_NEAR.as_micros() as u64);
-        let needs_turn = |mail: &Mail| mail.has_replication && Instant::now() + margin < round;
+        let needs_turn = |mail: &Mail| mail.has_replication && Instant::now() + ROUND_IS_NEAR < round;
         let mut mail = self.mail.lock();
         if Instant::now() < round {
             let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && !needs_turn(mail);

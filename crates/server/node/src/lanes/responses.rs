@@ -1,7 +1,7 @@
 //! The responses of all lanes, gathered so that a client stream gets few and full packets.
 //!
 //! A write to a client costs a wake-up, a system call and a packet, however few responses it carries. So these
-//! writes have a budget, like the packets between nodes. After writing to three streams, a node waits 3 ms before it
+//! writes have a budget, like the packets between nodes. After writing to three streams, a node waits 6 ms before it
 //! writes to any again.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tollgate_payment::ClientResponse;
 use crate::admission::AdmittedStream;
 
 /// What a write to one stream costs of the budget.
-const WRITE_COST: Duration = Duration::from_millis(1);
+const WRITE_COST: Duration = Duration::from_millis(2);
 /// A node with many streams overspends rather than wait for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// How long responses that are due wait for the other lanes of their round.
@@ -66,7 +66,7 @@ impl Responses {
         (!gathered.streams.is_empty()).then_some(gathered.due + ROUND_GRACE)
     }
 
-    /// For a lane that no other is about to follow with more responses.
+    /// Call it when no other lane is about to add responses.
     pub fn send_due(&self) {
         self.send_after(Duration::ZERO);
     }
@@ -81,8 +81,7 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        let write_cost = tollgate_probe::knobs::knob_us("write", WRITE_COST.as_micros() as u64);
-        gathered.due = now + (write_cost * streams.len() as u32).min(LONGEST_WAIT);
+        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

@@ -1,8 +1,9 @@
 //! One lane's thread. It takes a turn for each of the node's rounds of packets, and runs it to completion: it
 //! empties the mailbox, polls the lane, releases the log's write, and writes the packets itself.
 //!
-//! Whatever a lane makes must wait for a round anyway. So it does not wake for each message, and it needs no timer of
-//! its own to form batches: a batch is what has arrived since the last round.
+//! A request or a reply must wait for a round anyway, so the lane does not wake for each one: a batch is what has arrived
+//! since the last round. Replication has only a few links, and does not wait. An entry, an acknowledgement or a finished
+//! sync gets a turn between the rounds, which sends only replication and responses to clients.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use tollgate_topology::Now;
 use super::{CheckedBatch, CheckedRequest, LaneInput, Mailbox, open_requests::OpenRequests};
 use crate::{archive, node::Node, process};
 
-/// A leader makes an entry between two rounds only if it is this far from both.
+/// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both.
 const ENTRY_GAP: Duration = Duration::from_millis(4);
 
 struct LaneThread<'a> {
@@ -35,6 +36,8 @@ struct LaneThread<'a> {
     inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
     locations: BTreeMap<u64, oneshot::Sender<RecordPlace>>,
     last_tag: u64,
+    /// When the leaders here were last allowed to make entries.
+    last_entries: Instant,
 }
 
 /// Loads the lane's replicas, and then runs the lane until the process ends.
@@ -54,37 +57,13 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         inspections: BTreeMap::new(),
         locations: BTreeMap::new(),
         last_tag: 0,
+        last_entries: Instant::now(),
     };
-    let mailbox = &node.lanes.0[index];
-    let mut last_entry = Instant::now();
+    if node.config.has_realtime_lanes() {
+        process::run_before_other_threads();
+    }
     loop {
-        let deadline = node.started + runner.lane.deadline();
-        mailbox.wait_for_input(node.responses.deadline().map_or(deadline, |it| it.min(deadline)));
-        node.responses.send_overdue();
-        let round = node.mesh.join_round(index);
-        while mailbox.gather(round.due()) {
-            // Each entry costs every replica a sync, so only a long round gets a second one.
-            let gap = tollgate_probe::knobs::knob_us("entry", ENTRY_GAP.as_micros() as u64);
-            let now = Instant::now();
-            let may_propose = last_entry + gap <= now && now + gap <= round.due();
-            last_entry = if may_propose { now } else { last_entry };
-            runner.lane.hold_proposals(!may_propose);
-            runner.lane.hold_requests(tollgate_probe::knobs::knob("hreq", 0) == 1);
-            runner.turn(mailbox);
-            node.storage.release_log();
-            round.flush_replication();
-            if tollgate_probe::knobs::knob("ans", 0) == 0 {
-                node.responses.send_due();
-            }
-        }
-        last_entry = Instant::now();
-        runner.lane.hold_proposals(false);
-        runner.lane.hold_requests(false);
-        runner.turn(mailbox);
-        round.finish(last_entry.elapsed(), || {
-            node.storage.release_log();
-            node.responses.send_due();
-        });
+        runner.run_round(&node.lanes.0[index]);
     }
 }
 
@@ -107,7 +86,34 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
 }
 
 impl LaneThread<'_> {
-    fn turn(&mut self, mailbox: &Mailbox) {
+    fn run_round(&mut self, mailbox: &Mailbox) {
+        let Node { started, mesh, storage, responses, .. } = &**self.node;
+        let deadline = *started + self.lane.deadline();
+        mailbox.wait_for_input(responses.deadline().map_or(deadline, |it| it.min(deadline)));
+        responses.send_overdue();
+
+        let round = mesh.join_round(self.index);
+        while mailbox.gather(round.due()) {
+            let now = Instant::now();
+            self.turn(mailbox, self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= round.due());
+            storage.release_log();
+            round.flush_replication();
+            responses.send_due();
+        }
+
+        let began = Instant::now();
+        self.turn(mailbox, true);
+        round.finish(began.elapsed(), || {
+            storage.release_log();
+            responses.send_due();
+        });
+    }
+
+    fn turn(&mut self, mailbox: &Mailbox, may_make_entries: bool) {
+        self.lane.hold_proposals(!may_make_entries);
+        if may_make_entries {
+            self.last_entries = Instant::now();
+        }
         let mut inputs = std::mem::take(&mut self.inputs);
         self.lane.set_backpressure(mailbox.take(&mut inputs));
         let now = self.node.started.elapsed();

@@ -43,9 +43,7 @@ impl<W: Write + Seek> Write for ZerosAhead<W> {
     fn write(&mut self, record: &[u8]) -> io::Result<usize> {
         let written = self.file.write(record)?;
         let end = self.file.stream_position()? as usize;
-        if end > self.zeros_end
-            && record.len() <= tollgate_probe::knobs::knob("zeros", LARGEST_WRITE_BYTES as u64) as usize
-        {
+        if end > self.zeros_end && record.len() <= LARGEST_WRITE_BYTES {
             self.write_zeros(end, self.allocated_end.min(end + WRITES_AHEAD * record.len()))?;
         }
         Ok(written)
