@@ -24,6 +24,8 @@ const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
 /// Each time is the median of this many windows. One stall is over before anybody could avoid it, and so must not count.
 const WINDOWS: usize = 5;
+/// A node that has recovered from something worse is not held to it.
+const MOST_REMEMBERED: Duration = Duration::from_millis(25);
 /// The threads that a payment passes through, by the start of their names. The log's waits are part of its syncs, and the
 /// API's threads are meant to wait for the others.
 const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
@@ -34,6 +36,7 @@ pub fn measure(node: &Node) {
     // Each thread sets its own name, and some were only just started.
     std::thread::sleep(WINDOW);
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), node.storage.totals());
+    let mut stated = Duration::ZERO;
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = node.storage.totals();
@@ -44,11 +47,18 @@ pub fn measure(node: &Node) {
             continue;
         }
 
-        let slowness = Slowness::from(lateness.median() + syncs.median());
+        stated = fade(stated).max(lateness.median() + syncs.median());
+        let slowness = Slowness::from(stated);
         node.meters.slowness_us.store(slowness.0, Relaxed);
         node.mesh.set_slowness(slowness);
         node.lanes.set_slowness(slowness);
     }
+}
+
+/// What is left of a stated slowness one window later. It halves in about six seconds. A slow node looks well as soon as
+/// its work has gone elsewhere, and would otherwise be given the work back at once.
+fn fade(stated: Duration) -> Duration {
+    stated.min(MOST_REMEMBERED).mul_f32(0.97)
 }
 
 /// Sleeps through one window. The wake-ups are due at fixed times, so a long stall counts for all that it has delayed.
