@@ -66,4 +66,26 @@ Our first guess was the burst of 80,000 requests. Making requests take turns at 
 open files: Linux doubles it on demand, and each doubling stopped a small test program for 26 to 36 ms. The node now grows it at the start, but the peak stayed.
 The last row shows why. **The peak comes once in a run, and not once for each node, so it very probably lies in the harness,** whose attackers share a process with the clients that are measured.
 
-We suspect the harness's own table of files, and have not tested that. The 215 ms was measured after the floods, which these runs left out, and the whole scenario has not been run again at that load.
+It was the harness's own table of files. Its attackers opened hundreds of sockets on the threads that also ran the measured clients, and each doubling of the table
+blocked them. Since 435b3c3 the attackers have as many threads of their own, and send exactly what they did. These are single runs of
+`hostile-client --capacity 100000 --seconds 9` on a quiet 32-core EPYC, ended after these two phases.
+
+| attackers | other clients' p99 in the floods, ms | under unread responses |
+| --- | --- | --- |
+| on the same threads | 131 | 63 |
+| on the same threads, with the table grown beforehand | 26 | 37 |
+| **on their own threads** | 26 | 37 |
+
+The peak fell in the floods here, and we did not see 215 ms again. With all phases, and the lanes of 12c87df, the highest p99 was 48 ms, under unread responses.
+
+## What a second reading found
+
+These were found by reading, and 2480102 fixed them. The sizes are calculated, and not measured.
+
+- The gRPC decoder keeps its buffer. So 256 idle streams that had each sent one full batch held 1 GiB that no meter counted, and their unread answers could add more. A third quota
+  counts both. A stream that exceeds it ends, since waiting would free nothing.
+- A malformed payment in an HTTP batch takes 15 bytes to send, and its error is kept until the batch's last payment is decided. Each payment is now charged 256 bytes.
+- Nothing bounded the sum over clients, so about 25 tokens could fill 8 GiB. We rejected letting each hold only what is still free, as admission does: responses can stay unread for ever, so a
+  dozen tokens could halve the room down to nothing. Instead every limit drops to a sixteenth while the node is crowded.
+
+HTTP/2's windows and the headers of requests are still counted by no meter. We found no fault in the feed's pace or in tokens for some owners.

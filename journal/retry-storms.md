@@ -1,10 +1,10 @@
 # A node that recovers from retries by itself
 
 - **Decision:** A node is patient with a queue until it is plainly too old, and only then keeps it short. A stream that is being refused is
-  read at most six times as fast as it is served. Look-ups have their own queue, and are never shed.
+  read at most eight times as fast as it is served. Look-ups have their own queue, and are never shed.
 - **Status:** In use. It replaces the rules on refusing in [admission.md](admission.md), and completes [flow.md](flow.md).
-- **Key figure:** After 3 s of starvation, clients that resend everything had a normal p99 in 7 s on a quiet machine. On a noisy one it took over 16 s.
-- **What lost:** Reading a stream only as fast as it is served, refusing on arrival after 100 ms, and dropping a flood's backlog.
+- **Key figure:** After 3 s of starvation, clients that resend everything had a normal p99 in 6 s. Offered three times its capacity, a cluster refuses within 56 ms at p99.
+- **What lost:** Reading a stream only as fast as it is served, refusing on arrival after 100 ms, and dropping a flood's backlog or refusing it for backpressure.
 
 ## The problem
 
@@ -21,7 +21,7 @@ and a stream that is read only as fast as it is served never does. A client that
 five times as much.
 
 So we bound the ratio instead of removing it. Six is above the four at which the smaller share stops shrinking, and five refusals cost about
-a twentieth of a payment. We measured no other value. The rule lives in the API and looks only at a stream's answers, so it covers every cause of refusal, rate limits included.
+a twentieth of a payment. It has since become [eight](#late-refusals). The rule lives in the API and looks only at a stream's answers, so it covers every cause of refusal, rate limits included.
 
 In the model, look-ups at first earned as much reading as payments. With 40 streams it then did 89.6% of its capacity, since cheap look-ups
 paid for six refusals each. They now earn two.
@@ -35,7 +35,7 @@ paid for six refusals each. They now earn two.
 | **serve what was queued, and refuse only new payments early** | 96 | 856 | 1.74 |
 
 These are single runs of `tollgate-chaos --scenario overload --capacity 58800 --seconds 9` on a 32-core machine. We blamed the 942 ms on the backlog that is dropped when a
-flood begins, but serving it hardly helped. **So the aim of 100 ms for a `retry` was met before, and is now missed.** Some of that is the price of patience.
+flood begins, but serving it hardly helped. **So the aim of 100 ms for a `retry` was met before, and this version missed it.** We took that for the price of patience, [wrongly](#late-refusals).
 
 A stall had a second way to cause refusals. A validator called a shard slow after one period of 200 ms in which its writes had been slow, which one stall is enough for, at either end.
 It now takes three periods in a row.
@@ -54,6 +54,42 @@ withheld thirty times as much CPU time. So its four fifths were nearer nine tent
 | the third, with memory kept for look-ups | 98,000, as given | 5 s | over 16 s, and falling | 0.90 | 0 |
 
 The noise may not be the whole difference, since the versions differ too.
+
+## Late refusals
+
+A `retry` should be prompt, and a flood should wait in its own socket. These seem to conflict, since a client's clock also runs while its request lies unread.
+They conflict only beyond the ratio at which a stream is read. At three times the capacity, a flood offers 2.5 and is served at least 0.4, so 9e1e27d raised that ratio from six
+to eight, and the credit from 2,048 requests to 8,192. A client that resends everything exceeds any ratio, and its refusals do come late. A batch that has been read no longer waits for credit.
+
+We first suspected the socket, but most late refusals had another cause. The backlog that a flood had queued was not dropped, but it left the queue as part of a flood, and so was
+refused for backpressure after its long wait. It is now exempt. One estimate of the newest payment's wait also replaced two fixed limits, which keeps that backlog within 600 ms of work.
+
+These are single runs of `overload --seconds 9` on a quiet 32-core EPYC, with 9e1e27d and temporary settings, before lanes took fewer turns.
+
+| | `--capacity` | p99 of a `retry`, ms | other clients' p99, ms | accepted, of that capacity |
+| --- | --- | --- | --- | --- |
+| the backlog is refused for backpressure | 58,800 | 324 | 61 | 2.03 |
+| **it is exempt**, two runs | 58,800 | 59, 56 | 109, 63 | 1.84, 2.19 |
+| the same, nearer the true capacity | 95,000 | 57 | 65 | 1.28 |
+| the same, with a patience of 300 ms | 95,000 | 57 | 64 | 1.22 |
+| exempt, with the lanes of 12c87df | 58,800 | 56 | 110 | 2.05 |
+
+The exemption has a price: backpressure protects nobody for the first second or two of a surge, and those seconds were the worst in both runs that missed 100 ms.
+
+The storm was run again too, at the capacity that its search found. With the overload cut to 10 s, p99 was normal after 8 s with the SDK and **11 s** with clients that resend. That cluster accepted only 1.08 times
+the stated capacity, at which a perfect node needs about 8 s. With the lanes of 12c87df and the whole minute, both took 6 s, 1.07 was accepted, and no status query was refused.
+
+To see what refusals cost, we stalled a fresh cluster at `--capacity 104000`, once for each row.
+
+| | normal after, s | retries for each payment |
+| --- | --- | --- |
+| the SDK | 4 | 0.01 |
+| **clients that resend** | 6 | 1.08 |
+| the same, read only twice as fast as served | 5 | 0.34 |
+| the same, with backpressure for 5 ms, or none | 5, 5 | 1.02, 0.98 |
+
+So such clients cost 2 to 3 s. Reading less would save one, and make every refusal in a surge late. Backpressure of 5 ms also saved one in the whole scenario, on a quieter host. We kept 20 ms,
+because these nodes were all equally quick, and [flow.md](flow.md) found even 20 ms too short for a slow one.
 
 ## What was deleted
 
