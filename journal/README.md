@@ -77,6 +77,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [rounds.md](rounds.md): one pacing rule in place of six timers, how little that gained, and why leaders change in a healthy cluster.
+- [fewer-turns.md](fewer-turns.md): replication that does not wait for the round, each change taken out of the whole, and what limits 63 small machines now.
 - [threads.md](threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](public-api.md): what a batch and a payment cost in the API server.

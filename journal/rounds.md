@@ -2,7 +2,7 @@
 
 - **Decision:** The budget of packets is a node's only pacing rule. A lane takes one turn for each round and one after each sync, and writes its
   packets itself.
-- **Status:** In use. The gain is small, and it does not reach the aim of 70 ms at 500,000 a second.
+- **Status:** In use, but replication [no longer waits for the round](fewer-turns.md), and responses have their own budget.
 - **Key figure:** On 15 two-core machines at 140,000 a second, p99 fell from 160 to 149 ms. Eight-core machines gained nothing, and use 5% more CPU.
 - **What lost:** Lanes that wake for every message, no turn after a sync, and six timers: the gaps of lanes, signature threads, proposals, syncs
   and client streams, and a second budget for replication.

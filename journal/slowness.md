@@ -1,7 +1,7 @@
 # One measure of slowness, taken by the node itself
 
 - **Decision:** Each node measures how late it runs and how long it syncs. Clients, senders and leaders all use that one figure, and a slow leader hands over without the directory.
-- **Status:** In use. The thresholds were chosen on one shared machine.
+- **Status:** In use. The thresholds were chosen on one shared machine, and the figure has faded slowly since 930f6b6.
 - **Key figure:** A node whose syncs take 100 to 500 ms stops leading within 1.4 s. With 200 ms or more it used to go on leading.
 - **What lost:** The directory's rule on sync times, timing relays by probes, a sleeping thread as the only sign of lateness, and naming the successor before it is elected.
 
@@ -81,6 +81,24 @@ follower. In the attack `hot-shard` there are two handovers in 75 s, and a real 
 
 The planner has no rule of its own. A leader reports which voters it finds slow, in the same report that says that it leads, so the planner cannot see the
 uneven load without its reason, and [split shards because of it](slow-machines.md#five-minutes-on-other-machines).
+
+## On 63 machines
+
+These are probes of 30 to 45 s at 500,000 a second. A real-time loop took half of each core on six machines, drawn anew every 15 s.
+
+| | p99 with no machine slowed | with six slowed |
+| --- | --- | --- |
+| slowness not used at all | | 309 ms |
+| as first built | 118 ms | 281 ms |
+| **the stated figure fades** (930f6b6) | 112 ms | 130 ms |
+
+The first version gained almost nothing. A slowed node gave up its shard within a second, and led another two seconds later. Its work had gone to its teammates, so it looked well and they
+looked slow, and the memory of 20 s applies to one shard only. **We had believed that the measure depends little on a node's load, but on a nearly full machine it depends on little else.** So the stated figure now
+rises at once and halves in six seconds, which holds for clients and senders too.
+
+The last row leaves out one of nine load machines, which its own host starved throughout: it fell 390 ms behind its plan. With it, p99 was 242 and 232 ms. [The performance page](../docs/performance.md) has a later run.
+
+With no machine slowed on purpose, switching the handovers off changed p99 from 153 to 157 ms, and doubling their threshold to 150 ms (24 s each, on noisier hosts and before the fading). So we left the thresholds alone.
 
 ## Relays
 
