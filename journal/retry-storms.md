@@ -3,7 +3,7 @@
 - **Decision:** A node is patient with a queue until it is plainly too old, and only then keeps it short. A stream that is being refused is
   read at most eight times as fast as it is served. Look-ups have their own queue, and are never shed.
 - **Status:** In use. It replaces the rules on refusing in [admission.md](admission.md), and completes [flow.md](flow.md).
-- **Key figure:** After 3 s of starvation, clients that resend everything had a normal p99 in 6 s. Offered three times its capacity, a cluster refuses within 56 ms at p99.
+- **Key figure:** After 3 s of starvation, clients that resend everything had a normal p99 in 6 s. Offered three times its capacity, a cluster refused within 61 ms at p99 in ten runs of eleven.
 - **What lost:** Reading a stream only as fast as it is served, refusing on arrival after 100 ms, and dropping a flood's backlog or refusing it for backpressure.
 
 ## The problem
@@ -75,6 +75,15 @@ These are single runs of `overload --seconds 9` on a quiet 32-core EPYC, with 9e
 | exempt, with the lanes of 12c87df | 58,800 | 56 | 110 | 2.05 |
 
 The exemption has a price: backpressure protects nobody for the first second or two of a surge, and those seconds were the worst in both runs that missed 100 ms.
+
+The lanes of 12c87df also let 256 requests wait in a mailbox, where 128 did. These are three runs of each at 930f6b6, in turns, with `--capacity 58800`.
+
+| requests in a mailbox | other clients' p99, ms | p99 of a `retry`, ms | accepted, of that capacity |
+| --- | --- | --- | --- |
+| 256 | 146, 103, 107 | 61, 56, **754** | 1.81, 1.84, 2.07 |
+| 128 | 83, 80, 84 | 56, 56, 56 | 1.67, 1.87, 1.82 |
+
+So with 256 the aim for other clients is missed. We did not find the cause of the 754 ms. A backlog that outlasts a second, or meets a slow shard, is still refused late.
 
 The storm was run again too, at the capacity that its search found. With the overload cut to 10 s, p99 was normal after 8 s with the SDK and **11 s** with clients that resend. That cluster accepted only 1.08 times
 the stated capacity, at which a perfect node needs about 8 s. With the lanes of 12c87df and the whole minute, both took 6 s, 1.07 was accepted, and no status query was refused.
