@@ -32,7 +32,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             envelope.starts.of(envelope.from).is_some_and(|it| Some(it) < self.starts.of(envelope.from));
         if is_outranked && !matches!(envelope.payload, Payload::Outranked) {
             reached("starts: an envelope of a lower start refused");
-            self.send(io, envelope.from, Payload::Outranked);
+            // The refusal names our own start too. If a crash then lost that, a sound disk would be taken for an old one.
+            self.send_once_saved(io, envelope.from, Payload::Outranked);
         }
         !is_outranked && io.superseded.is_none()
     }
