@@ -19,7 +19,7 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// The node's zone may follow a `#`, as in `https://node7:7400#east`.
+    /// The node's zone may follow a `#`, as in `https://pay.example.com:7400#east`.
     pub fn new(url: &str) -> Result<Self, ConfigError> {
         let (url, zone) = url.split_once('#').map_or((url, None), |(url, zone)| (url, Some(zone.into())));
         let url = url.trim_end_matches('/');
