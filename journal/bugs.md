@@ -551,19 +551,22 @@ What remains:
 - An old disk that restarts more often than the starts which it has forgotten, while it is cut off, outranks them and never learns to doubt itself.
 - A slow leader whose only candidate was itself slow as the leader within the last 20 s keeps the leadership for as long as it stays slow, since that looks like a hot shard.
 
-## Seven seeds in 300,000, and two bugs in a node's doubts
+## Two bugs in a node's doubts
 
-Seeds 20000000 to 20299999 ran on 930f6b6. Both causes were in the system, and no check was changed.
+Seeds 20000000 to 20299999 ran on 930f6b6, and 27 failed. These two bugs explain 23 of them. Both are fixed in 5361280, and no check was changed.
 
 **A vouch covered a replica in doubt, once it was fenced (seed 20227916).** A power cut took entry 40 off the end of n8's log, and n8 counted a doubt.
 It rejoined properly, by hearing every voter, and was fenced. There was no leader, so it asked again. A replica counted as in doubt only *until it had rejoined*,
 so an ordinary vouch covered this second round. A vouched round ignores uncommitted tails, since such a disk has forgotten nothing. The fence fell, and n8 said
-that it was current without an entry that it had acknowledged. The checker stopped the run there. With a partner that also lacked the entry, an accepted payment could have been lost.
+that it was current without an entry that it had acknowledged. Seeds 20027136, 20050731, 20124608 and 20126150 failed the same check.
+In seeds 20085328 and 20139460 the replicas went on to diverge, which showed as a ledger time that went back or differed. So an accepted payment could have been lost.
+A temporary log line showed a vouch taken while fenced and in doubt in all seven, and each passes with this fix alone.
 The documents had the right rule, which is "until it has caught up". A replica is now in doubt for as long as it is fenced, too. The price is that such a replica
 needs `--accept-loss` if a voter is gone for good and no leader appears. The attack `vouched-behind-fence` failed in 50 seeds of 50 before the fix, and in none after.
 
-**A sound disk was taken for an old one (seeds 20041614, 20063970, 20095599, 20192828, 20250364 and 20266933).** A node that had just started refused a message
+**A sound disk was taken for an old one (16 seeds).** A node that had just started refused a message
 from a peer on an old disk. Every envelope names its sender's start, and this refusal was the only one that did not wait for that start to be synced. The node crashed before
-the sync. At its next start the peer named a start that the disk did not know, which is a doubt. In each of the six traces, the forgotten start had sent that group nothing but refusals.
+the sync. At its next start the peer named a start that the disk did not know, which is a doubt. In each of the 16 traces, the forgotten start had sent that group nothing but refusals.
 No answer was wrong, but an operator could have been sent to the last resort for nothing. The refusal now waits for the sync. The attack `unsynced-start` failed in
-31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those six seeds, so the attack is the evidence, and not that they now pass.
+31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those seeds, so the attack is the evidence, and not that they now pass.
+They are 20016323, 20028710, 20031612, 20041614, 20063970, 20086989, 20092567, 20095599, 20120707, 20123659, 20192828, 20205780, 20250364, 20266933, 20295628 and 20296876.

@@ -41,7 +41,7 @@ displaced, and a replica remembers its own starts since it last rejoined, so it 
 
 A node is still not always told. A peer keeps only one displaced start, so its answer is lost if the node restarts before it hears it. A copy that was taken during the last start has forgotten no start at all. So the operator's rule stands.
 
-A run of 300,000 seeds then found [two more bugs](bugs.md#seven-seeds-in-300000-and-two-bugs-in-a-nodes-doubts): a doubt stopped counting at the rejoin, before the replica
+A run of 300,000 seeds then found [two more bugs](bugs.md#two-bugs-in-a-nodes-doubts): a doubt stopped counting at the rejoin, before the replica
 had caught up, and a sound disk could be doubted.
 
 ## Telling a kill from a power cut
