@@ -114,6 +114,7 @@ mod tests {
             FrameKind::Probe,
             FrameKind::Echo,
             FrameKind::Heard,
+            FrameKind::Replication,
         ]);
         let header = (kind, any::<(u8, u32, u32)>()).prop_map(|(kind, (lane_key, from, to))| FrameHeader {
             kind,

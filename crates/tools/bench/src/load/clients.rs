@@ -98,6 +98,13 @@ impl Clients {
         }
     }
 
+    #[cfg(test)]
+    pub fn unconnected() -> Self {
+        let nowhere = vec![Endpoint::new("http://127.0.0.1:1").unwrap()];
+        let dispatchers = vec![Dispatcher::new(nowhere, Policy::InTurn, Timeouts::default().patience)];
+        Self { dispatchers, weights: WeightedIndex::new([1.0]).unwrap(), random: rand::make_rng() }
+    }
+
     /// The client that makes the next request.
     pub fn any(&mut self) -> &mut Dispatcher<RequestRole> {
         let index = if self.dispatchers.len() == 1 { 0 } else { self.random.sample(&self.weights) };

@@ -59,6 +59,8 @@ struct Undecided {
     first_answer: Option<(ClientResponse, Instant)>,
     /// Whether the payment was accepted, if a resubmission or a status query has already said.
     told_accepted: Option<bool>,
+    /// A resubmission was told that an input is missing, which is true only if a parent turns out to have expired.
+    lacks_an_input: bool,
     /// A payer spends only coins that were acked, so the payment waits for this many parents. The wait counts as
     /// latency.
     parents: usize,
@@ -151,6 +153,7 @@ impl LoadTracker {
             rival,
             first_answer: None,
             told_accepted: None,
+            lacks_an_input: false,
             parents,
             children: Vec::new(),
         };
@@ -269,13 +272,15 @@ impl LoadTracker {
     }
 
     /// The inputs of an expired payment are spent again, and a node may name either fault. A parent may also pass the
-    /// horizon before we hear that it has expired. Its child must then never be accepted.
+    /// horizon before we hear that it has expired. [`Self::decide`] then checks that not every parent is accepted.
     fn may_lack_an_input(&mut self, id: PaymentId) -> bool {
         let Some(undecided) = self.undecided.get(&id) else { return self.expired.contains(&id) };
         let signed = SignedPayment::decode(undecided.submission.clone()).expect("we encoded it");
         let may_have_lapsed = |parent| self.undecided.contains_key(&parent) && !is_premature(parent);
-        signed.payment().inputs().any(|input| may_have_lapsed(input.coin.payment))
-            && self.undecided.get_mut(&id).is_some_and(|it| !*it.told_accepted.get_or_insert(false))
+        let may_lack = signed.payment().inputs().any(|input| may_have_lapsed(input.coin.payment));
+        let undecided = self.undecided.get_mut(&id).expect("it was just found");
+        undecided.lacks_an_input |= may_lack;
+        may_lack && !*undecided.told_accepted.get_or_insert(false)
     }
 
     fn may_have_expired(&self, id: PaymentId) -> bool {
@@ -302,6 +307,9 @@ impl LoadTracker {
             // A child is gone if another of its parents has expired.
             if let Some(child) = self.undecided.get_mut(&id) {
                 child.parents -= 1;
+                if child.parents == 0 && child.lacks_an_input {
+                    self.tally.violation(format!("{id} was said to lack an input, but no parent expired"));
+                }
                 child.submit_if_free(id, &mut self.clients);
             }
         }
@@ -360,5 +368,52 @@ fn describe(request: ClientRequest<Bytes>) -> String {
         ClientRequest::Submit(bytes) => SignedPayment::decode(bytes).expect("we encoded it").id().to_string(),
         ClientRequest::Status(id) => id.to_string(),
         ClientRequest::Coin(input) => input.coin.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Draft, Ledger, LedgerId, PublicKey, Rejection};
+
+    use super::*;
+
+    /// Counts the violations when a child is told `spent_or_missing`, and its parent then gets its verdict.
+    fn violations(parent_expiry: Expiry, parent_verdict: Verdict) -> u64 {
+        let (workload, ledger) =
+            (Workload::pairs(), Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) });
+        let stock = Stock::new(ledger, &workload, 100, 7).unwrap().expiring(parent_expiry);
+        let parent = stock.mint(0);
+        let child = Draft::transfer(vec![parent.spend(0)], vec![parent.output(0)]);
+        let child = child.expiring(parent_expiry).seal().unwrap();
+        let mut tracker = LoadTracker::new(workload.into(), stock.into(), Clients::unconnected(), true);
+        let at = Instant::now();
+        let [to_parent, to_child] = [&parent, &child].map(|payment| {
+            let submission = Bytes::from([payment.body(), &[0; 64]].concat());
+            let planned = PlannedPayment {
+                payment: payment.clone(),
+                submission: submission.clone(),
+                rival: None,
+                forgery: None,
+            };
+            tracker.play(planned, at);
+            ClientRequest::Submit(submission)
+        });
+
+        let missing = Verdict::Rejected(Rejection { reason: RejectReason::SpentOrMissing, input: Some(0) });
+        for (purpose, request, verdict) in [
+            (RequestRole::Resubmission(child.id()), to_child, missing),
+            (RequestRole::Payment(parent.id()), to_parent, parent_verdict),
+        ] {
+            tracker.check(Reply { purpose, request, response: ClientResponse::Submit(verdict), at });
+        }
+        tracker.violations()
+    }
+
+    #[tokio::test]
+    async fn a_child_may_lack_an_input_only_if_its_parent_has_expired() {
+        let (past, future) = (Expiry(1_000), Expiry::after(Duration::from_secs(600)));
+        assert_eq!(violations(past, Verdict::EXPIRED), 0);
+        assert_eq!(violations(past, Verdict::Accepted), 1);
+        assert_eq!(violations(future, Verdict::Accepted), 1);
     }
 }
