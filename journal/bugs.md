@@ -493,6 +493,21 @@ The same review changed six tests that were wrong:
 - **A join under another name.** The test encodes its request by hand, and lacked a new field.
 - **The API's routes.** Four tests counted a route that had been removed.
 
+Nobody may judge their own changes, so a second independent review read those, and the ones that came later.
+
+| test | verdict |
+| --- | --- |
+| a validator that dies (3848935) | As strict. The old demand stands where the Claims are lost, and the old fault still demands all or nothing within 10 s. In the new case the 10 s begin once the restarted nodes answer. |
+| `old-ledger` (736b44e) | **Eased in the generator.** It excused `spent_or_missing` even if the parent was then accepted, as long as the child expired. The checker would have caught that, but `tollgate bench` runs without it. The generator now demands that some parent expires, and the branch has a test. |
+| `http` (af24c1d) | As strict. The node must still refuse the same seven requests, and now a majority is needed for each. |
+| a node on a copy, a join under another name (619b75d) | Stricter: the alarm must never lapse. The first no longer shows that this alarm reaches the cluster's status, which shows only one of a kind. The second only follows the format. |
+| the API's routes (26eb12f) | As strict: each count fell by the one route that is gone. |
+| `slow-disk`, `rings`, `slow-leader`, `all-slow`, the slow link (c281b84) | Stricter. Each only adds a demand, or time under watch. The variants of `rings` and `slow-leader` now share the seeds, so each gets half. |
+| ledger: dry runs (eca3a10) | Right. It follows the new rule, and pins both sides of it: no answer at once, a grant by 200 ms, and none after 500 ms if the claim is being resolved. |
+| the pacer (c9235c3) | As strict. The rule was reversed, so the test now demands that replication does not put its round off, and that the round pays for both packets to the microsecond. The test of the budget is unchanged. |
+| `hostile-client` (435b3c3) | As strict. The attacks, their number, their length and the limits are the same, and the attackers have threads to themselves. |
+| admission and intake (9e1e27d) | Right: they restate the new rules. A flood's batch is now passed on whole, so the test bounds the next batch instead of a part of this one. It excuses a machine that stalls for a second. |
+
 ## A large, slow cluster collapsed under its own connection attempts
 
 In `thousand`, at 300 nodes and more, slowness was taken for broken relays and dead leaders. Every node dialled every
@@ -548,7 +563,7 @@ What held, by reading alone:
 What remains:
 
 - A power cut to a whole cluster under load may put every node in doubt. That costs nothing if they all return. If one does not, its shards need `--accept-loss`.
-- An old disk that restarts more often than the starts which it has forgotten, while it is cut off, outranks them and never learns to doubt itself.
+- An old disk that restarts more often than the starts which it has forgotten, while it is cut off, outranks them. A peer now names the start that was displaced, [with two gaps](#a-hostile-reading-of-the-lanes-rounds-and-the-last-fixes).
 - A slow leader whose only candidate was itself slow as the leader within the last 20 s keeps the leadership for as long as it stays slow, since that looks like a hot shard.
 
 ## Two bugs in a node's doubts
@@ -570,3 +585,24 @@ the sync. At its next start the peer named a start that the disk did not know, w
 No answer was wrong, but an operator could have been sent to the last resort for nothing. The refusal now waits for the sync. The attack `unsynced-start` failed in
 31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those seeds, so the attack is the evidence, and not that they now pass.
 They are 20016323, 20028710, 20031612, 20041614, 20063970, 20086989, 20092567, 20095599, 20120707, 20123659, 20192828, 20205780, 20250364, 20266933, 20295628 and 20296876.
+## A hostile reading of the lanes' rounds and the last fixes
+
+Somebody who wrote none of it read the lanes' loop, the pacer and the gathering of responses at 930f6b6, and 98a27a6 and 8f3d625, in order to break them. That found no bug.
+
+| attack | why it fails |
+| --- | --- |
+| A real-time lane spins. | Each deadline that a lane reports is one that its next turn moves. We also ran three nodes with two such lanes each, at 1,500 payments a second. A lane took 1% of a core when idle, about 20% under that load, 14% with every sync taking 1 s, and 8% with both peers paused. |
+| Turns for replication starve the round, or entries and reads stay held. | Only a round moves the time at which the next is due. Every held turn is followed by the round's own, which holds nothing. |
+| Holding proposals is unsafe, since the simulator never does it. | It only puts off an entry or a batch of reads. The simulator's gap between proposals does the first, and a batch that is under way does the second. |
+| Responses stay behind on an idle node, or at shutdown. | The lane that adds one wakes for its deadline. Lanes run until the process exits, and the API waits for its streams. |
+| A wake-up is lost. | Each flag is set and tested under the mailbox's lock. A signature thread looks at the queue after its gap. |
+| A leader that a probe deposes unseats its rightful successor. | It asks for pre-votes, and stops once it knows of a leader. |
+
+What remains, from reading alone:
+
+- **A peer remembers only one displaced start.** If it hears of two starts of the old disk after the stand-in's, it names the first of those, which that disk knows. This takes a restart before the
+  answer arrives and then a new vouch, or a message that outlives its process and its link.
+- **A start that skipped the rejoin is never news.** A shard that was born on a stand-in therefore raises no doubt by itself. Its source does, if that answers within the second for which a vouch waits.
+  In both gaps the vouch is untrue, which [the guarantees](../docs/guarantees.md) leave to the operator.
+- **No test in this repository runs lanes at real-time priority,** although that is the default. Every local cluster sets `cores`. [One independent run did](independent-checks.md#the-check-repeated-on-the-last-code).
+- A real-time lane that is busy for a whole second meets Linux's limit on such threads, which by default stops it for 50 ms. We have not measured that.

@@ -2,7 +2,7 @@
 
 - **Decision:** Four libFuzzer targets, one for each way by which bytes reach a node. Their logic is an ordinary library.
 - **Status:** In use. `scripts/fuzz` runs all four for ten minutes.
-- **Key figure:** Two bugs, both in storage. None in 31 million inputs to the other three targets.
+- **Key figure:** Two bugs, both in storage. None in 62 million inputs to the other three targets.
 - **What lost:** A separate fuzz workspace, and whole files as the input for storage.
 
 ## The problem
@@ -42,6 +42,17 @@ Each had one thread on a busy 32-core machine, with overflow checks and debug as
 | `stored_files`, after both fixes | 10 min | 197,540 | 4,698 | nothing found |
 
 The first three ran on the code just before storage format 4 landed, with inputs of up to 4 KiB.
+
+`scripts/fuzz 600` ran again on d347684, from fresh seeds, after the changes to streams, frames and the log (storage format 11). It found nothing.
+
+| target | executions | edges |
+| --- | --- | --- |
+| `payment` | 9,162,320 | 2,273 |
+| `api` | 1,120,591 | 14,347 |
+| `peer_frames` | 20,908,695 | 3,756 |
+| `stored_files` | 174,764 | 3,599 |
+
+`stored_files` reaches fewer edges than it did, and we have not found out why. Its log shows panics of `raft-engine`, which storage catches and reports as damage.
 
 ## What they found
 
