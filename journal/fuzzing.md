@@ -52,7 +52,9 @@ The first three ran on the code just before storage format 4 landed, with inputs
 | `peer_frames` | 20,908,695 | 3,756 |
 | `stored_files` | 174,764 | 3,599 |
 
-`stored_files` reaches fewer edges than it did, and we have not found out why. Its log shows panics of `raft-engine`, which storage catches and reports as damage.
+The fall in the edges of `stored_files` showed that **this target had been blind since the spool was added** (eee79b2). It copied only files, so its copy lacked the empty folder `spool`, and
+storage called every copy damaged, even one with no edit. That is an allowed outcome, so nothing failed, and nothing was ever read back. The target now copies folders too, and fails if a copy with
+no edit counts as damaged. The panics of `raft-engine` in its log are ones that storage catches and reports as damage.
 
 ## What they found
 

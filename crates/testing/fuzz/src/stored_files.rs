@@ -18,26 +18,35 @@ const EDIT_BYTES: usize = 5;
 const ACTIONS: u8 = 6;
 const MAX_EDITS: usize = 8;
 
-/// Each file's name and contents.
-type FileContents = Vec<(PathBuf, Vec<u8>)>;
+struct Original {
+    sample: SampleData,
+    /// A missing folder is damage too, even if it was empty.
+    folders: Vec<PathBuf>,
+    /// Each file's name and contents.
+    files: Vec<(PathBuf, Vec<u8>)>,
+}
 
-static ORIGINAL: LazyLock<(SampleData, FileContents)> = LazyLock::new(|| {
+static ORIGINAL: LazyLock<Original> = LazyLock::new(|| {
     // libFuzzer's hook aborts at any panic, but storage catches those of `raft-engine` and reports them as damage.
     // A panic that escapes `check` still counts.
     drop(panic::take_hook());
     let dir = tempdir().unwrap();
     let sample = SampleData::write(dir.path());
     let read = |path: PathBuf| (path.strip_prefix(&dir).unwrap().to_owned(), fs::read(&path).unwrap());
-    (sample, harness::files(dir.path()).into_iter().map(read).collect())
+    let entries = fs::read_dir(&dir).unwrap().map(Result::unwrap);
+    let folders = entries.filter(|it| it.path().is_dir()).map(|it| it.file_name().into()).collect();
+    Original { sample, folders, files: harness::files(dir.path()).into_iter().map(read).collect() }
 });
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    (0..ORIGINAL.1.len() as u8).map(|file| vec![file, file % ACTIONS, 0, 20, 1]).collect()
+    let one_edit = (0..ORIGINAL.files.len() as u8).map(|file| vec![file, file % ACTIONS, 0, 20, 1]);
+    one_edit.chain([Vec::new()]).collect()
 }
 
 pub fn check(data: &[u8]) {
-    let (sample, files) = &*ORIGINAL;
+    let Original { sample, folders, files } = &*ORIGINAL;
     let copy = tempdir().unwrap();
+    folders.iter().for_each(|name| fs::create_dir(copy.path().join(name)).unwrap());
     for (name, bytes) in files {
         let path = copy.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -47,7 +56,11 @@ pub fn check(data: &[u8]) {
         let path = copy.path().join(&files[usize::from(file) % files.len()].0);
         edit(&path, action % ACTIONS, u16::from_be_bytes([high, low]).into(), operand);
     }
-    sample.check(copy.path());
+    let is_damaged = sample.check(copy.path());
+    assert!(
+        !is_damaged || data.len() >= EDIT_BYTES,
+        "a copy with no edit counts as damaged, so edits show nothing"
+    );
 }
 
 fn edit(path: &Path, action: u8, offset: usize, operand: u8) {
