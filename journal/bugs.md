@@ -606,3 +606,22 @@ What remains, from reading alone:
   In both gaps the vouch is untrue, which [the guarantees](../docs/guarantees.md) leave to the operator.
 - **No test in this repository runs lanes at real-time priority,** although that is the default. Every local cluster sets `cores`. [One independent run did](independent-checks.md#the-check-repeated-on-the-last-code).
 - A real-time lane that is busy for a whole second meets Linux's limit on such threads, which by default stops it for 50 ms. We have not measured that.
+31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those six seeds, so the attack is the evidence, and not that they now pass.
+
+## Two twins in one group of five
+
+Seeds 20174457 and 20177753 of the same 300,000 broke [the rule on twins](naming-starts.md), for one reason. Nodes A and B both hung, and both got stand-ins.
+A's stand-in rejoined on the answer of B's stand-in, which had not yet counted itself. So B's first process never heard of it. It woke, and counted a message from A's first process.
+In the first seed that was an answer to a pre-vote, and in the second an old acknowledgement that had waited in its queue.
+
+**The check asked for too much.** Nothing can tell B's first process in time, short of taking answers only from replicas that have rejoined, and then no group could restart as a whole.
+What must hold is that such a count never completes a majority. That takes a third replica, whose envelope names A's stand-in.
+
+**The system did too little.** Neither seed gave a wrong answer, and it was tempting to excuse both. But on that news a replica forgot only A's acknowledgements of entries. It kept A's vote,
+and A's confirmation of a read. The attack `two-twins` has the old leader confirm a read with the other twin and a laggard. With the old behaviour planted (`keep-twins-support`), it answers
+`NotFound` for an accepted payment in 50 seeds of 50. A kept vote could likewise give one term two leaders; we reasoned that out, and have no attack for it. Groups of three are not affected, since two twins there
+are outside the guarantees. A replica now forgets votes and confirmations too, and the attack passes in 50 seeds of 50.
+
+The check now excuses a receiver only if it had joined before the later start did, and a younger process of its own node answered that start. What such a receiver does with the message is left to the attack,
+and to the checks on answers and on leaders. The second seed passes because of this excuse, and the first had already stopped failing when other changes shifted its run.
+So the attack is the evidence for the fix. Four older twin bugs are still caught when they are planted.

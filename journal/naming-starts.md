@@ -19,6 +19,7 @@ assert as much of the rule as they can see, which is that the start behind a vot
 
 The check excuses two receivers, with which no later start has to register: one that has been removed from the group, and one that is itself a replaced twin.
 It also excuses late messages from a process that had ended before its successor began.
+A third excuse came later, with [an eighth bug](bugs.md#two-twins-in-one-group-of-five), which needs two twins and so lies outside the model.
 
 The check was wrong once (seed 2935 of `--twins`, at 690f075). A voter came back on a disk from before a member's removal. Its partners had dropped that member from
 their tables, so it never heard of the stand-in. The first process then woke, as the leader of term 4, and wrote to this voter in term 7. Raft discarded the

@@ -9,6 +9,8 @@ use tollgate_topology::{GroupId, Incarnation, ReplicaId};
 pub enum Participation {
     /// A replica here has completed its first recovery round.
     Rejoined { group: GroupId, replica: ReplicaId },
+    /// In that round, this start of `by` answered for its replica.
+    Answered { group: GroupId, replica: ReplicaId, by: ReplicaId, start: Incarnation },
     /// The replica `by`, which is here, has given Raft a message from this start of the voter `from`.
     Counted { group: GroupId, by: ReplicaId, from: ReplicaId, start: Incarnation },
 }

@@ -282,6 +282,19 @@ impl<D: Disk> RaftNode<D> {
         }
     }
 
+    /// Forgets the vote that `replica` gave this candidate, and the reads that it confirmed for this leader.
+    ///
+    /// Safe because it is as if those messages had been lost.
+    pub fn forget_support(&mut self, replica: ReplicaId) {
+        let (id, raft) = (replica.to_raft(), &mut self.0.raft);
+        raft.read_only.pending_read_index.values_mut().for_each(|read| _ = read.acks.remove(&id));
+        let votes = raft.prs().votes().clone();
+        raft.mut_prs().reset_votes();
+        for (voter, vote) in votes.into_iter().filter(|(voter, _)| *voter != id) {
+            raft.mut_prs().record_vote(voter, vote);
+        }
+    }
+
     /// If a transfer of leadership is under way and the successor has the whole log, tells it again to campaign.
     ///
     /// Safe because `raft` has sent the same message already, and the network may duplicate any message.

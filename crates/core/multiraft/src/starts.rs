@@ -9,6 +9,7 @@
 //! 2. A rejoining replica takes a generation above any that it hears of for itself, and restarts its round.
 //! 3. A voter syncs that generation before it answers, and from then on refuses envelopes from any lower start.
 //! 4. A replica that has rejoined never raises its generation. If it hears of a higher one, it is superseded.
+//! 5. A replica that learns of a later start discards what the earlier one has given towards any quorum still open.
 //!
 //! One start of each replica need not rejoin: the one that is named by the log entry which made the replica a member,
 //! in a move or a split. It takes generation zero, so it is below every start that does rejoin. A generation therefore

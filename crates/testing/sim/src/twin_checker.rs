@@ -27,9 +27,12 @@ struct Lifetime {
     last_ran: u64,
 }
 
+#[derive(Default)]
 struct ReplicaStart {
     since: u64,
     has_counted: bool,
+    /// The process that answered for each other replica when this start rejoined.
+    answered_by: BTreeMap<ReplicaId, Incarnation>,
 }
 
 impl TwinChecker {
@@ -41,16 +44,22 @@ impl TwinChecker {
         for event in events {
             match event {
                 Participation::Rejoined { group, replica } => {
-                    let start = ReplicaStart { since: now, has_counted: false };
+                    let start = ReplicaStart { since: now, ..Default::default() };
                     self.replicas.entry((group, replica)).or_default().insert(process, start);
+                }
+                Participation::Answered { group, replica, by, start } => {
+                    let rejoined =
+                        self.replicas.get_mut(&(group, replica)).and_then(|it| it.get_mut(&process));
+                    rejoined.expect("it has just rejoined").answered_by.insert(by, start);
                 }
                 Participation::Counted { group, by, from, start } => {
                     // No later start registers with a replica that has left the group, or that is itself replaced.
                     let has_left = truth.groups.get(&group).is_some_and(|it| it.membership.has_removed(by));
-                    if !has_left && !self.is_replaced(group, by, process) {
+                    if !has_left && self.replacements(group, by, process).next().is_none() {
                         self.count(group, from, start);
                         assert!(
-                            !self.is_replaced(group, from, start),
+                            self.replacements(group, from, start)
+                                .all(|later| self.passed_over(later, group, by, process)),
                             "{by} counted a start of {from} in {group}, though a later one has counted"
                         );
                     }
@@ -60,17 +69,40 @@ impl TwinChecker {
     }
 
     fn count(&mut self, group: GroupId, replica: ReplicaId, process: Incarnation) {
-        let skipped = ReplicaStart { since: self.processes[&process].born, has_counted: false };
+        let skipped = ReplicaStart { since: self.processes[&process].born, ..Default::default() };
         self.replicas.entry((group, replica)).or_default().entry(process).or_insert(skipped).has_counted =
             true;
     }
 
     /// A process that had ended before the later start began is not a twin. Its late messages tell only of promises
     /// that it really made, and reach a voter only if a vouch let the later start rejoin without that voter.
-    fn is_replaced(&self, group: GroupId, replica: ReplicaId, process: Incarnation) -> bool {
-        let Some(starts) = self.replicas.get(&(group, replica)) else { return false };
-        let Lifetime { born, last_ran } = self.processes[&process];
-        let since = starts.get(&process).map_or(born, |start| start.since);
-        starts.values().any(|later| later.has_counted && since < later.since && later.since < last_ran)
+    fn replacements(
+        &self,
+        group: GroupId,
+        replica: ReplicaId,
+        process: Incarnation,
+    ) -> impl Iterator<Item = &ReplicaStart> {
+        let (since, last_ran) = (self.since(group, replica, process), self.processes[&process].last_ran);
+        let starts = self.replicas.get(&(group, replica)).into_iter().flat_map(BTreeMap::values);
+        starts.filter(move |later| later.has_counted && since < later.since && later.since < last_ran)
+    }
+
+    /// Whether `later` rejoined on the answer of a stand-in for `process`, which therefore cannot know of it. Such a
+    /// process needs a third replica for a quorum, and learns of `later` from it. The attack `two-twins` checks that.
+    fn passed_over(
+        &self,
+        later: &ReplicaStart,
+        group: GroupId,
+        replica: ReplicaId,
+        process: Incarnation,
+    ) -> bool {
+        let is_stand_in = |other| self.processes[other].born > self.processes[&process].born;
+        self.since(group, replica, process) < later.since
+            && later.answered_by.get(&replica).is_some_and(is_stand_in)
+    }
+
+    fn since(&self, group: GroupId, replica: ReplicaId, process: Incarnation) -> u64 {
+        let start = self.replicas.get(&(group, replica)).and_then(|starts| starts.get(&process));
+        start.map_or(self.processes[&process].born, |start| start.since)
     }
 }

@@ -20,6 +20,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::TrustTwins => Some("twin"),
         Bug::ForgetHeardRemoval => Some("twin-after-removal"),
         Bug::SkipForAnyStart => Some("twin-as-new-member"),
+        Bug::KeepTwinsSupport => Some("two-twins"),
         Bug::VouchAlone => Some("twin-vouched-alone"),
         Bug::WaitForSplit => Some("missed-split"),
         Bug::SkipOpenSplit => Some("only-copy"),
