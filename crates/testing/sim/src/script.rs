@@ -81,9 +81,16 @@ impl World {
         // The operator can vouch for single groups, so what a disk has forgotten of the others is no excuse.
         let remembers = |node| exists(node) && group.stale.keys().all(|replica| replica.node != node);
         let is_lost = |members: &Membership| !members.nodes().all(exists) && !members.has_quorum(remembers);
+        self.memberships_in_force(id).any(is_lost)
+    }
+
+    /// The memberships of which a group needs a majority. A change takes effect only when a replica knows that it is
+    /// committed, and a crash can take that knowledge from the only one that had it.
+    pub fn memberships_in_force(&self, id: GroupId) -> impl Iterator<Item = &Membership> {
+        let group = &self.raft_checker.groups[&id];
         let mut routes = self.replicas().filter_map(|(_, replica)| replica.status.route);
         let is_known = routes.any(|route| route.group == id && route.membership == group.membership);
-        is_lost(&group.membership) || (!is_known && is_lost(&group.earlier_membership))
+        std::iter::once(&group.membership).chain((!is_known).then_some(&group.earlier_membership))
     }
 
     /// Idle shards still log their time, so among dozens there may be no instant at which no follower lags. When the

@@ -45,8 +45,8 @@ impl World {
         if self.is_in_storm {
             return;
         }
-        for id in Vec::from_iter(self.raft_checker.groups.keys().copied()) {
-            let members = &self.raft_checker.groups[&id].membership;
+        let in_force = |&id| self.memberships_in_force(id).map(move |members| (id, members.clone()));
+        for (id, members) in Vec::from_iter(self.raft_checker.groups.keys().flat_map(in_force)) {
             let stuck =
                 Vec::from_iter(members.nodes().filter_map(|node| Some((node, self.stuck_on(node, id)?))));
             let can_vote = |node| self.server_of(node).is_some() && stuck.iter().all(|(it, _)| *it != node);
