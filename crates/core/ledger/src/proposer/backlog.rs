@@ -2,12 +2,16 @@
 //!
 //! This is fair queueing: the next write is from the client that has cost the least work, and each client's
 //! writes keep their order. A client that sends a lot therefore delays only itself.
+//!
+//! Writes of attempts that have passed a dry run go before their client's others, the most senior first. Such an attempt
+//! may hold coins, and the resolver would abort it while it queued behind the very requests that wait for them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tollgate_topology::ClientId;
 
 use super::PendingWrite;
+use crate::Ticket;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -48,7 +52,11 @@ impl Backlog {
             Queue::default()
         });
         queue.bytes += pending.write.size_bytes();
-        queue.writes.push_back(pending);
+        let place = match priority(&pending) {
+            Some(own) => queue.writes.partition_point(|it| priority(it).is_some_and(|other| other <= own)),
+            None => queue.writes.len(),
+        };
+        queue.writes.insert(place, pending);
     }
 
     /// Takes the next write. The caller must call [`Backlog::charge`] once the write's cost is known.
@@ -68,6 +76,11 @@ impl Backlog {
             self.order.insert((self.served + work as u64, client));
         }
     }
+}
+
+/// A dry run has none, or a client's rivals could keep its other payments waiting without end.
+fn priority(pending: &PendingWrite) -> Option<Ticket> {
+    pending.waiting.seniority.filter(|_| !pending.is_dry_run)
 }
 
 impl Extend<PendingWrite> for Backlog {

@@ -7,6 +7,7 @@ use tollgate_payment::{Amount, ClientRequest, Draft, Input, Output, Payment, Pub
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
 use super::script::{AttackScript, MOMENT, SHARD};
+use crate::mix::Mix;
 use crate::network::Cut;
 
 const RESOLVE_AFTER: Duration = Duration::from_millis(250);
@@ -113,6 +114,42 @@ pub fn slow_contest(script: &mut AttackScript) {
         script.wait(CLIENT_TURN);
     }
     script.wait(2 * SYNC);
+    script.world.wake_clients();
+}
+
+/// A leader then screens five inputs in a turn, and has a turn about every 8 ms.
+pub fn screen_slowly(mix: &mut Mix) {
+    (mix.tuning.ledger, mix.tuning.replica) = Default::default();
+    (mix.tuning.ledger.max_entry_bytes, mix.tuning.ledger.max_parked_bytes) = (300, 1 << 20);
+    mix.poll_lag = Duration::from_millis(8);
+}
+
+/// The leader's backlog grows longer than the resolver waits, so the holder's own writes must not queue in it.
+pub fn flooded_contest(script: &mut AttackScript) {
+    let (here, there) = (mint(script, true), mint(script, false));
+    let mut coins = vec![here.spend(0), here.spend(1), there.spend(0)];
+    let doomed = merge(vec![unseen_beside(there.spend(1)), coins[0]]);
+    let mut payments = Vec::new();
+    for _ in 0..coins.len() {
+        payments.push(merge(coins.clone()));
+        coins.rotate_left(1);
+    }
+    script.silence_directory();
+    script.world.clients.paused = true;
+
+    let (began, nodes) = (script.world.event_queue.now(), script.world.nodes());
+    while !payments.iter().any(|it| script.is_accepted(it.id())) {
+        let waited = script.world.event_queue.now() - began;
+        assert!(waited < CLAIM_LIMIT, "the owner was kept waiting for {CLAIM_LIMIT:?}");
+        let owners = if waited < MOMENT { &[][..] } else { &payments };
+        for payment in owners.iter().chain([&doomed]) {
+            let node = script.world.rng.pick(&nodes);
+            script.ask(node, ClientRequest::Submit(payment.clone()));
+        }
+        script.wait(Duration::from_millis(4));
+    }
+    tracing::info!(took = ?script.world.event_queue.now() - began, "the flooded contest is decided");
+    script.wait_for("the answers", |script| script.world.clients.calls.is_empty());
     script.world.wake_clients();
 }
 
