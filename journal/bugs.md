@@ -625,3 +625,18 @@ are outside the guarantees. A replica now forgets votes and confirmations too, a
 The check now excuses a receiver only if it had joined before the later start did, and a younger process of its own node answered that start. What such a receiver does with the message is left to the attack,
 and to the checks on answers and on leaders. The second seed passes because of this excuse, and the first had already stopped failing when other changes shifted its run.
 So the attack is the evidence for the fix. Four older twin bugs are still caught when they are planted.
+
+## Two missed time limits in the same 300,000
+
+**A coin's holder queued behind its own rivals (seed 20180058).** An eager owner sent three rival payments about 600 times a second in all, beside a doomed one. The seed's tuning lets a leader
+screen five inputs in a turn, where the shipped one allows about 8,000, so a backlog formed. It kept each client's writes in order of arrival. The senior attempt got all its coins, but its last Claim and its Commit
+each waited for half a second or more, and the resolver aborts an awaited claim at 700 ms. The log itself was quick, so no dry run earned more time. No later attempt got as far as a Commit in 10 s. No answer was wrong.
+
+Within a client's backlog, the writes of attempts that have passed a dry run now go first, by seniority. Dry runs get no priority, or rivals could starve that client's other payments. Fairness among clients is as before.
+The attack `flooded-contest` failed in 43 seeds of 100 before the fix, and in none after. The fix changes the course of the seed's storm, so we also ran the seed with the fix switched on only when the contest
+begins: the owner was then accepted at 26.1 s, about a second after it first asked. Our first version of the attack never failed, since its doomed payment never held the coin and the owner won before any backlog formed.
+
+**The referee overlooked a wait that is by design (seed 20089549).** A leader committed the end of a move, which removed n2, but after the storm no replica knew that the entry was committed. So every survivor still
+went by the joint membership, whose old half was n1, n2 and n4. The disk of n1 was gone, and n2 waited for it, which no ordinary vouch could end. The runbook's answer is `--accept-loss` on n2. The simulator's referee gives that vouch to
+a replica that has in truth lost nothing, but it looked only at the committed members, where n2 no longer was. **The check was wrong, and the system is unchanged.** While no replica knows the newest membership, the referee now
+looks at the one before it too, as the test for a lost majority already did. No limit or excuse changed. The same run now elects a leader and passes every check.
