@@ -83,7 +83,7 @@ The lanes of 12c87df also let 256 requests wait in a mailbox, where 128 did. The
 | 256 | 146, 103, 107 | 61, 56, **754** | 1.81, 1.84, 2.07 |
 | 128 | 83, 80, 84 | 56, 56, 56 | 1.67, 1.87, 1.82 |
 
-So with 256 the aim for other clients is missed. We did not find the cause of the 754 ms. A backlog that outlasts a second, or meets a slow shard, is still refused late.
+So with 256 the aim for other clients is missed, and 0fb4978 went back to 128. We did not find the cause of the 754 ms. A backlog that outlasts a second, or meets a slow shard, is still refused late.
 
 The storm was run again too, at the capacity that its search found. With the overload cut to 10 s, p99 was normal after 8 s with the SDK and **11 s** with clients that resend. That cluster accepted only 1.08 times
 the stated capacity, at which a perfect node needs about 8 s. With the lanes of 12c87df and the whole minute, both took 6 s, 1.07 was accepted, and no status query was refused.
