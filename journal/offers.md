@@ -69,3 +69,8 @@ with two claims each at 9 GB. The tests therefore run those nine without Offers,
 - Two more small messages for a payment with one claim: a grant of 90 bytes, and `CommitOffer`.
 - A first attempt that is granted one input and refused another must now abort before it releases. While its home has no majority, it cannot.
 - A storm's losers send their payments to their homes for nothing. They log nothing: `storm` put 3 requests in the log, against 2 without Offers.
+
+## On separate machines
+
+On 63 two-core machines at 500,000 a second, taking Offers out of the whole raised the median from 63 to 65 ms, and the 90th percentile from 96 to 103 ms ([group A](fewer-turns.md#how-we-measured)). That is
+most of one hop, for the half of all payments that have a claim. Offers cost the lanes about 3% of a core. In a later run, 95.5% of 24.5 million Offers were committed by their grants, and 0.02% were missing at the home.

@@ -46,3 +46,8 @@ Nothing in the rules, though the engine's rewrite queue [had to be synced more o
 reach the disk. So we expect a power cut to leave a visibly torn write more often, and with it a [doubt](damaged-logs.md) that a vouch must name.
 
 The tests of damage, kills and torn writes, and the fuzz target, all write their logs this way. `log_end.rs` adds a log of several allocations and files, whose writes lie on both sides of 128 KiB.
+
+## On separate machines
+
+On 63 two-core machines at 500,000 a second, taking the zeros out of the whole raised the median from 66 to 74 ms and the 90th percentile from 97 to 115 ms, and a machine was busy for 6% of a core more
+([group B](fewer-turns.md#how-we-measured)). Writing zeros for records of any size was no better than the limit of 128 KiB. With six nodes on one large machine, we could measure no difference.
