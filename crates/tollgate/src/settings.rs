@@ -11,7 +11,6 @@ use toml::Table;
 pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   api_address          where clients find the node, if not at its host and API port
   lanes                threads that run shards and payments [default: 1 to 8, by cores]
-  realtime_lanes       run the lanes at real-time priority, where that is permitted [default: true, unless cores is set]
   signature_threads    threads that check signatures [default: the cores; a third of them with AVX-512 IFMA]
   network_threads      threads for the links to other nodes [default: a quarter of the cores, at most 8]
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]

@@ -46,8 +46,6 @@ pub struct NodeConfig {
     /// The number of cores to size the thread pools for. By default, all of the machine's.
     pub cores: Option<NonZeroUsize>,
     pub lanes: Option<NonZeroU8>,
-    /// Whether lanes ask for real-time priority. By default they do unless `cores` is set, which suggests a shared machine.
-    pub realtime_lanes: Option<bool>,
     pub signature_threads: Option<NonZeroUsize>,
     /// Threads for the links to other nodes.
     pub network_threads: Option<NonZeroUsize>,
@@ -119,7 +117,6 @@ impl Default for NodeConfig {
             secure: false,
             allow_insecure_api: false,
             cores: None,
-            realtime_lanes: None,
             lanes: None,
             signature_threads: None,
             network_threads: None,
@@ -309,12 +306,6 @@ impl NodeConfig {
             network: self.network_threads.map_or(cores.div_ceil(4).min(8), usize::from),
             api: self.api_threads.map_or(cores.div_ceil(4).min(8), usize::from),
         }
-    }
-
-    /// Never true unless a core is left for the other threads, since a busy real-time thread does not give way.
-    pub(crate) fn has_realtime_lanes(&self) -> bool {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.realtime_lanes.unwrap_or(self.cores.is_none()) && self.threads().lanes < cores
     }
 
     pub(crate) fn backend(&self) -> Backend {

@@ -76,23 +76,6 @@ pub fn yield_to_other_threads() {
     }
 }
 
-/// Keeps ordinary threads from interrupting this one, if the process is allowed to. Otherwise each packet that a lane
-/// writes wakes some thread that takes its core, and the rest of its round waits.
-pub fn run_before_other_threads() {
-    #[cfg(target_os = "linux")]
-    {
-        let (policy, lowest) =
-            (libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 1 });
-        // SAFETY: The call only reads `lowest`, which outlives it. rustix has no wrapper for it. On two-core machines it
-        // takes 8% off the 90th percentile of latency (journal/fewer-turns.md).
-        #[expect(unsafe_code)]
-        if unsafe { libc::sched_setscheduler(0, policy, &lowest) } != 0 {
-            let error = std::io::Error::last_os_error();
-            tracing::info!(%error, "this lane runs at ordinary priority, since real-time priority was refused");
-        }
-    }
-}
-
 /// Raises the limit on open files to its maximum. The usual 1,024 are too few for a node's clients, peers and
 /// files. Call it before starting any thread.
 pub fn allow_many_files() {

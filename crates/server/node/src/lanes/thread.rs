@@ -59,9 +59,6 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         last_tag: 0,
         last_entries: Instant::now(),
     };
-    if node.config.has_realtime_lanes() {
-        process::run_before_other_threads();
-    }
     loop {
         runner.run_round(&node.lanes.0[index]);
     }
