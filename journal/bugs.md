@@ -507,6 +507,8 @@ Nobody may judge their own changes, so a second independent review read those, a
 | the pacer (c9235c3) | As strict. The rule was reversed, so the test now demands that replication does not put its round off, and that the round pays for both packets to the microsecond. The test of the budget is unchanged. |
 | `hostile-client` (435b3c3) | As strict. The attacks, their number, their length and the limits are the same, and the attackers have threads to themselves. |
 | admission and intake (9e1e27d) | Right: they restate the new rules. A flood's batch is now passed on whole, so the test bounds the next batch instead of a part of this one. It excuses a machine that stalls for a second. |
+| twin checker (21c022b) | **Weaker in one case, and rightly.** It excuses [a receiver that cannot know of the later start](#two-twins-in-one-group-of-five), which no system could pass. Every other receiver is held to the old rule. Random runs do not check directly that such a count completes no majority, and see it only if an answer or a leader is then wrong. The attack checks it for reads, and nothing does for votes. |
+| the referee (6d7d3eb) | As strict. It uses the test of which memberships count that already judged a lost majority. It still releases only a replica that waits for a dead node and has lost nothing, and the run still counts towards the quarter that may wait. |
 
 ## A large, slow cluster collapsed under its own connection attempts
 
@@ -585,9 +587,10 @@ the sync. At its next start the peer named a start that the disk did not know, w
 No answer was wrong, but an operator could have been sent to the last resort for nothing. The refusal now waits for the sync. The attack `unsynced-start` failed in
 31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those seeds, so the attack is the evidence, and not that they now pass.
 They are 20016323, 20028710, 20031612, 20041614, 20063970, 20086989, 20092567, 20095599, 20120707, 20123659, 20192828, 20205780, 20250364, 20266933, 20295628 and 20296876.
+
 ## A hostile reading of the lanes' rounds and the last fixes
 
-Somebody who wrote none of it read the lanes' loop, the pacer and the gathering of responses at 930f6b6, and 98a27a6 and 8f3d625, in order to break them. That found no bug.
+Somebody who wrote none of it read the lanes' loop, the pacer and the gathering of responses at 930f6b6, and 98a27a6 and 8f3d625, in order to break them. That found no bug, though the simulator [soon found one in 98a27a6](#two-bugs-in-a-nodes-doubts), a needless doubt.
 
 | attack | why it fails |
 | --- | --- |
@@ -604,9 +607,8 @@ What remains, from reading alone:
   answer arrives and then a new vouch, or a message that outlives its process and its link.
 - **A start that skipped the rejoin is never news.** A shard that was born on a stand-in therefore raises no doubt by itself. Its source does, if that answers within the second for which a vouch waits.
   In both gaps the vouch is untrue, which [the guarantees](../docs/guarantees.md) leave to the operator.
-- **No test in this repository runs lanes at real-time priority,** although that is the default. Every local cluster sets `cores`. [One independent run did](independent-checks.md#the-check-repeated-on-the-last-code).
-- A real-time lane that is busy for a whole second meets Linux's limit on such threads, which by default stops it for 50 ms. We have not measured that.
-31 seeds of 50 before the fix, and in none after. The fix shifts the timing of those six seeds, so the attack is the evidence, and not that they now pass.
+
+The reading missed that a real-time lane which is merely full can cut its node off, as [a long run then showed](fewer-turns.md). Our trial was far too light for that. Lanes have had ordinary priority again since df3f824.
 
 ## Two twins in one group of five
 

@@ -50,11 +50,12 @@ The first three ran on the code just before storage format 4 landed, with inputs
 | `payment` | 9,162,320 | 2,273 |
 | `api` | 1,120,591 | 14,347 |
 | `peer_frames` | 20,908,695 | 3,756 |
-| `stored_files` | 174,764 | 3,599 |
+| `stored_files`, blind | 174,764 | 3,599 |
+| `stored_files`, mended | 172,026 | 4,851 |
 
 The fall in the edges of `stored_files` showed that **this target had been blind since the spool was added** (eee79b2). It copied only files, so its copy lacked the empty folder `spool`, and
 storage called every copy damaged, even one with no edit. That is an allowed outcome, so nothing failed, and nothing was ever read back. The target now copies folders too, and fails if a copy with
-no edit counts as damaged. The panics of `raft-engine` in its log are ones that storage catches and reports as damage.
+no edit counts as damaged. Ten more minutes, from the blind run's corpus, found nothing either. The panics of `raft-engine` in its log are ones that storage catches and reports as damage.
 
 ## What they found
 

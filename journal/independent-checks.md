@@ -127,3 +127,13 @@ Somebody else, who had also written none of the code, ran the same recorder, che
 
 The schedules give a node one lane at ordinary priority. So `crashes` and `twins` first ran on d347684 with two lanes at real-time priority, and seed 11. Every promise held
 for 36,509 accepted payments, and the slowest decision took 2.8 s.
+
+These ran on df3f824, at load averages of about 30 to 90. The checker again caught 22 of 22 corrupted records.
+
+| schedules | seed | accepted | wrong answers | slowest decision | verdict |
+| --- | --- | --- | --- | --- | --- |
+| all nine | 54508 | 173,941 | none | 4.1 s, in `reshard` | every promise held |
+| `leaders`, `reshard` and `twins`, resending after 200 ms | 4 | 55,245 | none | 6.8 s, in `leaders`, with 229 handovers | every promise held |
+
+The second row is the command that had shown rivals waiting for over 10 s. One passing run does not prove that fault gone. Two things recurred. A node with syncs of 1.5 s
+was not ready after 60 s, so `slowness` would have failed as it was first written. And `archive_unusable` was still raised when `archive` ended.
