@@ -1,10 +1,10 @@
 # Fewer turns, and replication that does not wait
 
 - **Decision:** Leaders make entries once a round. An entry, an acknowledgement or a sync gets a turn at once. Responses to clients have a budget of their
-  own, a round lasts at least 16 times its turn (up to 5 ms), and lanes run at real-time priority where that is permitted.
-- **Status:** In use since 12c87df.
+  own, and a round lasts at least 16 times its turn, up to 5 ms.
+- **Status:** In use since 12c87df. That commit also ran lanes at real-time priority, which df3f824 took back.
 - **Key figure:** On 63 two-core machines at 500,000 a second, the median is 55 ms with turns for replication and 71 ms without.
-- **What lost:** Other budgets of packets, a network thread that naps, signatures timed to the round, holding requests back, and six other ways to schedule the threads.
+- **What lost:** Other budgets of packets, a network thread that naps, signatures timed to the round, holding requests back, and every way to schedule the threads that we tried.
 
 ## The problem
 
@@ -30,16 +30,16 @@ All groups are `retail` at 500,000 a second on 63 two-core machines with IFMA, w
 | B | without [the zeros ahead of the log](overwritten-log.md) | 74 | 115 | 163 | 143 |
 | B | a turn for each entry that arrives | 63 | 97 | 145 | 142 |
 | B | **and for each acknowledgement, with responses sent after those turns too** | 59 | 91 | 126 | 142 |
-| B | **the lane at real-time priority** | 62 | 89 | 121 | 132 |
+| B | the lane at real-time priority | 62 | 89 | 121 | 132 |
 | B | the log, network and API threads at real-time priority | 70 | 105 | 157 | 138 |
 | B | those three with short time slices | 71 | 110 | 164 | 139 |
 | B | and long slices for the lane and signatures | 73 | 112 | 155 | 141 |
 | B | signatures only when a core is idle | 70 | 110 | 168 | 141 |
 | B | the lane on one core, and the rest on the other | 69 | 104 | 148 | 140 |
 | B | no thread may preempt on waking (`SCHED_BATCH`) | 68 | 104 | 147 | 138 |
-| C | turns for replication | 57 | 88 | 131 | 135 |
+| C | **turns for replication** | 57 | 88 | 131 | 135 |
 | C | and the lane at nice −20 | 59 | 92 | 164 | 135 |
-| C | **and the lane at real-time priority** | 55 | 81 | 132 | 135 |
+| C | and the lane at real-time priority | 55 | 81 | 132 | 135 |
 | C | that, with no turns for replication at all | 71 | 100 | 155 | 125 |
 | C | that, holding requests back until the round | 56 | 81 | 116 | 134 |
 | C | that, with 3,800 packets a second | 56 | 83 | 129 | 139 |
@@ -64,11 +64,19 @@ On six nodes and one 32-core EPYC without IFMA, these are medians of three alter
 So on one machine the turns for replication buy latency with CPU. A node there has five links, and the budget of packets alone gives it a round every 2 or 3 ms. That is why a round now
 also costs 16 times the length of its turn, up to 5 ms. A nearly idle node has short turns and still sends at once, and a node with 16 links is not affected.
 
-## Why real-time priority helps
+## Real-time priority won every probe, and was a mistake
 
 Each packet that a lane writes wakes another thread, here that of the machines' network tunnel, which took the lane's core before it had written the next. The lane was
 scheduled 2,500 times a second for about 300 turns, and waited for a core 29% of the time. At real-time priority it is scheduled 400 times and does not wait, and the machine
-switches context a fifth less. Niceness does not have that effect. A lane asks for it only if `cores` is not set and a core is left for the other threads.
+switches context a fifth less. Niceness does not have that effect.
+
+So 12c87df used it wherever a core was left for the other threads. Our first run of ten minutes, on 930f6b6, then collapsed. Two machines of one team were losing about 40% of a core to their hosts, so the third led all three
+of the team's shards, and its lane ran for 83 to 89% of the time. Other nodes found that machine silent and closed their links to it, although it had most of a core idle. Its shards elected a new leader every few seconds. The cluster
+accepted 85 to 90% of its load for three minutes, and almost nothing for ten seconds. It had nearly worked off its backlog when we stopped it after five. The slowest payments had waited four minutes. No answer was wrong.
+
+We believe that the lane starved the kernel's threads which are bound to its core, and which carry the machine's packets. We did not prove that. With ordinary priority the same machines ran
+[the ten minutes](../docs/performance.md), but their hosts may have been quieter by then. Two other things made the collapse worse, and both remain. A client's budget lets retries be a fifth of its traffic, which is four times what three shards
+of 63 can take. And the planner began to split and move the team's shards in the middle of it. **Probes of 3 s could never have shown this,** since no lane was full in any of them.
 
 ## What the skeleton of the payment path said
 

@@ -84,7 +84,7 @@ uneven load without its reason, and [split shards because of it](slow-machines.m
 
 ## On 63 machines
 
-These are probes of 30 to 45 s at 500,000 a second. A real-time loop took half of each core on six machines, drawn anew every 15 s.
+These are probes of 30 to 45 s at 500,000 a second, from when lanes [had real-time priority](fewer-turns.md#real-time-priority-won-every-probe-and-was-a-mistake). A real-time loop took half of each core on six machines, drawn anew every 15 s.
 
 | | p99 with no machine slowed | with six slowed |
 | --- | --- | --- |
