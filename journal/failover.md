@@ -100,4 +100,4 @@ those bytes was over a third of the profile. The first reading only collected te
 took 2.8 to 3.4 s of CPU before and 1.9 to 2.1 s after (three alternating runs on a busy machine). Each shard still reads every write once. Replaying all
 shards in the order of the file would end that, and was not built.
 
-We found nothing to remove in the loss of a zone beyond the above. It takes a third of the processors, so what remains is probably a backlog.
+We found nothing to remove in the loss of a zone beyond the above. It takes a third of the processors, so what remains is probably a backlog. [It is, and a worse one than we thought.](a-zone-at-full-load.md)

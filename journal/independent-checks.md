@@ -137,3 +137,12 @@ These ran on df3f824, at load averages of about 30 to 90. The checker again caug
 
 The second row is the command that had shown rivals waiting for over 10 s. One passing run does not prove that fault gone. Two things recurred. A node with syncs of 1.5 s
 was not ready after 60 s, so `slowness` would have failed as it was first written. And `archive_unusable` was still raised when `archive` ended.
+
+## On separate machines
+
+The same recorder ran on 63 machines at 930f6b6, beside a load of 444,000 a second, through [five real power cuts and the loss of a zone](a-zone-at-full-load.md). It made 695,842 requests, and 26,307 of its payments were accepted.
+Every promise that it can check there held, and no answer was wrong. Its slowest decision took 54 s, in the overload after the zone's loss. It passes that because it was also told `no_majority`, which restarts its 10 s.
+We do not know that any shard really lacked a majority for so long, so **this run does not show the 10 s limit to be kept in overload.** The archive discarded its records, so the archive and the feed were not checked.
+
+One probe of 15 machines reported 8,916 wrong answers, and the fault was ours. One of nine load machines had not imported its coins. The others asked about that machine's mints, as the workload tells them to, and were truly told `not_found`.
+The examples that we read all have the import's expiry, and their number fits a ninth of such queries. [The probe](../docs/performance.md) had none when it was repeated with all nine.
