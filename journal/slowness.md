@@ -96,7 +96,10 @@ The first version gained almost nothing. A slowed node gave up its shard within 
 looked slow, and the memory of 20 s applies to one shard only. **We had believed that the measure depends little on a node's load, but on a nearly full machine it depends on little else.** So the stated figure now
 rises at once and halves in six seconds, which holds for clients and senders too.
 
-The last row leaves out one of nine load machines, which its own host starved throughout: it fell 390 ms behind its plan. With it, p99 was 242 and 232 ms. [The performance page](../docs/performance.md) has a later run.
+The last row leaves out one of nine load machines, which its own host starved throughout: it fell 390 ms behind its plan. With it, p99 was 242 and 232 ms.
+
+**The gain did not hold on busier hosts.** At df3f824, with lanes at ordinary priority, the same test took p99 from 185 to 1,499 ms. Some machines were then already losing half a core or more. We do not know how much of the difference
+is the hosts' and how much the priority's. It looks like [the overload after a zone's loss](a-zone-at-full-load.md).
 
 With no machine slowed on purpose, switching the handovers off changed p99 from 153 to 157 ms, and doubling their threshold to 150 ms (24 s each, on noisier hosts and before the fading). So we left the thresholds alone.
 
