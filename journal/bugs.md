@@ -642,3 +642,8 @@ begins: the owner was then accepted at 26.1 s, about a second after it first ask
 went by the joint membership, whose old half was n1, n2 and n4. The disk of n1 was gone, and n2 waited for it, which no ordinary vouch could end. The runbook's answer is `--accept-loss` on n2. The simulator's referee gives that vouch to
 a replica that has in truth lost nothing, but it looked only at the committed members, where n2 no longer was. **The check was wrong, and the system is unchanged.** While no replica knows the newest membership, the referee now
 looks at the one before it too, as the test for a lost majority already did. No limit or excuse changed. The same run now elects a leader and passes every check.
+
+## The two long runs of this round
+
+The run on 930f6b6 was stopped when 14 of its 16 parts had finished, so it covered somewhat fewer than the 300,000 seeds that the entries above speak of. It had 27 violations. The run on df3f824 covered
+all of 21000000..21300000, and had two: seeds 21230595 and 21267350. In 14% of its runs a group waited for an operator's last resort. [Both are recorded.](../results/simulator.jsonl)
