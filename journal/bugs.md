@@ -661,3 +661,10 @@ So each refuses the stand-in, which on that news doubts its disk and exits. If i
 the higher start and so raises a doubt. To lose a payment would take that vouch, a partner that is down, and the gap above, that a peer remembers only one displaced start.
 
 Asking the voters again after the wait would pass this seed, but only narrows the window: a twin can outrank a start while any answer is on its way. So we left the code alone.
+## One dead machine counted as an outage (seed 21230595, on df3f824)
+
+A machine lost its disk and joined again, so n5 replaced n2, and then the machine died for good. Four seconds after n2's crash the directory still had a recent report from it, which the network must have delayed.
+With n5 silent, it took n2 for a restored disk and made it active again. The zone now had three active nodes, two of them silent, which looked like an outage, and an outage holds repairs back for as long as it lasts.
+So three shards stayed at two copies. No answer was wrong.
+
+The test for an outage now counts machines, by their addresses, and not nodes. The seed then gives up both nodes and passes. No check changed, and no scripted attack covers this.

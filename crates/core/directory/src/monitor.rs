@@ -1,7 +1,10 @@
 //! The failure detector and load monitor of the directory's leader. None of its state is replicated: a new leader
 //! collects reports from scratch, and gives every node its whole grace period again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route, Timestamp};
@@ -146,21 +149,35 @@ impl ClusterMonitor {
 
     /// Postpones repairs during a large outage. If most of a zone or a third of the cluster is down, it is more likely
     /// cut off than broken, and copying all its data would overload the survivors just when they carry its load.
+    ///
+    /// This counts machines, by their addresses. A replaced node that is active again shares one with its successor.
     fn postpone_repairs_in_outages(&mut self, now: Now, view: &View) {
-        let mut zones: BTreeMap<&str, (usize, Vec<NodeId>)> = BTreeMap::new();
+        #[derive(Default)]
+        struct Zone<'a> {
+            machines: BTreeSet<&'a str>,
+            machines_up: BTreeSet<&'a str>,
+            nodes_down: Vec<NodeId>,
+        }
+        let mut zones: BTreeMap<&str, Zone> = BTreeMap::new();
         for node in &view.nodes {
             if node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards() {
-                let (size, down) = zones.entry(&node.profile.zone).or_default();
-                *size += 1;
-                down.extend(self.is_down(now, node.id).then_some(node.id));
+                let zone = zones.entry(&node.profile.zone).or_default();
+                zone.machines.insert(&node.profile.peer_address);
+                if self.is_down(now, node.id) {
+                    zone.nodes_down.push(node.id);
+                } else {
+                    zone.machines_up.insert(&node.profile.peer_address);
+                }
             }
         }
+        let count = |zone: &Zone| (zone.machines.len(), zone.machines.len() - zone.machines_up.len());
         let (hosts, all_down) =
-            zones.values().fold((0, 0), |(a, b), (size, down)| (a + size, b + down.len()));
-        for (size, down) in zones.into_values() {
-            if (down.len() > 1 && 2 * down.len() > size) || (all_down > 1 && 3 * all_down > hosts) {
+            zones.values().map(count).fold((0, 0), |(a, b), (size, down)| (a + size, b + down));
+        for zone in zones.into_values() {
+            let (size, down) = count(&zone);
+            if (down > 1 && 2 * down > size) || (all_down > 1 && 3 * all_down > hosts) {
                 reached("directory: outage holds repairs back");
-                self.last_in_outage.extend(down.into_iter().map(|node| (node, now)));
+                self.last_in_outage.extend(zone.nodes_down.into_iter().map(|node| (node, now)));
             }
         }
     }
