@@ -668,3 +668,8 @@ With n5 silent, it took n2 for a restored disk and made it active again. The zon
 So three shards stayed at two copies. No answer was wrong.
 
 The test for an outage now counts machines, by their addresses, and not nodes. The seed then gives up both nodes and passes. No check changed, and no scripted attack covers this.
+
+## A planted bug that a second rule hid
+
+After 21c022b the attack `second-vote` no longer caught `vote-twice`. A candidate now forgets a vote when it learns of the voter's later start, so the second vote alone makes no second leader. The planted bug now
+switches off both rules, which is the behaviour that it had before. The attack and its checks are unchanged. No test now shows that a rejoining replica's abstention is needed by itself.
