@@ -672,4 +672,6 @@ The test for an outage now counts machines, by their addresses, and not nodes. T
 ## A planted bug that a second rule hid
 
 After 21c022b the attack `second-vote` no longer caught `vote-twice`. A candidate now forgets a vote when it learns of the voter's later start, so the second vote alone makes no second leader. The planted bug now
-switches off both rules, which is the behaviour that it had before. The attack and its checks are unchanged. No test now shows that a rejoining replica's abstention is needed by itself.
+switches off both rules, which is the behaviour that it had before. The attack and its checks are unchanged. An independent review found this **less strict than before:** deleting the abstention alone used to fail the attack, and now would not.
+The abstention is still needed, since forgetting a vote cannot undo an election that is already won. An attack for that case is owed. In it, the first candidate wins and crashes before it has synced an entry,
+while the second candidate's request to the rolled-back voter is held up.
