@@ -64,6 +64,12 @@ On six nodes and one 32-core EPYC without IFMA, these are medians of three alter
 So on one machine the turns for replication buy latency with CPU. A node there has five links, and the budget of packets alone gives it a round every 2 or 3 ms. That is why a round now
 also costs 16 times the length of its turn, up to 5 ms. A nearly idle node has short turns and still sends at once, and a node with 16 links is not affected.
 
+## A second entry in a long round is unproved
+
+A leader may make a second entry when a round lasts 8 ms or more (`ENTRY_GAP`). That is meant for 240 machines, where every round lasts 10 ms, and we have not run it there. On 63 machines the evidence is against it. With 1,700 packets a second and
+a gap of 5 ms, the median was 96 ms, where 2,200 packets gave 69. At 278,000 payments a second, 2,300 packets gave 53 ms and 3,000 gave 42. Both comparisons change the budget too, so neither isolates the second entry. Its packets lengthen the next
+round, which makes a second entry likelier again. Take it out of the whole in the next large run, and delete it unless it wins.
+
 ## Real-time priority won every probe, and was a mistake
 
 Each packet that a lane writes wakes another thread, here that of the machines' network tunnel, which took the lane's core before it had written the next. The lane was
