@@ -648,9 +648,9 @@ looks at the one before it too, as the test for a lost majority already did. No 
 The run on 930f6b6 was stopped when 14 of its 16 parts had finished, so it covered somewhat fewer than the 300,000 seeds that the entries above speak of. It had 27 violations. The run on df3f824 covered
 all of 21000000..21300000, and had two: seeds 21230595 and 21267350. In 14% of its runs a group waited for an operator's last resort. [Both are recorded.](../results/simulator.jsonl)
 
-## Open: an outranked stand-in says that it is current
+## An outranked stand-in said that it was current
 
-Seed 21267350 fails on df3f824: `n4 says that it is current in 80000000, but has lost entry 2`. **It is not fixed, and the check is unchanged.**
+Seed 21267350 fails on df3f824 and 87c17fa: `n4 says that it is current in 80000000, but has lost entry 2`. [The fix has its own entry.](saying-current.md) The check is unchanged.
 
 n4 hung just after a start, before it had rejoined, and got a stand-in. The stand-in had both voters' answers by 1,288 ms, and then waited its second for the non-member n3. Meanwhile the first process woke.
 Both had generation 2, and the first won the tie. It rejoined, acknowledged entries 2 to 6, and was ended at about 1,852 ms. It had received the voters' messages, so the stand-in never heard of it.
@@ -660,7 +660,8 @@ The line is false, but the run had no wrong answer up to that point, and both ot
 So each refuses the stand-in, which on that news doubts its disk and exits. If it is restarted first and an operator vouches on the strength of the line, the vouch still needs a voter's answer, which names
 the higher start and so raises a doubt. To lose a payment would take that vouch, a partner that is down, and the gap above, that a peer remembers only one displaced start.
 
-Asking the voters again after the wait would pass this seed, but only narrows the window: a twin can outrank a start while any answer is on its way. So we left the code alone.
+Asking the voters again after the wait would pass this seed, but only narrows the window: a twin can outrank a start while any answer is on its way. So at first we left the code alone.
+
 ## One dead machine counted as an outage (seed 21230595, on df3f824)
 
 A machine lost its disk and joined again, so n5 replaced n2, and then the machine died for good. Four seconds after n2's crash the directory still had a recent report from it, which the network must have delayed.

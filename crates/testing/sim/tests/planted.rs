@@ -21,6 +21,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::ForgetHeardRemoval => Some("twin-after-removal"),
         Bug::SkipForAnyStart => Some("twin-as-new-member"),
         Bug::KeepTwinsSupport => Some("two-twins"),
+        Bug::CurrentUnconfirmed => Some("twin-while-rejoining"),
         Bug::VouchAlone => Some("twin-vouched-alone"),
         Bug::WaitForSplit => Some("missed-split"),
         Bug::SkipOpenSplit => Some("only-copy"),

@@ -47,6 +47,8 @@ pub enum Rules {
     ForgetHeardRemoval,
     /// A vouch lets a replica rejoin even if nobody has answered it.
     VouchAlone,
+    /// A replica that has rejoined says that it is current without asking again.
+    CurrentUnconfirmed,
     /// A new shard inherits its source's starts, and a node infers from the source's range that it may skip the rejoin.
     Inherit(Option<InheritanceBug>),
 }

@@ -1,5 +1,5 @@
 //! Model-checks rejoining, with four nodes, one twin, one split and two moves: once a later start of a replica has
-//! counted in its group, an earlier one never does.
+//! counted in its group, an earlier one never does, and never says that it is current.
 //!
 //! Unlike the model of claims, this does not run the real code, whose Raft cannot be copied or hashed. It keeps the
 //! table of starts, the recovery round, and the ways in which replicas are created and removed. It leaves out terms,
@@ -82,6 +82,7 @@ fn every_bug_that_we_have_had_is_found() {
         Case::new(&there_and_back, Fault::None, inherit(TwinAsNewMember)).after(first_in_source),
         Case::new(&[Split], Fault::Vouch, Rules::Inherit(None)).after([split, send(A, C)].concat()),
         Case::new(&[], Fault::Vouch, Rules::VouchAlone),
+        Case::new(&[], Fault::None, Rules::CurrentUnconfirmed),
     ];
     cases.into_par_iter().for_each(|case| {
         let checker = case.clone().checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();

@@ -5,7 +5,8 @@ use stateright::{Model, Property};
 use crate::case::*;
 use crate::replica::*;
 
-pub const RULE: &str = "once a later start has counted, an earlier one never does";
+pub const RULE: &str =
+    "once a later start has counted, an earlier one never counts or says that it is current";
 
 /// Two processes that both rejoin can outbid each other for ever, so the search stops above this generation.
 const MAX_GENERATION: u8 = 2;
@@ -45,6 +46,12 @@ pub enum Step {
     StartStandIn,
     Vouch {
         group: usize,
+    },
+    /// A process of `B` that has joined asks the voters again, and says that it is current if a majority answers. Any
+    /// time may pass before this step, which stands for the wait for non-members and for catching up.
+    SayCurrent {
+        group: usize,
+        process: usize,
     },
     RollBack,
     /// Only under [`Rules::Inherit`]: a process of `B` has caught up in the source shard, and notes its range.
@@ -119,6 +126,10 @@ impl Model for Case {
             if node_of(from) == B && group == SOURCE && self.inherits() {
                 steps.push(Step::NoteUnsplit { process: from });
             }
+            // The other old rules must be caught by a message that counts.
+            if node_of(from) == B && matches!(self.rules, Rules::Current | Rules::CurrentUnconfirmed) {
+                steps.push(Step::SayCurrent { group, process: from });
+            }
             if from == B && self.fault == Fault::Vouch && !state.stand_in_has_run {
                 steps.push(Step::Vouch { group });
             }
@@ -143,6 +154,9 @@ impl Model for Case {
             }
             Step::StartStandIn => state.start(self, STAND_IN, 3, state.processes[B].replicas),
             Step::Vouch { group } => state.try_finish_recovery(self, B, group, true)?,
+            Step::SayCurrent { group, process } => {
+                state.is_broken |= before.is_wrongly_current(self, group, process)?
+            }
             Step::RollBack => state.roll_back(self)?,
             Step::NoteUnsplit { process } => state.note_unsplit_range(self, process)?,
         }
@@ -396,6 +410,28 @@ impl State {
             }
         }
         Some(())
+    }
+
+    /// Of three voters, the process and one other are a majority. Two kinds of answer are left out, since no later start
+    /// has registered with them: that of a replica which has left the group, and that of a second old disk.
+    fn is_wrongly_current(&self, case: &Case, group: usize, process: usize) -> Option<bool> {
+        let own = self.replica(process, group).filter(|it| it.recovery == Recovery::Joined)?;
+        let truth = self.truth[group][slot(own.id)];
+        (truth.later_has_counted && truth.first_is_later != (process == B)).then_some(())?;
+        let members = case.members(group, self.last(case, group)?);
+        let is_old_disk = |voter| {
+            voter == A
+                && self.processes[A].incarnation != Some(0)
+                && self.replica(A, group).is_none_or(|it| it.recovery != Recovery::Joined)
+        };
+        let confirms = |voter: usize| {
+            // Other steps can deliver the same envelopes, so a copy of the state takes them.
+            let mut state = *self;
+            members[voter].is_some_and(|id| state.deliver(case, group, process, (voter, id)))
+                && state.deliver(case, group, voter, (process, own.id))
+        };
+        let is_confirmed = [A, C, D].into_iter().any(|voter| !is_old_disk(voter) && confirms(voter));
+        (members[B] == Some(own.id)).then_some(is_confirmed || case.rules == Rules::CurrentUnconfirmed)
     }
 
     fn note_unsplit_range(&mut self, case: &Case, process: usize) -> Option<()> {
