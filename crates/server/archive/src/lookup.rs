@@ -147,7 +147,9 @@ impl Archive {
         name: &str,
         key: &Key,
     ) -> Result<Option<R>> {
-        let index = match cache.get(name) {
+        // Every answer reads the file, so that a lost one is noticed whichever ID is asked for. If no row group can
+        // have the key, only the index is left to read.
+        let index = match cache.get(name).filter(|index| index.group_for(key).is_some()) {
             Some(index) => index,
             None => {
                 let index = Arc::new(self.read_index::<R>(name).await?.ok_or_else(|| Error::missing(name))?);

@@ -9,7 +9,12 @@ use tollgate_topology::{IdRange, NodeId};
 
 use crate::support::*;
 
-on_both_stores!(a_missing_archive_is_not_refilled, another_ledger_is_refused, misplaced_files_are_damage);
+on_both_stores!(
+    a_missing_archive_is_not_refilled,
+    a_lost_file_gives_no_answer_from_the_caches,
+    another_ledger_is_refused,
+    misplaced_files_are_damage,
+);
 
 const COVERAGE: Coverage = Coverage {
     epoch: 0,
@@ -33,6 +38,23 @@ async fn a_missing_archive_is_not_refilled(site: &TestArchive) {
     assert!(matches!(archive.fetch(&row.id, 1).await, Err(Error::Missing { .. })));
     assert!(matches!(Archive::describe(&site.store).await, Err(Error::Missing { .. })));
     assert!(matches!(Store::directory(&site.root), Err(Error::Missing { .. })));
+}
+
+async fn a_lost_file_gives_no_answer_from_the_caches(site: &TestArchive) {
+    let archive = site.open().await;
+    let row = one_payment(&archive).await;
+    archive.seal(IdRange::ALL, EXPIRY - PERIOD..EXPIRY, Vec::new()).await.unwrap();
+    // The only row, an ID after it, an ID before it, and an ID of the file that has no rows.
+    let ids = [row.id, id(1, 2, EXPIRY), id(1, 0, EXPIRY), id(1, 1, EXPIRY - 1)];
+    for id in ids {
+        let truth = if id == row.id { Lookup::Accepted(row) } else { Lookup::NeverAccepted };
+        assert_eq!(archive.lookup(&id).await.unwrap(), truth);
+    }
+    fs::remove_dir_all(site.root.join(names::EPOCHS)).unwrap();
+    for id in ids {
+        let answer = archive.lookup(&id).await;
+        assert!(matches!(answer, Err(Error::Missing { .. })), "{id} was answered {answer:?}");
+    }
 }
 
 async fn another_ledger_is_refused(site: &TestArchive) {

@@ -1,4 +1,4 @@
-//! A directory that is unmounted in the middle of a write, and perhaps mounted again before its end.
+//! A directory that is unmounted in the middle of a call, and perhaps mounted again before its end.
 //!
 //! Whatever is written meanwhile lands in the empty mount point, where no other machine sees it. So a write may
 //! report success only if the real directory has it.
@@ -13,7 +13,7 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-/// More file operations than any of these writes takes.
+/// More file operations than any of these calls takes.
 const STEPS: usize = 40;
 
 /// Runs `test` for each step at which the directory may go, and each at which it may come back.
@@ -112,4 +112,43 @@ fn ids_count_as_sealed_only_in_the_real_directory() {
             assert_eq!(site.open().await.lookup(&row.id).await.unwrap(), Lookup::Accepted(row), "{outage:?}");
         }
     });
+}
+
+#[test]
+fn an_accepted_payment_is_never_denied_whatever_is_cached_and_whenever_the_directory_goes() {
+    #[derive(Debug, Clone, Copy, PartialEq)]
+    enum Cached {
+        Nothing,
+        /// A listing from before the payment's file was sealed, and a neighbouring file's index.
+        HalfListing,
+        Listing,
+        ListingAndIndex,
+    }
+    let (low, high) = IdRange::ALL.split(HALF).unwrap();
+    // The first row of its file, since an ID before that is in no row group.
+    let row = AcceptedId { id: id(HALF, 0, EXPIRY), serial: 1, outputs: 2 };
+    for cached in [Cached::Nothing, Cached::HalfListing, Cached::Listing, Cached::ListingAndIndex] {
+        for_each_outage(async |outage| {
+            let site = TestArchive::directory().await;
+            let (writer, reader) = (site.open().await, site.open().await);
+            let neighbour = async || reader.lookup(&id(1, 1, EXPIRY)).await.unwrap();
+            writer.seal(low, EXPIRY..EXPIRY + PERIOD, Vec::new()).await.unwrap();
+            if cached == Cached::HalfListing {
+                neighbour().await;
+            }
+            writer.seal(high, EXPIRY..EXPIRY + PERIOD, vec![row]).await.unwrap();
+            match cached {
+                Cached::Nothing | Cached::HalfListing => {}
+                Cached::Listing => _ = neighbour().await,
+                Cached::ListingAndIndex => _ = reader.lookup(&row.id).await.unwrap(),
+            }
+            let answer = outage.during(&site.root, reader.lookup(&row.id)).await;
+            assert!(!matches!(answer, Ok(Lookup::NeverAccepted)), "{cached:?}, {outage:?}");
+            assert_eq!(
+                reader.lookup(&row.id).await.unwrap(),
+                Lookup::Accepted(row),
+                "{cached:?}, {outage:?}"
+            );
+        });
+    }
 }

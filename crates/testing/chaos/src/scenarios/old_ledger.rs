@@ -109,9 +109,9 @@ async fn without_archive(
     client: &RecordingClient,
     AcceptedWithRival { payment, rival, .. }: &AcceptedWithRival,
 ) -> Result<()> {
-    for id in [payment.id(), rival.id()] {
+    for (what, id) in [("an accepted payment", payment.id()), ("an unsent rival", rival.id())] {
         let reply = client.ask(client.next_endpoint(), ClientRequest::Status(id)).await;
-        ensure!(reply.is_open(), "without the archive, an old payment's status was {reply:?}");
+        ensure!(reply.is_open(), "without the archive, the status of {what}, {id}, was {reply:?}");
     }
     // A leader that still remembers who spent an input can give the true answer without the archive.
     let reply = client.ask(client.next_endpoint(), submit(payment)).await;
