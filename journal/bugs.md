@@ -364,6 +364,15 @@ The `http` scenario found nothing. With `unavailable` planted to read `not_found
   A replica whose horizon had jumped reported an urgency of exactly 1, however long its log was, and a neighbour that had checkpointed since the jump always reported more.
   The lagging horizon now only raises the urgency (bd1526e), and 16 of 16 runs pass. The test is unchanged. We first blamed an overloaded machine, because one run
   alone passed. The simulator missed it, since it does not check that logs stay bounded under load.
+- **A status was `expired` while the archive was away** (`old_ledger`, on 87c17fa). The message did not say whether the ID was an accepted payment's, which would be a wrong answer, or its unsent rival's.
+  - *Which it was.* The rival's. The checker judged the same record, and its rule "accepted and expired" did not fire: the scenario's own complaint was the only violation.
+  - *The cause.* A node caches the index of a sealed file. An ID that sorts before the file's first row is in no row group, so it was denied without any read. The scenario's probes warm some of those caches,
+    and now and then one of its 60 rivals sorts first. With every cache warmed and the lowest possible ID added, 87c17fa said `expired` of that ID 60 times in 60, and never of the 60 accepted payments or their rivals.
+  - *Whether an accepted payment can be denied.* We found no way. A home says `expired` only at or above its horizon, where it has the rows, and a leader serves only once it has applied its own term. The archive says so only from a
+    file whose checked header covers the ID, and a listed ID is always in a row group, which is read and checked. A missing or partial listing gives no answer. A new test takes the directory away at every step of a look-up, and
+    brings it back at every later step, with nothing, half a listing, a listing or an index in the cache. It passed before the fix too.
+  - *The fix.* The answer was true, so we could have excused it. But [the guarantees](../docs/guarantees.md) say that a lost file never gives `expired`, and the same request should not depend on a cache. Such a look-up now reads
+    the index again, which is one read like any other's. The scenario's demands are unchanged, and its message now names the ID.
 
 ## Found by hot coins and overload
 
