@@ -175,6 +175,11 @@ impl Tollgate for Grpc {
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;
 
     async fn ask(&self, request: Request<Streaming<v1::Questions>>) -> GrpcResult<Self::AskStream> {
+        // A client takes an open stream for a working one. It would drop the link that has stood in for this node, and
+        // could have its whole backlog refused here in a moment.
+        if self.service.is_starting() {
+            return Err(Status::unavailable("this node is still starting; use another endpoint"));
+        }
         let caller = caller(&request);
         let too_many = || Status::resource_exhausted("this client has too many streams open");
         let opening = StreamSetup {

@@ -33,6 +33,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// Whether the node has yet to catch up after its start. It then opens no stream.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 

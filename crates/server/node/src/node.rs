@@ -125,6 +125,10 @@ impl Service for Node {
         self.meters.slowness_us.load(Relaxed)
     }
 
+    fn is_starting(&self) -> bool {
+        matches!(self.stage(), NodeStage::Loading | NodeStage::CatchingUp)
+    }
+
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
         match self.config.secure {
             true => self.keyring.read().authenticate(bearer_token),

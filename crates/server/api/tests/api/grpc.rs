@@ -146,6 +146,18 @@ async fn a_bad_credential_opens_nothing() {
 }
 
 #[tokio::test]
+async fn a_starting_node_opens_no_stream() {
+    let api = TestServer::open().await;
+    let connection = api.connect("client").await;
+    api.node.starting.store(true, SeqCst);
+    assert!(
+        matches!(connection.stream().await, Err(ConnectionError::Broken(why)) if why.contains("starting"))
+    );
+    api.node.starting.store(false, SeqCst);
+    assert!(connection.stream().await.is_ok());
+}
+
+#[tokio::test]
 async fn revoking_a_credential_ends_its_open_stream() {
     let api = TestServer::open().await;
     let (_questions, mut answers) = api.stream().await;

@@ -33,11 +33,16 @@ type ReceivedBatch = (Vec<(Tag, ClientRequest<Bytes>)>, Replier);
 struct StubService {
     asked: mpsc::UnboundedSender<ReceivedBatch>,
     revoked: AtomicBool,
+    starting: AtomicBool,
 }
 
 impl Service for StubService {
     fn ledger(&self) -> Ledger {
         LEDGER
+    }
+
+    fn is_starting(&self) -> bool {
+        self.starting.load(SeqCst)
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
@@ -77,7 +82,7 @@ impl TestServer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, stop) = (listener.local_addr().unwrap(), CancellationToken::new());
         let (sender, asked) = mpsc::unbounded_channel();
-        let node = Arc::new(StubService { asked: sender, revoked: false.into() });
+        let node = Arc::new(StubService { asked: sender, revoked: false.into(), starting: false.into() });
         let server = ApiServer::new(node.clone())
             .routes(require(Scope::Admin, Router::new().route("/admin", get("{}"))));
         let serving = tokio::spawn(configure(server).serve(listener, stop.clone().cancelled_owned()));
