@@ -26,7 +26,7 @@ pub struct ReplicaTuning {
     pub max_replay_bytes: u64,
     /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
     pub max_horizon_lag_s: u32,
-    /// A leader's checkpoint spares the entries that a follower lacks, unless it has been silent for this long. A node
+    /// A checkpoint spares the entries that a member lacks, unless it has been silent for this long. A node
     /// that only reboots then catches up from the log, and does not have to copy each shard with its history.
     pub keep_log_for: Duration,
     pub piece_bytes: usize,

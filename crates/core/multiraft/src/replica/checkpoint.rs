@@ -159,8 +159,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
         let outdated = header.range != state.range;
 
-        // Keep the entries that a follower still lacks, though only until the next checkpoint.
-        let needed = self.slowest_follower(io, io.tuning.keep_log_for).unwrap_or(u64::MAX);
+        // Keep the entries that a member still lacks, though only until the next checkpoint.
+        let needed = self.copied_by_all(io);
         let log = self.raft.mut_store();
         let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);
         let cut = needed.clamp(previous.index, header.position.index);
@@ -169,6 +169,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         log.checkpoint_wanted.set(outdated);
         io.writes.push(LogWrite::Truncate(self.group, cut));
         self.save(io);
+    }
+
+    /// The last entry that every member has, but for those that have long been silent. A follower goes by its leader's word,
+    /// since it may be the leader by the time that a member comes back for the rest.
+    pub(super) fn copied_by_all(&self, io: &HostContext<D>) -> u64 {
+        match self.is_serving() {
+            true => self.slowest_follower(io, io.tuning.keep_log_for).unwrap_or(u64::MAX),
+            false => self.copied_by_all,
+        }
     }
 
     /// Gives up a capture, unless the disk is already putting it in place.

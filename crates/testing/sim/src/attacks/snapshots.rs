@@ -146,6 +146,28 @@ pub fn short_outage(script: &mut AttackScript) {
     assert!(!script.has_reached("snapshot: replaced a state"), "the log was not kept");
 }
 
+/// Like [`short_outage`], but the checkpoint is taken by the follower, which leads by the time that the node is back.
+pub fn outage_with_handover(script: &mut AttackScript) {
+    let [leader, successor, rebooted] = script.members();
+    script.silence_directory();
+    let server = script.server(rebooted);
+    script.world.crash(server);
+    let submit = |script: &mut AttackScript| {
+        let mint = script.new_mint();
+        script.ask(leader, ClientRequest::Submit(mint));
+    };
+    script.repeat("a checkpoint", submit, |script| is_writing(script, successor));
+    script.wait_for("its end", |script| !is_writing(script, successor));
+    let hand_over = |script: &mut AttackScript| script.world.order(SHARD, ChangeKind::Lead(successor));
+    script.repeat("the handover", hand_over, |script| script.leads(successor));
+
+    script.world.start(server);
+    script.wait_for("the rejoin", |script| script.has_joined(rebooted));
+    script.link_only(&[(successor, rebooted)]);
+    script.pay(successor);
+    assert!(!script.has_reached("snapshot: replaced a state"), "the follower did not keep its log");
+}
+
 fn expect_payment_after_snapshot(script: &mut AttackScript, leader: NodeId) {
     let began = script.world.event_queue.now();
     script.pay(leader);
