@@ -35,7 +35,11 @@ pub(super) fn for_weight(round: &mut PlanningRound) -> bool {
     let heaviest = width(IdRange::ALL) / shards as u64 * 3 / 2 + 2 * SLOT;
     let before = round.orders.len();
     for group in cluster.groups.iter().filter(|group| group.weight > heaviest) {
-        split(round, group, cut_for_load(group));
+        // A split makes each replica write the whole shard out at full speed, while those that are up have extra work. And it
+        // spreads no load until a move follows, which would wait for the missing voter.
+        if round.is_healthy(group) {
+            split(round, group, cut_for_load(group));
+        }
     }
     round.orders.len() > before
 }

@@ -63,6 +63,17 @@ fn a_lost_zone_is_waited_for_even_as_it_comes_back_one_by_one() {
 }
 
 #[test]
+fn a_shard_that_grows_hot_while_a_zone_is_lost_is_split_only_afterwards() {
+    let mut model = SimulatedCluster::new(12);
+    let zone = [1, 4, 7, 10];
+    zone.into_iter().for_each(|node| model.stop(node));
+    model.hot_slots.extend((0..8).map(|it| (300 * it, 2_000.0)));
+    assert_patient(&mut model, 120);
+    zone.into_iter().for_each(|node| model.start(node));
+    assert!(model.run(30).splits > 0);
+}
+
+#[test]
 fn a_new_leader_gives_every_node_its_whole_grace_period() {
     let mut model = SimulatedCluster::new(12);
     model.stop(5);
