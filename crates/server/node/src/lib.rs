@@ -21,6 +21,7 @@ mod alarms;
 mod archive;
 mod audit;
 mod backpressure;
+mod catching_up;
 mod chart;
 mod coalesce;
 pub mod config;

@@ -12,12 +12,13 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_api::{ApiServer, Limits};
 use tollgate_directory::JoinInfo;
-use tollgate_lane::{Phase, ReplicaStats, ReplicaStatus};
+use tollgate_lane::Phase;
 use tollgate_mesh::Mesh;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_topology::Incarnation;
 
 use crate::archive::{self, NodeArchive};
+use crate::catching_up::catch_up;
 use crate::config::NodeConfig;
 use crate::data_dir::Found;
 use crate::feed::NodeFeed;
@@ -34,10 +35,6 @@ use crate::{lanes, lanes::Lanes, process, routes, signatures, slowness, traces, 
 /// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A replica that lags by fewer entries than this counts as caught up.
-pub const CLOSE_BEHIND: u64 = 64;
-/// If no replica has had a backlog for this long, the node serves clients even though it is not ready.
-const WAITING_AFTER: Duration = Duration::from_secs(1);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
 /// A last pause before exit, so that pending settles are sent and other nodes learn of the new leaders.
@@ -210,34 +207,6 @@ fn server(node: &Arc<Node>) -> ApiServer {
         response_bytes_per_client: usize::MAX,
         ..usual
     })
-}
-
-async fn catch_up(node: &Node) {
-    let is_led = |status: &ReplicaStatus| status.route.as_ref().is_some_and(|route| route.leader.is_some());
-    let has_backlog = |ReplicaStats { status, .. }: &ReplicaStats| {
-        status.phase == Phase::Following && is_led(status) && status.lag >= CLOSE_BEHIND
-    };
-    let is_back = |ReplicaStats { status, .. }: &ReplicaStats| match status.phase {
-        Phase::Leading => true,
-        Phase::Following => is_led(status) && status.lag < CLOSE_BEHIND,
-        // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
-        Phase::Receiving { .. } => status.route.is_none(),
-        Phase::Rejoining { .. } => false,
-    };
-    let mut stats = node.lanes.stats().await;
-    *node.stage.write() = NodeStage::CatchingUp;
-    let mut last_busy = Instant::now();
-    while !stats.replicas.iter().all(is_back) || node.is_being_rebuilt() {
-        if stats.replicas.iter().any(has_backlog) {
-            last_busy = Instant::now();
-        } else if last_busy.elapsed() >= WAITING_AFTER {
-            *node.stage.write() = NodeStage::Waiting;
-        }
-        sleep(POLL_INTERVAL).await;
-        stats = node.lanes.stats().await;
-    }
-    *node.stage.write() = NodeStage::Ready;
-    tracing::info!(api = node.config.api_address(), replicas = stats.replicas.len(), "ready");
 }
 
 async fn hand_over(node: &Node) {

@@ -14,7 +14,7 @@ use tollgate_directory::{ClusterStatus, NodeState};
 use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId, Route};
 
-use crate::life::CLOSE_BEHIND;
+use crate::catching_up::CLOSE_BEHIND;
 use crate::node::{Node, NodeStage, PeerCall};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
