@@ -5,11 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
-use tollgate_multiraft::{StateMachine, disk::History};
+use tollgate_multiraft::{Replay, StateMachine, disk::History};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
-pub(crate) enum GroupMachine<H> {
+/// The work of restoring one of a lane's groups at its start.
+pub type GroupReplay<D> = Replay<GroupMachine<D>, D>;
+
+pub enum GroupMachine<H> {
     Shard(Box<Shard<H>>),
     Directory(Box<Directory>),
 }

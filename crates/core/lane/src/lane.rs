@@ -25,7 +25,7 @@ use tollgate_trace::Span;
 use tollgate_validator::{ArchiveAnswer, Dispatch, Validator};
 
 use crate::clocks::WallClocks;
-use crate::group::GroupMachine;
+use crate::group::{GroupMachine, GroupReplay};
 use crate::locating::{LocateCaller, RecordPlace, SpoolRead, locate};
 use crate::redirects::Redirects;
 use crate::report::{Reporter, replica_stats};
@@ -150,6 +150,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         genesis: &Genesis,
         disk: D,
         now: Now,
+        run_replays: impl FnOnce(&mut [GroupReplay<D>]) -> Result<(), Corrupt>,
     ) -> Result<Self, Corrupt> {
         let LaneConfig { origin, seed, wall_clock, tuning } = config;
         let mut random = StdRng::seed_from_u64(seed);
@@ -175,8 +176,15 @@ impl<D: Disk + History + 'static> Lane<D> {
             .map(|it| FoundingGroup { route: it.clone(), machine: new_machine(it.group, it.range) })
             .collect();
         let (start, tick) = ((origin.node, origin.incarnation), tuning.replica.tick);
-        let mut host =
-            MultiRaft::start(now, start, tuning.replica, random.next_u64(), disk, founding, new_machine)?;
+        let mut host = MultiRaft::start(
+            now,
+            start,
+            tuning.replica,
+            random.next_u64(),
+            disk,
+            (founding, new_machine),
+            run_replays,
+        )?;
         known.routes().for_each(|route| host.learn_membership(route.group, &route.membership));
         host.set_non_members(known.non_members(origin.node));
         host.set_founding_ranges(genesis.shards.iter().map(|shard| shard.range).collect());

@@ -15,6 +15,7 @@ mod sealing;
 mod tracer;
 mod witnesses;
 
+pub use group::GroupReplay;
 pub use lane::{Lane, LaneConfig, LaneOutput, LaneTuning, SpoolTail};
 pub use locating::{LocateCaller, RecordPlace, SpoolRead};
 pub use message::{Inspection, LaneMessage};

@@ -22,7 +22,8 @@ pub trait Disk: Clone {
     /// The groups of this lane that have a saved state. Called once, at the start.
     fn stored(&self) -> Result<Vec<StoredGroup>, Corrupt>;
 
-    /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only when the node starts.
+    /// Passes each [`Piece::State`] of the group's checkpoint to `each`, in order. Called only when the node starts,
+    /// perhaps for several groups at once.
     fn load_checkpoint(&self, group: GroupId, each: &mut dyn FnMut(&[u8])) -> Result<(), Corrupt>;
 
     /// Reads entries from `first` up to but not including `end`, whose writes must be done. It returns at least one,

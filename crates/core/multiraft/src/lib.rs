@@ -51,7 +51,7 @@ mod timeouts;
 mod tuning;
 mod vouch;
 
-pub use host::{FoundingGroup, MultiRaft, Superseded};
+pub use host::{FoundingGroup, MultiRaft, Replay, Superseded};
 pub use machine::StateMachine;
 pub use message::ReplicaMessage;
 pub use participation::Participation;

@@ -1,7 +1,8 @@
 //! One lane's handle on the node's disk.
 
-use std::{cell::RefCell, rc::Rc};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskJob, Entry, History, HistoryRecord, Piece, StoredGroup};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Incarnation};
@@ -16,20 +17,21 @@ use crate::{
 
 /// The [`Disk`] and [`History`] of one lane, made by [`Storage::lane`].
 #[derive(Clone)]
-pub struct LaneDisk(Rc<LaneStore>);
+pub struct LaneDisk(Arc<LaneStore>);
 
 struct LaneStore {
     index: usize,
     count: usize,
     on_done: OnDone,
-    recent: RefCell<Recent>,
+    /// Only at the start do several threads use it, while they replay the lane's logs.
+    recent: Mutex<Recent>,
     storage: Storage,
 }
 
 impl LaneDisk {
     pub(crate) fn new(storage: Storage, index: usize, count: usize, on_done: OnDone) -> Self {
-        let recent = RefCell::new(Recent::new(storage.0.shared.options.history_buffer_rows));
-        Self(Rc::new(LaneStore { index, count, on_done, recent, storage }))
+        let recent = Mutex::new(Recent::new(storage.0.shared.options.history_buffer_rows));
+        Self(Arc::new(LaneStore { index, count, on_done, recent, storage }))
     }
 
     fn shared(&self) -> &SharedStorage {
@@ -43,7 +45,7 @@ impl LaneDisk {
 
     /// Queues the rows inserted so far for the disk, ahead of later jobs, if one expires below `below`.
     fn flush_history(&self, below: u64) {
-        if let Some(frozen) = self.0.recent.borrow_mut().freeze(below) {
+        if let Some(frozen) = self.0.recent.lock().freeze(below) {
             self.queue(FileTask::Flush(frozen));
         }
     }
@@ -114,12 +116,12 @@ impl History for LaneDisk {
         let SharedStorage { history, reporter, .. } = self.shared();
         let key = key(payment);
         // Rows move from memory to disk, so looking in that order cannot miss one that is being flushed.
-        let row = self.0.recent.borrow_mut().get(key).or_else(|| reporter.unwrap(history.get(key)));
-        row.map(|row| row.record())
+        let recent = self.0.recent.lock().get(key);
+        recent.or_else(|| reporter.unwrap(history.get(key))).map(|row| row.record())
     }
 
     fn insert(&self, payment: PaymentId, record: HistoryRecord) {
-        let full = self.0.recent.borrow_mut().insert(HistoryRow::new(&payment, record));
+        let full = self.0.recent.lock().insert(HistoryRow::new(&payment, record));
         if full {
             self.flush_history(ANY_EXPIRY);
         }

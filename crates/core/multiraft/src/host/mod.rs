@@ -6,13 +6,14 @@
 mod envelopes;
 mod history;
 mod recover;
+mod replay;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Slowness};
 
-pub use self::recover::FoundingGroup;
+pub use self::{recover::FoundingGroup, replay::Replay};
 use crate::disk::{Cursor, Disk, DiskDone, DiskJob, LogWrite};
 use crate::io::{HostContext, encode};
 use crate::message::{Envelope, Payload};

@@ -10,7 +10,8 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route};
 
 use super::MultiRaft;
-use crate::disk::{CheckpointHeader, Corrupt, Disk, DiskJob, LogWrite, Position};
+use super::replay::{REPLAY_BYTES, Replay};
+use crate::disk::{Corrupt, Disk, DiskJob, LogWrite, Position};
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::replica::{AppliedState, NewGroup, Replica, SavedGroup, SavedReplica};
@@ -18,7 +19,6 @@ use crate::{ReplicaTuning, StateMachine};
 
 /// Logs start after this position, so that an uninitialized replica, at zero, is always sent a snapshot.
 const FOUNDED_AT: Position = Position { term: 1, index: 1 };
-const REPLAY_BYTES: usize = 4 << 20;
 
 /// A group of which this lane has been a member since the cluster was formed, with its first state.
 pub struct FoundingGroup<M> {
@@ -34,15 +34,16 @@ struct StoredLog {
 }
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
-    /// `founding` is the same at every start. `seed` is new at every start, and for every lane.
+    /// `founding` is the same at every start. `seed` is new at every start, and for every lane. `run_replays` must run
+    /// each replay once, in any order and on any threads.
     pub fn start(
         now: Now,
         (node, incarnation): (NodeId, Incarnation),
         tuning: ReplicaTuning,
         seed: u64,
         disk: D,
-        founding: Vec<FoundingGroup<M>>,
-        new_machine: impl Fn(GroupId, IdRange) -> M + 'static,
+        (founding, new_machine): (Vec<FoundingGroup<M>>, impl Fn(GroupId, IdRange) -> M + 'static),
+        run_replays: impl FnOnce(&mut [Replay<M, D>]) -> Result<(), Corrupt>,
     ) -> Result<Self, Corrupt> {
         let io = HostContext {
             node,
@@ -81,14 +82,18 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             founding_ranges: Vec::new(),
             unneeded: Vec::new(),
         };
-        host.recover(founding)?;
+        host.recover(founding, run_replays)?;
         Ok(host)
     }
 
-    fn recover(&mut self, founding: Vec<FoundingGroup<M>>) -> Result<(), Corrupt> {
+    fn recover(
+        &mut self,
+        founding: Vec<FoundingGroup<M>>,
+        run_replays: impl FnOnce(&mut [Replay<M, D>]) -> Result<(), Corrupt>,
+    ) -> Result<(), Corrupt> {
         let mut new_groups: Vec<NewGroup<M>> =
             founding.into_iter().map(|it| it.into_new_group(self.io.node)).collect();
-        let mut stateless = BTreeMap::new();
+        let (mut stateless, mut replays, mut logs) = (BTreeMap::new(), Vec::new(), Vec::new());
         for stored in self.io.disk.stored()? {
             let saved = borsh::from_slice(&stored.state)
                 .map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
@@ -100,9 +105,19 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                     let own = stored.checkpoint.filter(|header| header.membership.includes(saved.id));
                     let log = StoredLog { saved, last_index: stored.last_index, terms: stored.terms };
                     if let Some(header) = own {
-                        let state = self.load(group, &header)?;
-                        new_groups
-                            .append(&mut self.restore_replica(group, log, state, Some(header))?.new_groups);
+                        let state = AppliedState::restored((self.new_machine)(group, header.range), &header);
+                        let (saved, mut log) = self.open_log(group, log, header.position)?;
+                        log.checkpoint = Some(header);
+                        let (disk, now) = (self.io.disk.clone(), self.io.now);
+                        replays.push(Replay {
+                            group,
+                            disk,
+                            now,
+                            state,
+                            committed: saved.commit,
+                            has_run: false,
+                        });
+                        logs.push((saved, log));
                         continue;
                     }
                     stateless.insert(group, log);
@@ -113,6 +128,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             }
         }
 
+        run_replays(&mut replays)?;
+        for (Replay { group, state, has_run, .. }, log) in replays.into_iter().zip(logs) {
+            assert!(has_run, "every state is restored");
+            new_groups.append(&mut self.restore_replica(group, log, state).new_groups);
+        }
+
         let mut for_uninitialized = Vec::new();
         while let Some(new_group) = new_groups.pop() {
             let was_initialized =
@@ -120,7 +141,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             if was_initialized {
                 reached("restart: a group initialized again");
                 let log = stateless.remove(&new_group.group).expect("it was just found");
-                let replica = self.restore_replica(new_group.group, log, new_group.state, None)?;
+                let log = self.open_log(new_group.group, log, new_group.state.applied)?;
+                let replica = self.restore_replica(new_group.group, log, new_group.state);
                 replica.source = new_group.source;
                 new_groups.append(&mut replica.new_groups);
             } else if stateless.contains_key(&new_group.group) {
@@ -143,26 +165,19 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         Ok(())
     }
 
-    fn load(&self, group: GroupId, header: &CheckpointHeader) -> Result<AppliedState<M>, Corrupt> {
-        let mut machine = (self.new_machine)(group, header.range);
-        self.io.disk.load_checkpoint(group, &mut |piece| machine.restore_piece(piece))?;
-        Ok(AppliedState::restored(machine, header))
-    }
-
-    /// Creates a replica from a state and its log, and applies the committed entries beyond that state.
-    fn restore_replica(
+    /// Opens a log that must continue from a state at `applied`.
+    fn open_log(
         &mut self,
         group: GroupId,
         StoredLog { mut saved, last_index, terms }: StoredLog,
-        state: AppliedState<M>,
-        checkpoint: Option<CheckpointHeader>,
-    ) -> Result<&mut Replica<M, D>, Corrupt> {
+        applied: Position,
+    ) -> Result<(SavedReplica, RaftLog<D>), Corrupt> {
         let end = last_index.unwrap_or(0).max(saved.base.index) + 1;
-        if state.applied.index < saved.base.index || saved.commit >= end {
+        if applied.index < saved.base.index || saved.commit >= end {
             return Err(Corrupt(format!("the log and the checkpoint of {group} do not meet")));
         }
-        // Committed entries are read only by the replay below, since reading is a third of a restart's work.
-        let settled = state.applied.index.max(saved.commit).min(end - 1);
+        // Committed entries are read only by the replay, since reading is a third of a restart's work.
+        let settled = applied.index.max(saved.commit).min(end - 1);
         let mut log = RaftLog::new(group, self.io.disk.clone(), saved.base).on_disk_up_to(settled, &terms);
         let mut next = settled + 1;
         while next < end {
@@ -170,17 +185,26 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             next += entries.len() as u64;
             log.append(&entries);
         }
-        if log.position(state.applied.index) != Some(state.applied) {
+        if log.position(applied.index) != Some(applied) {
             reached("restart: a snapshot was in place, and the old log not yet cleared");
-            log = RaftLog::new(group, self.io.disk.clone(), state.applied);
-            saved.commit = state.applied.index;
+            log = RaftLog::new(group, self.io.disk.clone(), applied);
+            saved.commit = applied.index;
             self.io.writes.push(LogWrite::Clear(group));
         }
-        log.checkpoint = checkpoint;
+        Ok((saved, log))
+    }
+
+    /// Creates a replica from a state and its log, and applies the committed entries beyond that state.
+    fn restore_replica(
+        &mut self,
+        group: GroupId,
+        (saved, log): (SavedReplica, RaftLog<D>),
+        state: AppliedState<M>,
+    ) -> &mut Replica<M, D> {
         let mut replica = Replica::new(&mut self.io, group, &saved, log, Some(state));
         replica.replay(&mut self.io);
         replica.save(&mut self.io);
-        Ok(self.replicas.entry(group).or_insert(replica))
+        self.replicas.entry(group).or_insert(replica)
     }
 }
 

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
 
-use super::Replica;
+use super::{AppliedState, Replica};
 use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
 use crate::io::{HostContext, decode, encode};
@@ -45,6 +45,29 @@ impl GroupEntry {
 /// also takes memory in the log's index and time at a restart.
 const LEAST_ENTRY_BYTES: usize = 128;
 
+impl<M: StateMachine> AppliedState<M> {
+    /// Counts the entry as applied. The caller must then carry it out.
+    pub fn advance_to(&mut self, entry: &Entry) {
+        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        self.applied = Position { term: entry.term, index: entry.index };
+        self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
+    }
+
+    /// Carries out an entry that is not a [`GroupEntry`]. A new leader's first is empty.
+    pub fn apply_writes(
+        &mut self,
+        (group, disk): (GroupId, &impl Disk),
+        now: Now,
+        entry: &Entry,
+        is_ours: bool,
+    ) {
+        if !entry.data.is_empty() {
+            self.machine.apply(now, &entry.data, is_ours);
+            self.write_pages(group, disk);
+        }
+    }
+}
+
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Proposes a group entry. Raft treats each as a change of membership, and so allows only one at a time.
     pub(super) fn propose_change(&mut self, change: GroupEntry) {
@@ -63,20 +86,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let change = GroupEntry::of(entry);
             let is_ours = self.is_serving();
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
-            assert_eq!(entry.index, state.applied.index + 1, "entries are applied in order");
-            state.applied = Position { term: entry.term, index: entry.index };
-            state.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
+            state.advance_to(entry);
             io.recent_log_bytes += entry.data.len() as f64;
             state.machine.note_sync(self.sync_times.apply(entry.index));
             match change {
                 Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(change) => self.change_membership(io, change),
-                None if entry.data.is_empty() => {}
-                None => {
-                    state.machine.apply(io.now, &entry.data, is_ours);
-                    state.write_pages(self.group, &io.disk);
-                }
+                None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
             }
             self.raft.advance_apply_to(entry.index);
         }

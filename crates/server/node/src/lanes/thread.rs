@@ -6,13 +6,18 @@
 //! sync gets a turn between the rounds, which sends only replication and responses to clients.
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
-use tollgate_lane::{Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, Superseded};
+use tollgate_lane::{
+    GroupReplay, Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, Superseded,
+};
 use tollgate_mesh::SendOptions;
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_storage::LaneDisk;
@@ -79,7 +84,23 @@ fn load(node: &Node, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, 
         tuning: node.config.lane_tuning(),
     };
     let known = node.view.borrow().clone();
-    Lane::start(config, &known, genesis, disk, node.started.elapsed())
+    // More threads than cores, or the third of three shards would begin only when another had ended.
+    let threads = (2 * node.config.threads().cores).div_ceil(count);
+    let lane =
+        Lane::start(config, &known, genesis, disk, node.started.elapsed(), |it| run_replays(it, threads))?;
+    tracing::info!(lane = index, "loaded its replicas");
+    Ok(lane)
+}
+
+/// A starting node has nothing else to do, so every core helps to restore its shards.
+fn run_replays(replays: &mut [GroupReplay<LaneDisk>], threads: usize) -> Result<(), Corrupt> {
+    let (helpers, waiting) = (1..threads.min(replays.len()), Mutex::new(replays.iter_mut()));
+    let work = || std::iter::from_fn(|| waiting.lock().next()).try_for_each(GroupReplay::run);
+    std::thread::scope(|scope| {
+        let helpers: Vec<_> = helpers.map(|_| scope.spawn(work)).collect();
+        let join = |helper: ScopedJoinHandle<_>| helper.join().unwrap_or_else(|panic| resume_unwind(panic));
+        helpers.into_iter().fold(work(), |outcome, helper| outcome.and(join(helper)))
+    })
 }
 
 impl LaneThread<'_> {

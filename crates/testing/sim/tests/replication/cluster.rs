@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, time::Duration};
 
-use tollgate_multiraft::{FoundingGroup, MultiRaft, Phase, ReplicaMessage, ReplicaTuning};
+use tollgate_multiraft::{FoundingGroup, MultiRaft, Phase, Replay, ReplicaMessage, ReplicaTuning};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
     ChangeKind, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
@@ -87,8 +87,8 @@ impl Cluster {
             self.tuning.clone(),
             self.last_start,
             machine.disk.clone(),
-            founding.into_iter().collect(),
-            |_, _| Words::default(),
+            (founding.into_iter().collect(), |_, _| Words::default()),
+            Replay::run_in_turn,
         )
         .expect("the disk is sound");
         process.set_non_members(others);

@@ -1,0 +1,49 @@
+//! The bulk of a start: loading a checkpoint, and applying the committed entries that follow it.
+//!
+//! This part touches nothing but one group's state and the disk, so a node runs it for several groups at once. It stops at
+//! the first entry that is about the group itself, such as a split. The replica applies the rest on its lane.
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, Now};
+
+use crate::StateMachine;
+use crate::disk::{Corrupt, Disk};
+use crate::replica::AppliedState;
+
+pub(super) const REPLAY_BYTES: usize = 1 << 20;
+
+/// The work of restoring one group's state. It may be sent to another thread if the machine and the disk may.
+pub struct Replay<M, D> {
+    pub(super) group: GroupId,
+    pub(super) disk: D,
+    pub(super) now: Now,
+    /// It has the checkpoint's position, but its machine is empty until [`Replay::run`].
+    pub(super) state: AppliedState<M>,
+    /// The last entry that the disk knows to be committed.
+    pub(super) committed: u64,
+    pub(super) has_run: bool,
+}
+
+impl<M: StateMachine, D: Disk> Replay<M, D> {
+    /// Runs them all on the calling thread.
+    pub fn run_in_turn(replays: &mut [Self]) -> Result<(), Corrupt> {
+        replays.iter_mut().try_for_each(Self::run)
+    }
+
+    pub fn run(&mut self) -> Result<(), Corrupt> {
+        assert!(!std::mem::replace(&mut self.has_run, true), "a state is restored once");
+        let Self { group, now, committed, ref disk, ref mut state, .. } = *self;
+        disk.load_checkpoint(group, &mut |piece| state.machine.restore_piece(piece))?;
+        while state.applied.index < committed {
+            for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
+                if !entry.context.is_empty() {
+                    reached("restart: a replay left a change of the group to its lane");
+                    return Ok(());
+                }
+                state.advance_to(&entry);
+                state.apply_writes((group, disk), now, &entry, false);
+            }
+        }
+        Ok(())
+    }
+}
