@@ -60,6 +60,14 @@ Such a node went on leading, so its shards archived nothing, and every horizon w
 and to write watermarks. It was less code to have the node give up its leaderships, as one with a slow disk does. It does so only if most of the panel of five has an archive that works, twice in a row. So
 when the archive is down for everybody, no leadership moves.
 
+## When an alarm ends
+
+Both [independent checks](independent-checks.md) saw `archive_unusable` outlast an outage, once by 23 s. A failed upload is tried again, and its success ends the alarm. But a failed read is repeated only if a client asks again, so its
+alarm, and that of a failed seal, simply lasted for 30 s. That was too long after an outage, and too short for a file that stayed lost.
+
+A shorter timer would only trade one fault for the other. Checking whether the whole archive is away would race with its return. So the node now repeats its latest failed read every second, and the alarm lasts until that succeeds.
+Seals are repeated anyway, and now share the uploads' rule. No timer ends an alarm of the archive any more. A node that had lost the whole archive still looks for it only every 5 s.
+
 ## What we got wrong
 
 Both cluster tests failed once, on a machine whose load had gone past 2,000, and each showed something (fixed by bdaac55).

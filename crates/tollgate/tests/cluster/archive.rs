@@ -10,8 +10,8 @@ use tollgate_admin::{Alarm, AlarmKind};
 use tollgate_client::FoundPayment;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Draft, Expiry, MAX_OUTPUTS, PaymentStatus, RetryReason, SignedPayment,
-    Verdict,
+    ClientRequest, ClientResponse, Draft, Expiry, MAX_OUTPUTS, PaymentId, PaymentStatus, RetryReason,
+    SignedPayment, Verdict,
 };
 
 use crate::programs::{duckdb_python, run, start_s3};
@@ -253,6 +253,40 @@ async fn a_lost_or_damaged_file_raises_an_alarm_until_it_is_restored() {
         };
         eventually("the alarm to end", is_over).await;
     }
+}
+
+/// No timer ends this alarm, and the client does not ask again, so the node must find out by itself.
+#[tokio::test]
+async fn the_alarm_of_a_failed_read_ends_when_the_archive_is_back() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    let old = ClientRequest::Status(PaymentId([7; 32]).with_expiry(Expiry(1)));
+    let status = async || match cluster.via(0).ask_once(old.clone()).await.ok()? {
+        ClientResponse::Status(status) => Some(status),
+        other => panic!("{other:?}"),
+    };
+    let is_sealed = async || {
+        let has_horizons = cluster.shards().await.iter().all(|shard| shard.horizon > 1);
+        (has_horizons && status().await? == PaymentStatus::Expired).then_some(())
+    };
+    eventually("the ID to be answered from the archive", is_sealed).await;
+
+    // Only the oldest sealed files go, so uploads and seals still succeed.
+    let ids = cluster.local.archive_dir().join("epochs/000000/ids");
+    let oldest = fs::read_dir(ids).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    let away = cluster.local.dir().join("away");
+    fs::rename(&oldest, &away).unwrap();
+    let is_raised = async || {
+        assert!(matches!(status().await?, PaymentStatus::Unavailable(_)));
+        let alarms = cluster.admin(0).status().await.ok()?.alarms;
+        alarms.iter().any(|alarm| alarm.message.contains("cannot answer for an old payment")).then_some(())
+    };
+    eventually("the alarm", is_raised).await;
+    fs::rename(&away, &oldest).unwrap();
+    let is_over = async || {
+        let alarms = cluster.admin(0).status().await.ok()?.alarms;
+        alarms.iter().all(|alarm| alarm.kind != AlarmKind::ArchiveUnusable).then_some(())
+    };
+    eventually("the alarm to end", is_over).await;
 }
 
 #[test]

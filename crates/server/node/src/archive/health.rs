@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use tollgate_archive::Error;
 use tollgate_directory::{Alarm, AlarmKind};
 use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
 use crate::node::Node;
@@ -17,8 +18,6 @@ use crate::node::Node;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// An error that may pass by itself raises an alarm once it has lasted this long. Others do so at once.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Damage is found only when somebody asks for it, so its alarm lasts this long after each time.
-const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(30);
 /// A record is late once it has waited this much longer than the interval between uploads.
 const LATE_AFTER: Duration = Duration::from_secs(20);
 /// The default reserve: this much, and room for the logs and the next checkpoints, which grow with the present ones.
@@ -30,14 +29,38 @@ pub struct ArchiveHealth(Mutex<HealthRecord>);
 
 #[derive(Default)]
 struct HealthRecord {
-    /// What keeps each shard that this node leads from uploading, or under `None` the node from connecting.
-    troubles: BTreeMap<Option<GroupId>, Trouble>,
-    /// The last failure to seal or to answer that will not pass by itself, and when it happened. Uploads may succeed
-    /// meanwhile, so it is kept apart from their troubles.
-    damage: Option<(Instant, AlarmKind, String)>,
+    /// The work that failed when it was last tried. All of it is tried again, and only a success ends its trouble.
+    troubles: BTreeMap<Work, Trouble>,
+    /// The latest read that failed in a way that does not pass by itself.
+    failed_read: Option<FailedRead>,
     /// What is wrong with a file that this node has read back, until that file is restored.
     lost_file: Option<String>,
     figures: ArchiveFigures,
+}
+
+/// One kind of work may succeed while another fails, so each has its own trouble.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Work {
+    Connect,
+    Upload(GroupId),
+    Seal(GroupId),
+}
+
+impl Work {
+    fn group(self) -> Option<GroupId> {
+        match self {
+            Self::Connect => None,
+            Self::Upload(group) | Self::Seal(group) => Some(group),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) struct FailedRead {
+    pub payment: PaymentId,
+    /// Set if the payment itself was fetched, and not only its ID looked up.
+    pub serial: Option<u64>,
+    pub why: String,
 }
 
 struct Trouble {
@@ -68,11 +91,11 @@ impl ArchiveHealth {
     }
 
     pub(super) fn note_connected(&self) {
-        self.0.lock().troubles.remove(&None);
+        self.0.lock().troubles.remove(&Work::Connect);
     }
 
     pub(super) fn is_connected(&self) -> bool {
-        !self.0.lock().troubles.contains_key(&None)
+        !self.0.lock().troubles.contains_key(&Work::Connect)
     }
 
     pub(super) fn note_verified(&self) {
@@ -85,22 +108,21 @@ impl ArchiveHealth {
 
     pub(super) fn note_success(&self, group: GroupId, payments: u64) {
         let HealthRecord { troubles, figures, .. } = &mut *self.0.lock();
-        troubles.remove(&Some(group));
+        troubles.remove(&Work::Upload(group));
         figures.uploads += 1;
         figures.archived_payments += payments;
     }
 
     pub(super) fn note_seal(&self, group: GroupId, error: Option<&Error>) {
-        let HealthRecord { damage, figures, .. } = &mut *self.0.lock();
-        let Some(error) = error else { return figures.seals += 1 };
-        figures.failed_seals += 1;
+        let record = &mut *self.0.lock();
+        let Some(error) = error else {
+            record.troubles.remove(&Work::Seal(group));
+            return record.figures.seals += 1;
+        };
+        record.figures.failed_seals += 1;
+        // The uploads show an outage.
         if matches!(error, Error::Mismatch { .. } | Error::Damaged { .. }) {
-            let kind = if matches!(error, Error::Mismatch { .. }) {
-                AlarmKind::ArchiveMismatch
-            } else {
-                AlarmKind::ArchiveUnusable
-            };
-            *damage = Some((Instant::now(), kind, format!("cannot seal the IDs of shard {group}: {error}")));
+            record.note_trouble(Work::Seal(group), error);
         }
     }
 
@@ -109,29 +131,38 @@ impl ArchiveHealth {
         *(if is_answered { &mut figures.answered_queries } else { &mut figures.unanswered_queries }) += 1;
     }
 
-    pub(super) fn note_read_error(&self, error: &Error) {
-        if !error.is_transient() {
-            self.note_unreadable(error.to_string());
-        }
+    pub(super) fn note_failed_read(&self, read: FailedRead) {
+        self.0.lock().failed_read = Some(read);
     }
 
-    pub(super) fn note_unreadable(&self, why: String) {
-        let message = format!("cannot answer for an old payment: {why}");
-        self.0.lock().damage = Some((Instant::now(), AlarmKind::ArchiveUnusable, message));
+    pub(super) fn failed_read(&self) -> Option<FailedRead> {
+        self.0.lock().failed_read.clone()
     }
 
-    pub(super) fn note_failure(&self, group: Option<GroupId>, error: &Error) {
-        let HealthRecord { troubles, figures, .. } = &mut *self.0.lock();
-        figures.failures += 1;
+    /// Ends the alarm for this read, unless another has failed since.
+    pub(super) fn note_readable(&self, read: &FailedRead) {
+        self.0.lock().failed_read.take_if(|latest| latest == read);
+    }
+
+    pub(super) fn note_failure(&self, work: Work, error: &Error) {
+        let record = &mut *self.0.lock();
+        record.figures.failures += 1;
+        record.note_trouble(work, error);
+    }
+}
+
+impl HealthRecord {
+    fn note_trouble(&mut self, work: Work, error: &Error) {
+        let earlier = self.troubles.get(&work);
         // An outage that follows a mismatch does not resolve it.
-        if troubles.get(&group).is_some_and(|earlier| earlier.is_mismatch) {
+        if earlier.is_some_and(|it| it.is_mismatch) {
             return;
         }
-        let since = troubles.get(&group).map_or_else(Instant::now, |earlier| earlier.since);
+        let since = earlier.map_or_else(Instant::now, |it| it.since);
         // An alarm that has been raised ends only with a success, and not because a milder error follows.
-        let is_transient = error.is_transient() && troubles.get(&group).is_none_or(|it| it.is_transient);
+        let is_transient = error.is_transient() && earlier.is_none_or(|it| it.is_transient);
         let is_mismatch = matches!(error, Error::Mismatch { .. });
-        troubles.insert(group, Trouble { since, is_transient, is_mismatch, message: error.to_string() });
+        self.troubles.insert(work, Trouble { since, is_transient, is_mismatch, message: error.to_string() });
     }
 }
 
@@ -179,18 +210,20 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
             format!("{me} cannot read back an archived file: {why}. Restore it from the store's backup");
         raise(AlarmKind::ArchiveDamaged, None, message);
     }
-    let damage = node.archive.health.0.lock().damage.clone();
+    let failed_read = node.archive.health.failed_read();
     let troubles = &mut node.archive.health.0.lock().troubles;
-    troubles.retain(|group, _| group.is_none_or(|group| led().any(|replica| replica.status.group == group)));
-    if let Some((group, Trouble { message, .. })) = troubles.iter().find(|(_, trouble)| trouble.is_mismatch) {
+    troubles.retain(|work, _| work.group().is_none_or(|group| led().any(|it| it.status.group == group)));
+    if let Some((work, Trouble { message, .. })) = troubles.iter().find(|(_, trouble)| trouble.is_mismatch) {
         let message =
             format!("{me} has stopped archiving a shard: {message}. Delete nothing, and see the runbook");
-        raise(AlarmKind::ArchiveMismatch, *group, message);
+        raise(AlarmKind::ArchiveMismatch, work.group(), message);
     }
     let is_lasting = |it: &&Trouble| !it.is_mismatch && (!it.is_transient || it.since.elapsed() >= PATIENCE);
     if let Some(Trouble { message, .. }) = troubles.values().find(is_lasting) {
         let message = format!("{me} cannot use the archive: {message}. Payments go on, and wait on its disk");
         raise(AlarmKind::ArchiveUnusable, None, message);
+    } else if let Some(FailedRead { why, .. }) = failed_read {
+        raise(AlarmKind::ArchiveUnusable, None, format!("{me} cannot answer for an old payment: {why}"));
     }
 
     let latest = led().max_by_key(|replica| replica.shard.archive_lag);
@@ -208,11 +241,6 @@ fn alarms(node: &Node, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes
              refuse payments. Restore the archive, or enlarge the disk"
         );
         raise(AlarmKind::DiskNearlyFull, None, message);
-    }
-    if let Some((_, kind, trouble)) = damage.filter(|(at, ..)| at.elapsed() < DAMAGE_SHOWN_FOR)
-        && alarms.iter().all(|alarm| alarm.kind != kind)
-    {
-        alarms.push(Alarm { kind, node: Some(node.id), group: None, message: format!("{me} {trouble}") });
     }
     alarms
 }

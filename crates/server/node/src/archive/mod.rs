@@ -27,6 +27,7 @@ use tollgate_directory::Genesis;
 use tollgate_topology::{ClientId, NodeId};
 
 pub use self::health::ArchiveHealth;
+use self::health::Work;
 pub use self::location::ArchiveLocation;
 use self::reads::ReadRation;
 pub use self::reads::start_query;
@@ -154,6 +155,7 @@ pub fn start(node: &Arc<Node>, genesis: Arc<Genesis>) {
     node.archive.spawn(health::watch(node.clone()));
     if node.archive.location.is_some() {
         node.archive.spawn(verify::run(node.clone()));
+        node.archive.spawn(reads::repeat_failed_read(node.clone()));
     }
 }
 
@@ -175,7 +177,7 @@ async fn connect(node: Arc<Node>, genesis: Arc<Genesis>) {
                 pause = CONNECT_EVERY;
             }
             Err(error) => {
-                node.archive.health.note_failure(None, &error);
+                node.archive.health.note_failure(Work::Connect, &error);
                 sleep(pause).await;
                 pause = (pause * 3 / 2).min(RECONNECT_AT_MOST_EVERY);
             }

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tollgate_archive::Lookup;
+use tollgate_archive::{Accepted, Error, Lookup};
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
 use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 
+use super::health::FailedRead;
 use crate::{node::Node, party_queues::PartyQueues};
 
 /// The longest that a read may take, with its wait for a turn.
@@ -28,6 +29,7 @@ const TURN_WITHIN: Duration = Duration::from_millis(1500);
 const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It is more than can have a turn within [`TURN_WITHIN`].
 const MAX_WAITING_READS: usize = 8192;
+const REPEAT_FAILED_EVERY: Duration = Duration::from_secs(1);
 
 /// Runs a few reads at a time. The parties that want some take turns.
 pub struct ReadRation<P> {
@@ -76,16 +78,46 @@ pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, 
     });
 }
 
-async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
+/// `None` if the archive does not say.
+pub(super) async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
     let lookup = node.archive.get()?.lookup(&payment).await;
     match &lookup {
-        Ok(Lookup::Unknown) => {
-            node.archive.health.note_unreadable(format!("no sealed file covers {payment}"))
+        // A cluster that discards its payments has no sealed files, and that is no fault.
+        Ok(Lookup::Unknown) if node.archive.location.is_some() => {
+            let why = format!("no sealed file covers {payment}");
+            node.archive.health.note_failed_read(FailedRead { payment, serial: None, why })
         }
-        Err(error) => node.archive.health.note_read_error(error),
+        Err(error) => note_error(node, payment, None, error),
         Ok(_) => {}
     }
-    lookup.ok()
+    lookup.ok().filter(|lookup| *lookup != Lookup::Unknown)
+}
+
+/// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.
+pub(super) async fn fetch(node: &Node, payment: PaymentId, serial: u64) -> Option<Option<Accepted>> {
+    let fetched = node.archive.get()?.fetch(&payment, serial).await;
+    fetched.inspect_err(|error| note_error(node, payment, Some(serial), error)).ok()
+}
+
+fn note_error(node: &Node, payment: PaymentId, serial: Option<u64>, error: &Error) {
+    if !error.is_transient() {
+        node.archive.health.note_failed_read(FailedRead { payment, serial, why: error.to_string() });
+    }
+}
+
+/// A client may never ask again, so the node repeats the read that raised its alarm, to learn when the fault is over.
+pub(super) async fn repeat_failed_read(node: Arc<Node>) {
+    loop {
+        sleep(REPEAT_FAILED_EVERY).await;
+        let Some(read) = node.archive.health.failed_read() else { continue };
+        let is_readable = match read.serial {
+            None => look_up(&node, read.payment).await.is_some(),
+            Some(serial) => fetch(&node, read.payment, serial).await.is_some(),
+        };
+        if is_readable {
+            node.archive.health.note_readable(&read);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use tollgate_lane::{RecordPlace, SpoolRead};
 use tollgate_payment::{PaymentId, PaymentRecord};
 use tollgate_topology::ClientId;
 
+use super::reads::{fetch, look_up};
 use super::upload::load_records;
 use crate::node::Node;
 
@@ -27,13 +28,12 @@ async fn find(node: &Node, payment: PaymentId) -> Option<PaymentRecord> {
     let serial = match timeout(LOCATE_WITHIN, node.lanes.locate(payment)).await.ok()?? {
         RecordPlace::Spool(record) => return Some(record),
         RecordPlace::Archive { serial } => serial,
-        RecordPlace::Unlisted => match node.archive.get()?.lookup(&payment).await.ok()? {
+        RecordPlace::Unlisted => match look_up(node, payment).await? {
             Lookup::Accepted(listed) => listed.serial,
             Lookup::NeverAccepted | Lookup::Unknown => return None,
         },
     };
-    let fetched = node.archive.get()?.fetch(&payment, serial).await;
-    fetched.inspect_err(|error| node.archive.health.note_read_error(error)).ok()?.map(record_of)
+    fetch(node, payment, serial).await?.map(record_of)
 }
 
 /// Returns at once. The shard's lane then passes the answer on.

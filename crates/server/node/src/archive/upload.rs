@@ -8,6 +8,7 @@ use tollgate_archive::{Appended, Archive, Error, Record};
 use tollgate_lane::{SpoolSlice, Upload, UploadOutcome, WitnessRequest};
 use tollgate_topology::GroupId;
 
+use super::health::Work;
 use crate::node::Node;
 
 /// Returns at once. The shard's lane is told the outcome, whatever it is.
@@ -17,7 +18,7 @@ pub fn start_upload(node: &Arc<Node>, group: GroupId, upload: Upload) {
         let node = task_node;
         let outcome = match node.archive.get() {
             Some(archive) => run(&node, archive, group, upload).await.unwrap_or_else(|error| {
-                node.archive.health.note_failure(Some(group), &error);
+                node.archive.health.note_failure(Work::Upload(group), &error);
                 node.archive.doubt();
                 UploadOutcome::Failed
             }),
