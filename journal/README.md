@@ -39,6 +39,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [starvation.md](starvation.md): keeping payments that can never win from holding up one that can.
 - [slow-contests.md](slow-contests.md): why one doomed rival kept a coin from its owner for as long as a log was slow.
 - [slow-rivals.md](slow-rivals.md): why two rivals could take seconds in a healthy cluster, and usually took half a second.
+- [dead-validators.md](dead-validators.md): which payments waited 3 s for the claim of a dead validator, and the renewals that ended it.
 - [ledger-time.md](ledger-time.md): a time that wrong clocks cannot push ahead, who may say `expired`, and timestamps without a
   global order.
 - [rejoining.md](rejoining.md): coming back on a disk that may be old, and the holes that we found in that.

@@ -73,6 +73,12 @@ pub enum Op {
         ticket: Ticket,
         after: Timestamp,
     },
+    /// Sent to the coin's shard: the attempt that [met a slow log](Waiting::is_slowed) is still at work on this ticket.
+    /// Nothing is logged, and there is no reply.
+    Renew {
+        coin: CoinId,
+        ticket: Ticket,
+    },
 }
 
 /// The Claim of this ticket on this coin has been applied, at this watermark of the coin's shard.
@@ -132,6 +138,7 @@ impl Op {
             }
             Self::Grant(Grant { payment, .. }) | Self::CommitOffer { payment, .. } => payment.prefix(),
             Self::Read(read) => read.address().prefix(),
+            Self::Renew { coin, .. } => coin.payment.prefix(),
         }
     }
 
@@ -140,7 +147,7 @@ impl Op {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Write(write) | Self::DryRun(write) | Self::Offer(write) => write.size_bytes(),
-            Self::Grant(_) | Self::CommitOffer { .. } => size_of::<Grant>(),
+            Self::Grant(_) | Self::CommitOffer { .. } | Self::Renew { .. } => size_of::<Grant>(),
             Self::Read(_) => size_of::<Read>(),
         }
     }
@@ -152,14 +159,14 @@ impl Op {
                 matches!(write, Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. })
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
-            Self::Grant(_) => false,
+            Self::Grant(_) | Self::Renew { .. } => false,
         }
     }
 
     /// Whether a client is waiting for it.
     #[inline]
     pub fn is_urgent(&self) -> bool {
-        self.expects_reply() || matches!(self, Self::Grant(_))
+        self.expects_reply() || matches!(self, Self::Grant(_) | Self::Renew { .. })
     }
 }
 
@@ -180,7 +187,7 @@ pub struct Waiting {
     /// The ticket under which the submission first met a rival, if it has met one. In that case it has also
     /// passed a dry run. The lower ticket has priority.
     pub seniority: Option<Ticket>,
-    /// A dry run of the attempt met a slow log, so its claims will last longer than usual.
+    /// A dry run of the attempt met a slow log, so its claims may last longer than usual, while it renews them.
     pub is_slowed: bool,
     /// The longest wait that still leaves the validator time to tell its client what the write waited for.
     pub limit_ms: u16,

@@ -29,7 +29,7 @@ impl TracedCall {
                 span: SpanId::of([call.span.0]),
                 ..call
             }),
-            Op::Read(_) | Op::Grant(_) | Op::CommitOffer { .. } => None,
+            Op::Read(_) | Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } => None,
         }
     }
 

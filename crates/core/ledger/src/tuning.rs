@@ -17,8 +17,9 @@ pub struct LedgerTuning {
     pub grace: Duration,
     /// The tickets of a claim that has lasted this long are resolved.
     pub resolve_after: Duration,
-    /// Replaces `resolve_after` while a request waits for the coin, unless the holder has met a slow log. The
-    /// holder then has to start again, so this must outlast a deadlock that wait-die ends: `grace` and three round trips.
+    /// Replaces `resolve_after` while a request waits for the coin, and runs from the last renewal of a holder that has
+    /// met a slow log. The holder then has to start again, so this must outlast a deadlock that wait-die ends: `grace`
+    /// and three round trips.
     pub resolve_awaited_after: Duration,
     /// How often the floor is raised. An abort record is kept for between one and two of these intervals.
     pub floor_interval: Duration,

@@ -33,9 +33,11 @@ pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
-/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin, unless the holder's dry run
-/// met a slow log.
+/// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin. If the holder's dry run
+/// met a slow log, it runs from the holder's last renewal.
 pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
+/// How often a validator renews the claims of attempts whose dry runs met a slow log.
+pub const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader whose log has applied nothing for this long, though writes are waiting, says in dry runs that it is slow.
 pub const LOG_SLOW_AFTER: Duration = Duration::from_millis(100);
 /// It goes on saying so for this long.
@@ -113,6 +115,10 @@ const _: () = {
     assert!(
         3 * (ms(LOG_SLOW_AFTER) + 2 * ms(RAFT_TICK)) <= ms(RESOLVE_AWAITED_AFTER),
         "on a log that does not count as slow, a holder must be able to commit before it is aborted"
+    );
+    assert!(
+        5 * ms(RENEW_INTERVAL) <= ms(RESOLVE_AWAITED_AFTER),
+        "a few lost renewals must not abort a holder"
     );
     assert!(ms(RESEND_AFTER) < ms(PARK_LIMIT), "a request must be able to outwait an abandoned claim");
     assert!(

@@ -311,6 +311,13 @@ impl Attempt {
         self.is_slowed && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
     }
 
+    /// The messages that keep such a ticket's claims from being resolved early.
+    pub(crate) fn renewals(&self) -> impl Iterator<Item = Op> {
+        let claims = self.needs_more_time().then(|| self.inputs_that_are(Hold::Granted));
+        let renew = |input| Op::Renew { coin: self.payment.input(input).coin, ticket: self.ticket };
+        claims.into_iter().flatten().map(renew)
+    }
+
     /// What to tell the client of an attempt that has run out of time.
     pub(crate) fn cause_of_delay(&self, reason: RetryReason) -> RetryReason {
         match reason {

@@ -9,7 +9,7 @@ use tollgate_flow::{Cause, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::reached;
-use tollgate_topology::timeouts::REQUEST_DEADLINE;
+use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
@@ -58,6 +58,7 @@ pub struct Validator {
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
+    next_renewal: Now,
     archive_queries: ArchiveQueries,
     pub output: ValidatorOutput,
 }
@@ -76,6 +77,7 @@ impl Validator {
             shard_client,
             commit_order: CommitOrder::new(),
             tickets,
+            next_renewal: now,
             archive_queries: ArchiveQueries::default(),
             output,
         }
@@ -299,9 +301,16 @@ impl Validator {
     pub fn tick(&mut self, now: Now) {
         shrink_after_burst(&mut self.tasks);
         let (mut late, slow_after) = (Vec::new(), LONGEST_COMMIT_ORDER.min(self.tuning.deadline));
+        let must_renew = now >= self.next_renewal;
+        if must_renew {
+            self.next_renewal = now + RENEW_INTERVAL;
+        }
         for (place, task) in self.tasks.iter().filter(|(_, task)| task.began + slow_after <= now) {
             if let TaskKind::Submit(attempt) = &task.work {
                 self.commit_order.step_aside(attempt.payment(), |it| self.shard_client.ask(now, it));
+                if must_renew {
+                    attempt.renewals().for_each(|renewal| self.shard_client.tell(task.client, renewal));
+                }
             }
             let is_finishing = task.tag.is_none() && task.may_finish(now, self.tuning.deadline);
             late.extend((task.began + self.tuning.deadline <= now && !is_finishing).then_some(place));

@@ -43,10 +43,17 @@ pub(super) struct Contests {
 #[derive(Default)]
 struct Holder {
     seniority: Option<Ticket>,
-    /// Those on the claim that have met a slow log, each with how old the claim was when it joined.
-    slowed: Vec<(Ticket, Duration)>,
+    slowed: Vec<SlowedTicket>,
     /// The one payment whose first attempts give way to this holder at once.
     first_to_yield: Option<PaymentId>,
+}
+
+/// A ticket on the claim that has met a slow log. Its times are ages of the claim.
+pub(super) struct SlowedTicket {
+    ticket: Ticket,
+    pub joined: Duration,
+    /// When its validator last showed that it is alive.
+    pub renewed: Duration,
 }
 
 impl Contests {
@@ -54,16 +61,25 @@ impl Contests {
         self.get(coin).is_some()
     }
 
-    /// If tickets that have met a slow log are on the coin's claim, how old the claim was when the last one joined.
-    pub fn slowed_since(&self, coin: &CoinId) -> Option<Duration> {
-        self.get(coin)?.slowed.last().map(|&(_, age)| age)
+    pub fn slowed(&self, coin: &CoinId) -> &[SlowedTicket] {
+        self.get(coin).map_or(&[], |holder| &holder.slowed)
     }
 
     pub fn note_slowed(&mut self, coin: CoinId, ticket: Ticket, age: Duration) {
         let slowed = &mut self.mark(coin).slowed;
         // A copy of the Claim earns no more time.
-        if slowed.iter().all(|(it, _)| *it != ticket) {
-            slowed.push((ticket, age));
+        if slowed.iter().all(|it| it.ticket != ticket) {
+            slowed.push(SlowedTicket { ticket, joined: age, renewed: age });
+        }
+    }
+
+    pub fn renew(&mut self, coin: CoinId, ticket: Ticket, age: Duration) {
+        if self.has(&coin) {
+            self.mark(coin)
+                .slowed
+                .iter_mut()
+                .filter(|it| it.ticket == ticket)
+                .for_each(|it| it.renewed = age);
         }
     }
 
@@ -71,7 +87,7 @@ impl Contests {
     /// was lost.
     pub fn note_release(&mut self, coin: CoinId, ticket: Ticket) {
         if self.has(&coin) {
-            self.mark(coin).slowed.retain(|(it, _)| *it != ticket);
+            self.mark(coin).slowed.retain(|it| it.ticket != ticket);
         }
     }
 

@@ -29,7 +29,7 @@ use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
 use self::backlog::Backlog;
 use self::capacity::Capacity;
 pub(crate) use self::capacity::Ceiling;
-use self::contest::Contests;
+use self::contest::{Contests, SlowedTicket};
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
 use self::pace::LogPace;
@@ -205,6 +205,7 @@ impl Proposer {
             Op::CommitOffer { payment, ticket, after } => {
                 self.commit_offer(now, state, caller, (payment, ticket, after))
             }
+            Op::Renew { coin, ticket } => self.contests.renew(coin, ticket, state.claim_age(&coin, now)),
             Op::Read(read) => self.take_read(state, caller, read),
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
@@ -582,14 +583,16 @@ impl Proposer {
         self.replies
     }
 
-    /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried, or
-    /// every holder in turn would be aborted before it could commit. Its time runs from when it joined the claim, which
-    /// first attempts may have begun. Only a ticket that is at least as senior may join after it.
+    /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried while its
+    /// validator lives, or every holder in turn would be aborted before it could commit. Its time runs from when it
+    /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
         let is_due =
             age >= resolve_after || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)));
-        is_due && self.contests.slowed_since(&coin).is_none_or(|since| age >= since + resolve_after)
+        let has_time =
+            |it: &SlowedTicket| age < it.joined + resolve_after && age < it.renewed + resolve_awaited_after;
+        is_due && !self.contests.slowed(&coin).iter().any(has_time)
     }
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.

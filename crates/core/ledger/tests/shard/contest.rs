@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{LedgerTuning, Obstacle, Op, ShardReply, Waiting};
-use tollgate_payment::{Payment, RetryReason};
+use tollgate_ledger::{LedgerTuning, Obstacle, Op, ShardReply, StaleTicket, Waiting};
+use tollgate_payment::{Input, Payment, RetryReason};
 
 use crate::refused;
 use crate::support::{TestLeader, claim, commit, is_claimed, mint, pay, release, ticket};
@@ -16,6 +16,16 @@ fn after_dry_run(seniority: u64) -> Waiting {
 fn dry_run(payment: &Payment, time_us: u64) -> Op {
     let Op::Write(write) = claim(payment, time_us) else { unreachable!("a claim is a write") };
     Op::DryRun(write)
+}
+
+/// Waits while a validator renews the ticket every 100 ms. Returns the tickets that are stale in the end.
+fn wait_and_renew(leader: &mut TestLeader, ms: u64, input: Input, time_us: u64) -> Vec<StaleTicket> {
+    let mut stale = Vec::new();
+    for _ in 0..ms / 100 {
+        leader.send(Op::Renew { coin: input.coin, ticket: ticket(time_us) }, true);
+        stale = leader.wait(100);
+    }
+    stale
 }
 
 #[test]
@@ -217,7 +227,7 @@ fn a_slowed_ticket_does_not_keep_alive_one_whose_release_was_lost() {
     leader.send_with(claim(&holder, 3), Waiting { is_slowed: true, ..after_dry_run(2) });
     leader.round();
     leader.send_with(claim(&pay(coin, 1), 4), after_dry_run(1));
-    assert_eq!(leader.wait(800), []);
+    assert_eq!(wait_and_renew(&mut leader, 800, coin, 3), []);
     leader.call(release(coin, 3));
     assert_eq!(leader.wait(100).len(), 1);
 }
@@ -289,9 +299,22 @@ fn only_a_holder_that_met_a_slow_log_is_given_time_to_finish() {
         leader.round();
         leader.wait(0);
         leader.send_with(claim(&pay(coin, 2), 11), after_dry_run(5));
-        assert_eq!(leader.wait(700).is_empty(), is_slowed);
-        assert_eq!(leader.wait(2300).len(), 1);
+        assert_eq!(wait_and_renew(&mut leader, 700, coin, 10).is_empty(), is_slowed);
+        assert_eq!(wait_and_renew(&mut leader, 2300, coin, 10).len(), 1);
     }
+}
+
+#[test]
+fn a_holder_loses_its_time_to_finish_when_its_own_renewals_stop() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(0);
+    leader.send_with(claim(&pay(coin, 1), 10), Waiting { is_slowed: true, ..after_dry_run(10) });
+    leader.round();
+    leader.wait(0);
+    leader.send_with(claim(&pay(coin, 2), 11), after_dry_run(5));
+    assert_eq!(wait_and_renew(&mut leader, 1000, coin, 10), []);
+    assert_eq!(wait_and_renew(&mut leader, 500, coin, 11), []);
+    assert_eq!(wait_and_renew(&mut leader, 100, coin, 11).len(), 1);
 }
 
 #[test]

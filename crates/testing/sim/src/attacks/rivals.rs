@@ -1,12 +1,12 @@
-//! How long payments with rivals and copies take in a healthy cluster that is as slow as a large one under load.
+//! How long payments with rivals and copies take in a cluster that is as slow as a large one under load.
 
 use std::{iter::repeat_with, time::Duration};
 
 use tollgate_payment::{ClientRequest, Draft, Input};
 use tollgate_topology::{ChangeKind, GroupId};
 
-use super::resolver::{merge, output};
-use super::script::AttackScript;
+use super::resolver::{merge, mint, output, unseen_beside};
+use super::script::{AttackScript, MOMENT};
 use crate::network::NetworkConditions;
 
 const CONTESTS: usize = 200;
@@ -53,6 +53,50 @@ pub fn race(script: &mut AttackScript, is_restless: bool) {
     assert!(longest <= limit, "payment {id} took longer than {limit:?}: {summary}");
     assert_eq!(script.world.clients.told_to_retry, 0, "answers that were not final");
     script.world.mix.conditions = NetworkConditions::steady();
+}
+
+/// A validator loses power just after its payment has claimed a coin. Another node then gets a rival, or the same
+/// payment again. The holder is a first attempt, or has passed a dry run, which may have met a slow log.
+pub fn dead_validator(script: &mut AttackScript) {
+    const LIMIT: Duration = Duration::from_millis(1500);
+    let (near, far) = (mint(script, true), mint(script, false));
+    let (members, outsiders) = (script.members::<3>(), script.outsiders::<3>());
+    let (coin, rng) = (near.spend(0), &mut script.world.rng);
+    let (kind, is_copy) = (rng.pick(&["first attempt", "dry run", "slow log"]), rng.chance(0.5));
+    // One of these leads the holder's home.
+    let (validator, survivor) = (rng.pick(&outsiders), rng.pick(&members));
+    let holder = merge(vec![far.spend(0), coin]);
+    let waiter = if is_copy { holder.clone() } else { merge(vec![near.spend(1), coin]) };
+    script.world.clients.paused = true;
+    script.silence_directory();
+
+    if kind != "first attempt" {
+        // Two payments that can never succeed make the coin contested.
+        for index in [1, 2] {
+            script.ask(survivor, ClientRequest::Submit(merge(vec![unseen_beside(far.spend(index)), coin])));
+        }
+        script.wait_for("their end", |script| script.world.no_claims().is_ok());
+    }
+    if kind == "slow log" {
+        let until = script.world.event_queue.now() + 2 * MOMENT;
+        members.into_iter().for_each(|node| script.stall_log(node, until));
+        script.pay(survivor);
+    }
+    script.world.mix.conditions = NetworkConditions::loaded();
+    script.ask(validator, ClientRequest::Submit(holder));
+    script.wait_for("the claim", |script| script.world.replicas().any(|(_, it)| it.claims > 0));
+    script.world.crash(script.server(validator));
+
+    let cut = script.world.event_queue.now();
+    script.ask(survivor, ClientRequest::Submit(waiter));
+    let retries = script.world.clients.told_to_retry;
+    script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
+    let (took, case) = (script.world.event_queue.now() - cut, if is_copy { "copy" } else { "rival" });
+    tracing::info!(kind, case, ?took, "the waiter is answered");
+    assert!(took <= LIMIT, "after a {kind}, a {case} waited for {took:?}");
+    assert_eq!(script.world.clients.told_to_retry, retries, "the answer was not final");
+    script.world.mix.conditions = NetworkConditions::steady();
+    script.world.start(script.server(validator));
 }
 
 /// Twice a second a shard is told to change its leader. As often a disk stalls, for long enough that dry runs report it.

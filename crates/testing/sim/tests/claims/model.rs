@@ -164,7 +164,9 @@ impl ModelState {
                 reply
             }
             Op::Offer(commit) => self.write(op.prefix(), &self.gather(commit)?),
-            Op::Grant(_) | Op::CommitOffer { .. } => unreachable!("an attempt sends neither"),
+            Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } => {
+                unreachable!("an attempt sends none of these")
+            }
             Op::Read(read) => self.read_shard(*read),
             Op::Write(write) => self.write(op.prefix(), write),
             Op::DryRun(write) => match self.shards[self.shard(op.prefix())].state().judge(write, |_| false) {
