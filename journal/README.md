@@ -86,6 +86,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [public-api.md](public-api.md): what a batch and a payment cost in the API server.
 - [hostile-clients.md](hostile-clients.md): what a client, with or without a token, could take through the public port, and the limits now.
 - [every-route.md](every-route.md): one meter for all routes, fair reads of the archive and the feed, and tokens for some owners.
+- [many-tokens.md](many-tokens.md): why HTTP/2's windows do not bound memory, and one limit for all clients together.
 - [follow-or-scatter.md](follow-or-scatter.md): where a payment should live, for speed and for even shards.
 - [hot-coins.md](hot-coins.md): storms of rivals, long chains and early children.
 - [admission.md](admission.md): what paces a node, and where it refuses work.

@@ -2,7 +2,7 @@
 
 - **Decision:** One meter counts the request and the response of every route against its client, before routing. Whatever a route
   can ask of the node names the client, and is shared by client. One function stands between the routes and a payment's record.
-- **Status:** In use. It extends [hostile-clients.md](hostile-clients.md).
+- **Status:** In use. It extends [hostile-clients.md](hostile-clients.md). [many-tokens.md](many-tokens.md) replaces its rule for a crowded node, and counts windows and headers.
 - **Key figure:** 16,000 unread `GetPayment` calls took a node to 6.2 GB. They now take it to 172 MB.
 - **What lost:** A limit for each route, making a response wait for room, and making each client's requests take turns at starting.
 

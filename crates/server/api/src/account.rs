@@ -12,11 +12,17 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tollgate_topology::ClientId;
 
+use crate::backlog::{Backlog, BodyProgress};
+use crate::memory::{Charge, ConnectionMemory};
 use crate::meter::{Meter, MeteredResponse, READING_TOO_LITTLE};
 use crate::quota::{Quota, Share};
-use crate::{ApiError, Limits, Service, anonymous::Allowance};
+use crate::{ApiError, Limits, Service, anonymous::Allowance, auth::bearer_token};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// About what a gRPC call needs for its task and its buffers, which is more than any other request.
+const BYTES_PER_REQUEST: usize = 16 << 10;
+/// What a header needs beyond its text.
+const BYTES_PER_HEADER: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct ClientQuotas {
@@ -31,6 +37,8 @@ pub(crate) struct Account<'a> {
     service: &'a Arc<dyn Service>,
     quotas: &'a ClientQuotas,
     allowance: &'a Allowance,
+    memory: &'a ConnectionMemory,
+    backlog: &'a Backlog,
     owner: Mutex<Option<ConnectionOwner>>,
 }
 
@@ -44,6 +52,8 @@ struct ConnectionOwner {
 /// A request's shares of the quotas of its client, which is the caller, or else the connection's owner.
 pub(crate) struct Admitted {
     request: Option<Share<ClientId>>,
+    head: Charge,
+    body: Option<BodyProgress>,
     request_bytes: Meter,
     response_bytes: Option<Share<ClientId>>,
 }
@@ -60,19 +70,25 @@ impl ClientQuotas {
         Self {
             connections: Quota::new(limits.connections_per_client),
             requests: Quota::new(limits.requests_per_client),
-            request_bytes: Quota::of_memory(limits.body_bytes_per_client),
-            response_bytes: Quota::of_memory(limits.response_bytes_per_client),
+            request_bytes: Quota::new(limits.body_bytes_per_client),
+            response_bytes: Quota::new(limits.response_bytes_per_client),
         }
     }
 }
 
 impl<'a> Account<'a> {
-    pub fn new(service: &'a Arc<dyn Service>, quotas: &'a ClientQuotas, allowance: &'a Allowance) -> Self {
-        Self { service, quotas, allowance, owner: Mutex::new(None) }
+    pub fn new(
+        service: &'a Arc<dyn Service>,
+        quotas: &'a ClientQuotas,
+        allowance: &'a Allowance,
+        memory: &'a ConnectionMemory,
+        backlog: &'a Backlog,
+    ) -> Self {
+        Self { service, quotas, allowance, memory, backlog, owner: Mutex::new(None) }
     }
 
-    /// Counts a request that came with this token.
-    pub fn admit(&self, token: Option<&str>) -> Result<Admitted, Refused> {
+    pub fn admit(&self, asked: &Request<impl HttpBody>) -> Result<Admitted, Refused> {
+        let token = bearer_token(asked.headers());
         let (caller, mut owner) = (self.service.authenticate(token).ok(), self.owner.lock());
         let payer = caller.filter(|caller| caller.scopes.is_client());
         if let (Some(payer), None) = (payer, &*owner)
@@ -80,6 +96,7 @@ impl<'a> Account<'a> {
         {
             *owner = Some(ConnectionOwner { client: payer.client, last_token: None, _connection: share });
             self.allowance.lift();
+            self.memory.set_owner(payer.client);
         }
         let request = match &mut *owner {
             Some(owner) => {
@@ -98,12 +115,19 @@ impl<'a> Account<'a> {
         };
         let client = caller.map(|caller| caller.client).or(owner.as_ref().map(|owner| owner.client));
         let ClientQuotas { request_bytes, response_bytes, .. } = self.quotas;
+        let headers =
+            asked.headers().iter().map(|(name, value)| BYTES_PER_HEADER + name.as_str().len() + value.len());
+        let uri = asked.uri();
+        let uri_bytes = uri.path_and_query().map_or(0, |it| it.as_str().len())
+            + uri.authority().map_or(0, |it| it.as_str().len());
         Ok(Admitted {
             request,
+            head: self.memory.charge(BYTES_PER_REQUEST + uri_bytes + headers.sum::<usize>()),
+            body: (!asked.body().is_end_stream()).then(|| self.backlog.begin_body()),
             request_bytes: client
-                .map(|client| Meter::new(request_bytes.nothing_for(client)))
+                .map(|client| Meter::new(request_bytes.no_bytes_for(client, self.memory)))
                 .unwrap_or_default(),
-            response_bytes: client.map(|client| response_bytes.nothing_for(client)),
+            response_bytes: client.map(|client| response_bytes.no_bytes_for(client, self.memory)),
         })
     }
 
@@ -126,7 +150,12 @@ impl Admitted {
         routes: impl AsyncFnOnce(Request<Body>) -> Response,
     ) -> Response {
         request.extensions_mut().insert(self.request_bytes.clone());
-        let mut response = routes(request.map(|body| self.request_bytes.count(body))).await;
+        request.extensions_mut().insert(self.head.memory().clone());
+        // A copy lets go of the buffer into which the original was read.
+        if let Ok(copy) = request.uri().to_string().try_into() {
+            *request.uri_mut() = copy;
+        }
+        let mut response = routes(request.map(|body| self.request_bytes.count(body, self.body))).await;
         let Some(mut unsent) = self.response_bytes else { return response };
         if !unsent.grow(response.body().size_hint().exact().unwrap_or(0) as usize) {
             response = ApiError::rate_limited(READING_TOO_LITTLE).into_response();
@@ -134,7 +163,7 @@ impl Admitted {
             unsent.overdraw(response.body().size_hint().lower() as usize);
         }
         let is_grpc = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/grpc");
-        let (request, _request_bytes) = (Arc::new(self.request), self.request_bytes);
+        let (request, _request_bytes) = (Arc::new((self.request, self.head)), self.request_bytes);
         response.map(|body| Body::new(MeteredResponse { body, unsent, is_grpc, request, _request_bytes }))
     }
 }

@@ -55,7 +55,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
 
     let feed = FeedServer::new(FeedService::new(service.clone(), limits, stopping.clone()));
     let streams = Quota::new(limits.streams_per_client);
-    let stream_buffers = Quota::of_memory(limits.stream_buffer_bytes_per_client);
+    let stream_buffers = Quota::new(limits.stream_buffer_bytes_per_client);
     let ours =
         TollgateServer::new(Grpc { service: service.clone(), limits, streams, stream_buffers, stopping });
     // This is an interceptor, so that a caller without a credential is refused before any message is read.
@@ -181,6 +181,7 @@ impl Tollgate for Grpc {
             return Err(Status::unavailable("this node is still starting; use another endpoint"));
         }
         let caller = caller(&request);
+        let memory = request.extensions().get().expect("the server adds it to every request");
         let too_many = || Status::resource_exhausted("this client has too many streams open");
         let opening = StreamSetup {
             _share: self.streams.take(caller.client, 1).ok_or_else(too_many)?,
@@ -190,7 +191,7 @@ impl Tollgate for Grpc {
             caller,
             token: token(&request).map(String::from),
             meter: meter(&request),
-            buffers: self.stream_buffers.nothing_for(caller.client),
+            buffers: self.stream_buffers.no_bytes_for(caller.client, memory),
             requests: request.into_inner(),
         };
         Ok(Response::new(opening.into_answers()))

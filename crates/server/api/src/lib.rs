@@ -7,12 +7,14 @@
 mod account;
 mod anonymous;
 mod auth;
+mod backlog;
 mod error;
 mod feed;
 mod grpc;
 mod http;
 mod linger;
 mod lookup;
+mod memory;
 mod meter;
 mod quota;
 mod server;

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use tollgate_topology::ClientId;
 use tonic::Status;
 
+use crate::backlog::BodyProgress;
+use crate::memory::Charge;
 use crate::quota::{Share, keep_with};
 
 pub(crate) const SENDING_TOO_MUCH: &str = "this client is sending too much at once";
@@ -47,8 +49,8 @@ impl Meter {
     }
 
     /// The body fails once its client has no room for it.
-    pub fn count(&self, body: Body) -> Body {
-        Body::new(MeteredRequest { body, meter: self.clone(), prepaid: 0 })
+    pub fn count(&self, body: Body, progress: Option<BodyProgress>) -> Body {
+        Body::new(MeteredRequest { body, meter: self.clone(), prepaid: 0, progress })
     }
 }
 
@@ -62,6 +64,8 @@ struct MeteredRequest {
     meter: Meter,
     /// Bytes that were announced and counted, and have yet to arrive.
     prepaid: usize,
+    /// Until the body has ended.
+    progress: Option<BodyProgress>,
 }
 
 impl MeteredRequest {
@@ -82,8 +86,14 @@ impl HttpBody for MeteredRequest {
         // An announced length counts at once. Otherwise many bodies could each get halfway, and all fail.
         let announced = self.body.size_hint().lower().try_into().unwrap_or(usize::MAX);
         self.prepay(announced)?;
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(cx) else {
+            self.progress.iter_mut().for_each(BodyProgress::note_nothing_waiting);
+            return Poll::Pending;
+        };
+        let frame = frame.transpose()?;
         let bytes = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
+        self.progress.take_if(|_| frame.is_none());
+        self.progress.iter_mut().for_each(|progress| progress.note_read(bytes));
         self.prepay(bytes)?;
         self.prepaid -= bytes;
         Poll::Ready(frame.map(Ok))
@@ -105,8 +115,8 @@ pub(crate) struct MeteredResponse {
     /// A stated length is counted here in advance.
     pub unsent: Share<ClientId>,
     pub is_grpc: bool,
-    /// The request's place among its client's requests.
-    pub request: Arc<Option<Share<ClientId>>>,
+    /// The request's place among its client's requests, and the memory of its task and headers.
+    pub request: Arc<(Option<Share<ClientId>>, Charge)>,
     pub _request_bytes: Meter,
 }
 

@@ -6,22 +6,12 @@ use axum::body::{Body, Bytes};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 
-/// A quota of memory is crowded once all parties together hold this many times what one may.
-const CROWDED_AT: usize = 4;
-/// Each may then hold only this fraction. It is not zero, so that a few parties cannot shut the others out.
-const CROWDED_DIVISOR: usize = 16;
+use crate::memory::{Charge, ConnectionMemory};
 
 #[derive(Clone)]
 pub(crate) struct Quota<K> {
     limit: usize,
-    crowded_above: usize,
-    held: Arc<Mutex<Holdings<K>>>,
-}
-
-struct Holdings<K> {
-    by_party: HashMap<K, usize>,
-    /// An overdraft is left out, so that one party cannot make the quota crowded.
-    total: usize,
+    held: Arc<Mutex<HashMap<K, usize>>>,
 }
 
 /// A part of a quota, which is returned when this is dropped.
@@ -29,21 +19,13 @@ pub(crate) struct Share<K: Copy + Eq + Hash> {
     quota: Quota<K>,
     party: K,
     amount: usize,
+    /// A share of bytes counts against its connection too.
+    charge: Option<Charge>,
 }
 
 impl<K: Copy + Eq + Hash> Quota<K> {
     pub fn new(limit: usize) -> Self {
-        let held = Arc::new(Mutex::new(Holdings { by_party: HashMap::new(), total: 0 }));
-        Self { limit, crowded_above: usize::MAX, held }
-    }
-
-    /// A limit that shrinks when many parties use it, so that together they cannot fill the node.
-    pub fn of_memory(limit: usize) -> Self {
-        Self { crowded_above: limit.saturating_mul(CROWDED_AT), ..Self::new(limit) }
-    }
-
-    fn present_limit(&self) -> usize {
-        if self.held.lock().total < self.crowded_above { self.limit } else { self.limit / CROWDED_DIVISOR }
+        Self { limit, held: Arc::default() }
     }
 
     pub fn take(&self, party: K, amount: usize) -> Option<Share<K>> {
@@ -52,11 +34,15 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 
     pub fn held_by(&self, party: K) -> usize {
-        self.held.lock().of(party)
+        self.held.lock().get(&party).copied().unwrap_or(0)
     }
 
     pub fn nothing_for(&self, party: K) -> Share<K> {
-        Share { quota: self.clone(), party, amount: 0 }
+        Share { quota: self.clone(), party, amount: 0, charge: None }
+    }
+
+    pub fn no_bytes_for(&self, party: K, memory: &ConnectionMemory) -> Share<K> {
+        Share { quota: self.clone(), party, amount: 0, charge: Some(memory.charge(0)) }
     }
 }
 
@@ -67,7 +53,9 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     /// Returns whether there was room for so much more.
     pub fn grow(&mut self, amount: usize) -> bool {
-        amount == 0 || self.grow_within(amount, self.quota.present_limit())
+        amount == 0
+            || (self.charge.as_ref().is_none_or(Charge::may_grow)
+                && self.grow_within(amount, self.quota.limit))
     }
 
     /// Grows even beyond the limit.
@@ -77,41 +65,36 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     fn grow_within(&mut self, amount: usize, limit: usize) -> bool {
         let mut held = self.quota.held.lock();
-        let before = held.of(self.party);
+        let before = held.get(&self.party).copied().unwrap_or(0);
         let Some(after) = before.checked_add(amount).filter(|&after| after <= limit) else { return false };
-        held.set(self.party, after, self.quota.limit);
+        set(&mut held, self.party, after);
+        drop(held);
         self.amount += amount;
+        self.charge.iter_mut().for_each(|charge| charge.grow_to(self.amount));
         true
     }
 
     /// Moves all of this share into a new one.
     pub fn split_off(&mut self) -> Self {
-        mem::replace(self, self.quota.nothing_for(self.party))
+        let charge = self.charge.as_ref().map(|charge| charge.memory().charge(0));
+        mem::replace(self, Self { quota: self.quota.clone(), party: self.party, amount: 0, charge })
     }
 
     pub fn is_quota_half_full(&self) -> bool {
-        self.quota.held_by(self.party) > self.quota.present_limit() / 2
+        self.quota.held_by(self.party) > self.quota.limit / 2
     }
 }
 
 impl<K: Copy + Eq + Hash> Drop for Share<K> {
     fn drop(&mut self) {
         let mut held = self.quota.held.lock();
-        let rest = held.of(self.party) - self.amount;
-        held.set(self.party, rest, self.quota.limit);
+        let rest = held.get(&self.party).map_or(0, |held| held - self.amount);
+        set(&mut held, self.party, rest);
     }
 }
 
-impl<K: Copy + Eq + Hash> Holdings<K> {
-    fn of(&self, party: K) -> usize {
-        self.by_party.get(&party).copied().unwrap_or(0)
-    }
-
-    fn set(&mut self, party: K, amount: usize, limit: usize) {
-        let before =
-            if amount == 0 { self.by_party.remove(&party) } else { self.by_party.insert(party, amount) };
-        self.total = self.total - before.unwrap_or(0).min(limit) + amount.min(limit);
-    }
+fn set<K: Eq + Hash>(held: &mut HashMap<K, usize>, party: K, amount: usize) {
+    _ = if amount == 0 { held.remove(&party) } else { held.insert(party, amount) };
 }
 
 /// Keeps `held` alive until the response's body ends, since a stream lasts until its last response.
@@ -131,20 +114,4 @@ pub(crate) fn keep_with(bytes: Bytes, held: impl Send + 'static) -> Bytes {
         }
     }
     Bytes::from_owner(Kept(bytes, held))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn many_parties_hold_little_more_memory_than_four_and_leave_some_for_another() {
-        let quota = Quota::of_memory(160);
-        let hoard = |party| Vec::from_iter(std::iter::from_fn(|| quota.take(party, 1)));
-        let hoards = Vec::from_iter((0..30).map(hoard));
-        assert_eq!(hoards.iter().map(Vec::len).sum::<usize>(), 4 * 160 + 26 * 10);
-        assert!(quota.take(30, 10).is_some());
-        drop(hoards);
-        assert!(quota.take(30, 160).is_some());
-    }
 }

@@ -1,6 +1,6 @@
 //! Connections: accepting them, bounding what they may hold, and shutting them down gracefully.
 
-use std::{io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use axum::http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
@@ -13,21 +13,24 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio::{sync::watch, task::JoinSet};
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 use tollgate_topology::Scope;
 use tower::ServiceExt;
 
 use crate::account::{Account, ClientQuotas, Refused};
 use crate::anonymous::{Allowance, AllowanceSpent, AnonymousPool, MeteredSocket};
+use crate::backlog::Backlog;
 use crate::linger::{Linger, UnreadBody};
+use crate::memory::{ConnectionMemory, MemoryPool};
 use crate::quota::{Quota, Share, keep_until_end_of};
-use crate::{ApiError, Service, auth::bearer_token, grpc, http};
+use crate::{ApiError, Service, grpc, http};
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
-const FRAME_BYTES: u32 = 256 << 10;
-/// A stream that is not being read holds this much, which no quota counts.
-const STREAM_WINDOW_BYTES: u32 = 512 << 10;
+/// Every connection may have a buffer of this size, which is not counted.
+const FRAME_BYTES: u32 = 64 << 10;
+/// A stream can send this much in a round trip, which is 34,000 ordinary payments a second at 50 ms.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The windows of several streams, so that one stalled stream does not block the others on its connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const PING_PERIOD: Duration = Duration::from_secs(20);
@@ -68,6 +71,8 @@ pub struct Limits {
     pub body_bytes_per_client: usize,
     /// For the responses that one client has yet to read, on every route.
     pub response_bytes_per_client: usize,
+    /// For all that the open connections hold together. Beyond it, the client with the most loses a connection.
+    pub memory_bytes: usize,
     /// A connection is closed after this long with no request in progress. Incomplete headers do not count as
     /// a request.
     pub idle_timeout: Duration,
@@ -97,6 +102,7 @@ impl Default for Limits {
             stream_buffer_bytes_per_client: 128 << 20,
             body_bytes_per_client: 256 << 20,
             response_bytes_per_client: 64 << 20,
+            memory_bytes: 1 << 30,
             idle_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(20),
             stop_timeout: Duration::from_secs(5),
@@ -158,6 +164,7 @@ impl ApiServer {
             tls,
             limits,
             quotas: ClientQuotas::new(limits),
+            memory: MemoryPool::new(limits.memory_bytes),
             stopping: stopping.clone(),
         };
 
@@ -200,25 +207,26 @@ struct ConnectionContext {
     tls: Option<TlsAcceptor>,
     limits: Limits,
     quotas: ClientQuotas,
+    memory: MemoryPool,
     stopping: CancellationToken,
 }
 
 impl ConnectionContext {
     async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
-        let unread = UnreadBody::default();
+        let (unread, member) = (UnreadBody::default(), self.memory.open());
         let socket =
             MeteredSocket { socket, allowance: allowance.clone(), linger: Linger::new(unread.clone()) };
         let connection = async {
             let Some(tls) = &self.tls else {
-                return self.serve_http(socket, from, &allowance, &unread).await;
+                return self.serve_http(socket, from, &allowance, &unread, &member.memory).await;
             };
             let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
             if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
-                self.serve_http(socket, from, &allowance, &unread).await;
+                self.serve_http(socket, from, &allowance, &unread, &member.memory).await;
             }
         };
-        allowance.run(connection).await;
+        member.evicted.run_until_cancelled(allowance.run(connection)).await;
     }
 
     async fn serve_http(
@@ -227,12 +235,14 @@ impl ConnectionContext {
         from: IpAddr,
         allowance: &Allowance,
         unread: &UnreadBody,
+        memory: &ConnectionMemory,
     ) {
-        let (activity, account) = (Activity::default(), Account::new(&self.service, &self.quotas, allowance));
+        let (activity, backlog) = (Activity::default(), Backlog::new(memory.charge(0)));
+        let account = Account::new(&self.service, &self.quotas, allowance, memory, &backlog);
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
             request.extensions_mut().insert(AllowanceSpent(allowance.spent.clone()));
-            let (under_way, admitted) = (activity.begin(), account.admit(bearer_token(request.headers())));
+            let (under_way, admitted) = (activity.begin(), account.admit(&request));
             let is_http1 = request.version() < Version::HTTP_2;
             let request =
                 request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });
@@ -256,10 +266,15 @@ impl ConnectionContext {
                 Ok(response.map(|body| keep_until_end_of(body, under_way)))
             }
         });
-        let http = http_settings();
+        let (http, receiver) = (http_settings(), backlog.clone());
+        let socket = InspectReader::new(socket, move |bytes| receiver.note_received(bytes));
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), respond));
+        let served = poll_fn(|cx| {
+            backlog.note_poll();
+            connection.as_mut().poll(cx)
+        });
         tokio::select! {
-            _ = &mut connection => return,
+            _ = served => return,
             () = activity.idle_for(self.limits.idle_timeout) => {}
             () = allowance.spent.cancelled() => {}
             () = account.until_lapsed() => {}

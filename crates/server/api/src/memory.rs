@@ -1,0 +1,176 @@
+//! One bound on the memory of all connections together, however many clients there are.
+//!
+//! Everything that a connection makes the node keep is charged to it: its requests with their headers, their bodies and
+//! responses, and its [backlog](crate::backlog). When the sum passes the limit, the client that holds the most loses its
+//! largest connection. So a client that holds less than an equal share is never harmed. Refusing more would not do:
+//! what a client has sent and does not read stays for as long as its connection.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tollgate_topology::ClientId;
+
+#[derive(Clone)]
+pub(crate) struct MemoryPool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    limit: usize,
+    open: HashMap<u64, OpenConnection>,
+    opened: u64,
+    /// The sum over the open connections.
+    open_bytes: usize,
+    /// This includes what closed connections have left behind, such as payments that are still being decided.
+    all_bytes: usize,
+}
+
+struct OpenConnection {
+    /// All anonymous connections count as one client.
+    owner: Option<ClientId>,
+    bytes: usize,
+    evicted: CancellationToken,
+}
+
+/// One connection's account in the pool.
+#[derive(Clone)]
+pub(crate) struct ConnectionMemory {
+    pool: MemoryPool,
+    number: u64,
+}
+
+/// Bytes that count against a connection until this is dropped.
+pub(crate) struct Charge {
+    memory: ConnectionMemory,
+    bytes: usize,
+}
+
+/// A connection can be evicted until this is dropped.
+pub(crate) struct Membership {
+    pub memory: ConnectionMemory,
+    pub evicted: CancellationToken,
+}
+
+impl MemoryPool {
+    pub fn new(limit: usize) -> Self {
+        Self(Arc::new(Mutex::new(PoolState { limit, ..PoolState::default() })))
+    }
+
+    pub fn open(&self) -> Membership {
+        let (mut state, evicted) = (self.0.lock(), CancellationToken::new());
+        state.opened += 1;
+        let number = state.opened;
+        state.open.insert(number, OpenConnection { owner: None, bytes: 0, evicted: evicted.clone() });
+        Membership { memory: ConnectionMemory { pool: self.clone(), number }, evicted }
+    }
+}
+
+impl PoolState {
+    fn change(&mut self, number: u64, before: usize, after: usize) {
+        self.all_bytes = self.all_bytes - before + after;
+        if let Some(connection) = self.open.get_mut(&number) {
+            connection.bytes = connection.bytes - before + after;
+            self.open_bytes = self.open_bytes - before + after;
+        }
+        while self.open_bytes > self.limit {
+            self.evict();
+        }
+    }
+
+    fn evict(&mut self) {
+        let mut by_client = HashMap::<_, usize>::new();
+        self.open.values().for_each(|it| *by_client.entry(it.owner).or_default() += it.bytes);
+        let largest = self.open.iter().max_by_key(|(_, it)| (by_client[&it.owner], it.bytes));
+        let (&number, OpenConnection { owner, bytes, .. }) =
+            largest.expect("some connection holds the bytes");
+        tracing::warn!(client = ?owner, bytes, "closing a connection, because clients hold too much memory");
+        self.close(number);
+    }
+
+    fn close(&mut self, number: u64) {
+        if let Some(connection) = self.open.remove(&number) {
+            self.open_bytes -= connection.bytes;
+            connection.evicted.cancel();
+        }
+    }
+}
+
+impl ConnectionMemory {
+    pub fn set_owner(&self, client: ClientId) {
+        self.pool.0.lock().open.entry(self.number).and_modify(|it| it.owner = Some(client));
+    }
+
+    pub fn charge(&self, bytes: usize) -> Charge {
+        let mut charge = Charge { memory: self.clone(), bytes: 0 };
+        charge.grow_to(bytes);
+        charge
+    }
+}
+
+impl Charge {
+    pub fn memory(&self) -> &ConnectionMemory {
+        &self.memory
+    }
+
+    pub fn grow_to(&mut self, bytes: usize) {
+        if bytes > self.bytes {
+            self.memory.pool.0.lock().change(self.memory.number, self.bytes, bytes);
+            self.bytes = bytes;
+        }
+    }
+
+    /// False while closed connections have left so much behind that the pool holds twice its limit. That ends within
+    /// seconds, as their payments are decided.
+    pub fn may_grow(&self) -> bool {
+        let state = self.memory.pool.0.lock();
+        state.all_bytes / 2 <= state.limit
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.memory.pool.0.lock().change(self.memory.number, self.bytes, 0);
+        }
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.memory.pool.0.lock().close(self.memory.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hold(pool: &MemoryPool, client: u32, bytes: usize) -> (Membership, Charge) {
+        let member = pool.open();
+        member.memory.set_owner(ClientId(client));
+        let charge = member.memory.charge(bytes);
+        (member, charge)
+    }
+
+    #[test]
+    fn the_client_that_holds_the_most_loses_its_largest_connection() {
+        let pool = MemoryPool::new(100);
+        let all =
+            [(1, 40), (2, 20), (2, 25), (2, 10), (3, 10)].map(|(client, bytes)| hold(&pool, client, bytes));
+        assert_eq!(all.each_ref().map(|it| it.0.evicted.is_cancelled()), [false, false, true, false, false]);
+
+        drop(all);
+        let state = pool.0.lock();
+        assert_eq!((state.open.len(), state.open_bytes, state.all_bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn what_closed_connections_leave_behind_evicts_nobody_and_is_bounded_too() {
+        let pool = MemoryPool::new(100);
+        let (honest, charge) = hold(&pool, 1, 10);
+        let mut left = Vec::from_iter((2..5).map(|client| hold(&pool, client, 80).1));
+        assert!(!honest.evicted.is_cancelled() && !charge.may_grow());
+        left.pop();
+        assert!(charge.may_grow());
+    }
+}
