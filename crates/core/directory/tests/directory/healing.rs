@@ -231,3 +231,24 @@ fn nobody_is_told_to_start_a_node_whose_disk_is_gone() {
     let advice = model.status().alarms.remove(0).message;
     assert!(advice.contains("tollgate vouch node-5") && !advice.contains("Start"), "{advice}");
 }
+
+#[test]
+fn a_dead_machine_that_has_had_two_node_ids_is_no_outage() {
+    let mut model = SimulatedCluster::new(6);
+    let lifecycles =
+        |model: &SimulatedCluster| [4, 7].map(|node| model.view().node(NodeId(node)).unwrap().lifecycle);
+    model.stop(4);
+    assert_eq!(model.join(profile(4, 0)), Ok(NodeId(7)));
+    model.settle();
+    // The machine runs on its first disk again for a moment, and then dies.
+    model.stop(7);
+    model.start(4);
+    model.run(10);
+    assert_eq!(lifecycles(&model), [NodeLifecycle::Active; 2]);
+    model.stop(4);
+
+    model.run(70);
+    assert_eq!(lifecycles(&model), [NodeLifecycle::GivenUp; 2]);
+    model.settle();
+    assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
+}
