@@ -630,7 +630,7 @@ What must hold is that such a count never completes a majority. That takes a thi
 
 **The system did too little.** Neither seed gave a wrong answer, and it was tempting to excuse both. But on that news a replica forgot only A's acknowledgements of entries. It kept A's vote,
 and A's confirmation of a read. The attack `two-twins` has the old leader confirm a read with the other twin and a laggard. With the old behaviour planted (`keep-twins-support`), it answers
-`NotFound` for an accepted payment in 50 seeds of 50. A kept vote could likewise give one term two leaders; we reasoned that out, and have no attack for it. Groups of three are not affected, since two twins there
+`NotFound` for an accepted payment in 50 seeds of 50. A kept vote could likewise give one term two leaders; the attack `two-twins-vote`, written later, shows that in 300 seeds of 300 with `keep-twins-vote` planted. Groups of three are not affected, since two twins there
 are outside the guarantees. A replica now forgets votes and confirmations too, and the attack passes in 50 seeds of 50.
 
 The check now excuses a receiver only if it had joined before the later start did, and a younger process of its own node answered that start. What such a receiver does with the message is left to the attack,
@@ -677,11 +677,14 @@ A machine lost its disk and joined again, so n5 replaced n2, and then the machin
 With n5 silent, it took n2 for a restored disk and made it active again. The zone now had three active nodes, two of them silent, which looked like an outage, and an outage holds repairs back for as long as it lasts.
 So three shards stayed at two copies. No answer was wrong.
 
-The test for an outage now counts machines, by their addresses, and not nodes. The seed then gives up both nodes and passes. No check changed, and no scripted attack covers this.
+The test for an outage now counts machines, by their addresses, and not nodes. The seed then gives up both nodes and passes. No check changed. The directory's test `a_dead_machine_that_has_had_two_node_ids_is_no_outage` fails without the fix.
 
 ## A planted bug that a second rule hid
 
-After 21c022b the attack `second-vote` no longer caught `vote-twice`. A candidate now forgets a vote when it learns of the voter's later start, so the second vote alone makes no second leader. The planted bug now
-switches off both rules, which is the behaviour that it had before. The attack and its checks are unchanged. An independent review found this **less strict than before:** deleting the abstention alone used to fail the attack, and now would not.
-The abstention is still needed, since forgetting a vote cannot undo an election that is already won. An attack for that case is owed. In it, the first candidate wins and crashes before it has synced an entry,
-while the second candidate's request to the rolled-back voter is held up.
+After 21c022b the attack `second-vote` no longer caught `vote-twice`. A candidate now forgets a vote when it learns of the voter's later start, so the second vote alone makes no second leader. The planted bug was
+first changed to switch off both rules, which is the behaviour that it had before. An independent review found this **less strict than before:** deleting the abstention alone used to fail the attack, and then did not.
+The abstention is still needed, since forgetting a vote cannot undo an election that is already won.
+
+The attack `forgotten-win` now plays that case, and `vote-twice` again switches off the abstention alone. The first candidate wins and crashes before it has synced an entry, so no fence stops the second.
+That gives a term two leaders in 78 seeds of 100 with the bug planted, and in none without. We had expected it to need five voters and a delayed request, but three voters do. Our first script caught nothing in the shard,
+because it crashed the winner before the checker had seen it lead. `second-vote` is unchanged, and now fails only if both rules are lost.

@@ -7,6 +7,7 @@
 
 use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, HardState, Message};
 use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{Membership, NodeId, ReplicaId};
 
 use crate::ReplicaTuning;
@@ -290,7 +291,9 @@ impl<D: Disk> RaftNode<D> {
         raft.read_only.pending_read_index.values_mut().for_each(|read| _ = read.acks.remove(&id));
         let votes = raft.prs().votes().clone();
         raft.mut_prs().reset_votes();
-        for (voter, vote) in votes.into_iter().filter(|(voter, _)| *voter != id) {
+        for (voter, vote) in
+            votes.into_iter().filter(|(voter, _)| *voter != id || planted(Bug::KeepTwinsVote))
+        {
             raft.mut_prs().record_vote(voter, vote);
         }
     }

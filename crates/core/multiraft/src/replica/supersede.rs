@@ -131,7 +131,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if known.is_some_and(|known| known.incarnation != start.incarnation) {
             self.forget(io, id.node);
             self.forget_answer(id);
-            if !planted(Bug::KeepTwinsSupport) && !planted(Bug::VoteTwice) {
+            if !planted(Bug::KeepTwinsSupport) {
                 // If this process has a stand-in too, the later start may have rejoined without hearing from it.
                 self.raft.forget_support(id);
             }

@@ -11,6 +11,38 @@ use crate::network::{Cut, Packet};
 /// Enough for a few rounds of an election, and well within a claim's 10 s.
 const ELECTION_LIMIT: Duration = Duration::from_secs(6);
 
+/// The election is over, so nobody can take the first vote back. No log shows that it was won, so no fence stops the
+/// second candidate. Only the voter's abstention does.
+pub fn forgotten_win(script: &mut AttackScript) {
+    let [one, other, second] = script.members();
+    script.silence_directory();
+    script.link_only(&[]);
+    script.wait(Duration::from_secs(3));
+    let backups = [one, other].map(|node| script.back_up(node));
+    script.link_only(&[(one, other)]);
+    script.wait_for("the first winner", |script| script.has_won(one) || script.has_won(other));
+    let (first, voter, backup) =
+        if script.has_won(one) { (one, other, backups[1]) } else { (other, one, backups[0]) };
+    script.link_only(&[]);
+    script.stall_log(first, script.world.event_queue.now() + 2 * MOMENT);
+    script.wait(MOMENT);
+
+    // The crash usually takes the winner's first entry. It cannot rejoin without the second candidate, but it answers.
+    script.world.crash(script.server(first));
+    script.roll_back(voter, backup);
+    script.world.start(script.server(first));
+    script.link_only(&[(voter, first), (voter, second)]);
+    script.wait_for("the rejoin", |script| script.has_joined(voter));
+
+    // The voter must not stand first, since that would begin a new term.
+    script.link_only(&[]);
+    script.slow_down(voter);
+    script.wait(MOMENT);
+    script.link_only(&[(voter, second)]);
+    script.wait(Duration::from_secs(3));
+    script.restore_pace(voter);
+}
+
 /// If the removal were proposed, the voter to be removed would commit it, and the one that is cut off would never
 /// hear of it. A shard once forked after that, when two other members came back on old disks.
 pub fn unheard_voter(script: &mut AttackScript) {

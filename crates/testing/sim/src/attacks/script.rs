@@ -7,6 +7,7 @@ use tollgate_multiraft::ReplicaStatus;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
 
+use crate::clock::SimClock;
 use crate::disk::DiskQueue;
 use crate::network::{Cut, Packet, Tap};
 use crate::server::SimInput;
@@ -99,6 +100,11 @@ impl<'a> AttackScript<'a> {
 
     pub fn term_on(&self, node: NodeId) -> u64 {
         self.status_on(node).route.expect("the replica is initialized").term
+    }
+
+    /// Unlike [`Self::leads`], this holds before the node has committed anything in its term.
+    pub fn has_won(&self, node: NodeId) -> bool {
+        self.status_on(node).route.is_some_and(|route| route.leader == Some(node))
     }
 
     pub fn has_joined(&self, node: NodeId) -> bool {
@@ -239,8 +245,16 @@ impl<'a> AttackScript<'a> {
 
     /// Slows the node's clock, so that its timeouts take a hundred times as long.
     pub fn slow_down(&mut self, node: NodeId) {
+        self.set_pace(node, 1);
+    }
+
+    pub fn restore_pace(&mut self, node: NodeId) {
+        self.set_pace(node, SimClock::TRUE_PACE);
+    }
+
+    fn set_pace(&mut self, node: NodeId, pace: u32) {
         let (server, now) = (self.server(node), self.world.event_queue.now());
-        self.world.servers[server].process.as_mut().expect("the server is running").clock.set_pace(now, 1);
+        self.world.servers[server].process.as_mut().expect("the server is running").clock.set_pace(now, pace);
     }
 
     /// No write to the node's log that begins from now on is synced before this time.
