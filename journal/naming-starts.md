@@ -19,7 +19,7 @@ assert as much of the rule as they can see, which is that the start behind a vot
 
 The check excuses two receivers, with which no later start has to register: one that has been removed from the group, and one that is itself a replaced twin.
 It also excuses late messages from a process that had ended before its successor began.
-A third excuse came later, with [an eighth bug](bugs.md#two-twins-in-one-group-of-five), which needs two twins and so lies outside the model.
+A third excuse came later, with [an eighth bug](bugs.md#two-twins-in-one-group-of-five), which needs two twins and so has [a model of its own](#two-twins-of-five).
 
 The check was wrong once (seed 2935 of `--twins`, at 690f075). A voter came back on a disk from before a member's removal. Its partners had dropped that member from
 their tables, so it never heard of the stand-in. The first process then woke, as the leader of term 4, and wrote to this voter in term 7. Raft discarded the
@@ -97,8 +97,14 @@ In the other, the model kept answers by node, where the code keeps them by repli
 | Late messages: an envelope arrives at once or never | A late one has an older table, and is judged by the same comparison. Learning of a commit is a free step, since a late heartbeat caused the third bug. |
 | The learner and joint steps: a move is one entry that needs both majorities | A rejoining replica asks the members before and after a stored entry. Undone and retargeted moves, and drops, meet twins only in the simulator. **We trust this row least.** |
 | Syncs: a table is saved at once | The code holds answers until the sync. A mistake there would show only in the simulator's power cuts. |
-| Five replicas, a third process, twins of two nodes, a second split | A second split is like the first now that nothing is inherited. The simulator has the others, but for a third process. |
+| Five replicas, a third process, twins of two nodes, a second split | A second split is like the first now that nothing is inherited. Two twins of five are modelled below. Nothing covers a third process. |
 | Generations above two | Only their order matters, but a longer duel is not searched. |
 | The source shard after the split | It can only create the new replica, which the model lets any member do at any time. |
 | A vouch that is still in force when the stand-in runs | It is outside the guarantees. News of the stand-in voids the vouch, [now also if its generation is lower](doubts.md). Only the attacks `vouched-twin` and `twin-vouched-alone` cover that. |
 | A machine that is reverted with its memory | It is the same start twice, which no table can tell apart. The guarantees now say so. |
+
+### Two twins of five
+
+With two twins a replaced start *can* count, at the other replaced process, so the first model's rule does not apply. [A second model](../crates/testing/sim/tests/rejoin/two_twins.rs) checks the quorums instead:
+a term has one leader, and a deposed leader confirms no read. It has one election with up to two candidates, and no logs, moves or duels. It finds no fault in 2,900,178 states, or in 17,473,299 if votes may arrive
+late (`--ignored`). It finds one as soon as a twin's vote is kept, a twin's confirmation is kept, or a rejoining replica does not abstain.

@@ -8,6 +8,7 @@
 mod case;
 mod model;
 mod replica;
+mod two_twins;
 
 use rayon::prelude::*;
 use stateright::{Checker, HasDiscoveries, Model};
