@@ -14,7 +14,7 @@ use tollgate_payment::{
     SignedPayment, Verdict,
 };
 
-use crate::programs::{duckdb_python, run, start_s3};
+use crate::programs::{DUCKDB_PYTHON, run, start_s3};
 use crate::support::*;
 
 const QUERY: &str = "
@@ -39,7 +39,7 @@ fn formed(spec: Spec) -> LocalCluster {
 
 /// The submissions in the archive, in hex, in the order of their timestamps.
 fn read_with_duckdb(archive: &Path) -> Vec<String> {
-    run(Command::new(duckdb_python()).current_dir(archive).args(["-c", QUERY]))
+    run(Command::new(&*DUCKDB_PYTHON).current_dir(archive).args(["-c", QUERY]))
         .lines()
         .map(String::from)
         .collect()

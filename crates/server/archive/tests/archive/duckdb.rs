@@ -27,7 +27,7 @@ print(chain.hex())
 
 #[tokio::test]
 async fn duckdb_says_who_paid_whom_how_much() {
-    let python = duckdb_python();
+    let python = &*DUCKDB_PYTHON;
     let [issuer, alice, bob] = [1, 2, 3].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let ledger = Ledger { id: LEDGER, issuer: issuer.public() };
     let to = |key: &SecretKey, amount| Output { owner: key.public(), amount: Amount::new(amount).unwrap() };

@@ -9,8 +9,9 @@ use std::{
     time::Duration,
 };
 
-/// The program that `variable` names, or else the one that `install` puts under `target/`.
-pub fn tool(variable: &str, program: &str, install: impl FnOnce(&Path)) -> PathBuf {
+/// The program that `variable` names, or else the one that `install` puts under `target/`. Call it once in a process,
+/// or two tests may install into one folder at the same time.
+fn tool(variable: &str, program: &str, install: impl FnOnce(&Path)) -> PathBuf {
     env::var_os(variable).map(PathBuf::from).unwrap_or_else(|| {
         let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join(variable.to_lowercase());
         if !root.join("installed").exists() {
@@ -27,7 +28,7 @@ pub fn run(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
     tool("TOLLGATE_S3S_FS", "bin/s3s-fs", |root| {
         run(Command::new(env!("CARGO"))
             .args(["install", "s3s-fs@0.14.1", "--features", "binary", "--root"])
@@ -66,9 +67,9 @@ pub fn start_s3(folder: &Path) -> (S3Server, String) {
 }
 
 /// A Python that has `duckdb`.
-pub fn duckdb_python() -> PathBuf {
+pub static DUCKDB_PYTHON: LazyLock<PathBuf> = LazyLock::new(|| {
     tool("TOLLGATE_DUCKDB_PYTHON", "bin/python", |root| {
         run(Command::new("python3").args(["-m", "venv"]).arg(root));
         run(Command::new(root.join("bin/pip")).args(["install", "duckdb"]));
     })
-}
+});
