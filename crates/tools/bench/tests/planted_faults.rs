@@ -148,6 +148,10 @@ async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     if fault == PlantedFault::NeverDecidesSome {
         plan.patience = Duration::from_secs(1);
     }
+    // The children of a payment that was wrongly called expired are never decided, so the load waits all this time.
+    if fault == PlantedFault::ExpiresSomeEarly {
+        plan.patience = Duration::from_secs(10);
+    }
     if fault == PlantedFault::LetsSomeExpire {
         (plan.seconds, plan.lifetime) = (5, Duration::from_secs(1));
     }

@@ -77,7 +77,9 @@ fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) 
 
     let has_expiry = submissions[0].0.expiry() == SOON;
     let case = ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers };
-    let checker = case.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    // A few large cases outlast the rest, and would leave most of a large machine idle.
+    let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 8);
+    let checker = case.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states, offers: {offers}", checker.unique_state_count());
     checker.assert_properties();
 }
