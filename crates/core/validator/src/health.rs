@@ -19,8 +19,15 @@ const PERIOD: Duration = Duration::from_millis(200);
 const PASSED_OVER_BY: Duration = Duration::from_millis(250);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
 const SLOW_PERIODS: u32 = 3;
-/// A congested shard may have as many calls outstanding as it answered in the last period, plus this many.
-const SPARE_CALLS: usize = 32;
+/// A limit on a shard stays until it has refused nothing for this long. The limit is what ends the queue, so a quick
+/// shard is no sign that it can go: everything that was refused is about to come back.
+const LIMIT_OUTLASTS_REFUSALS: Duration = Duration::from_secs(1);
+
+/// A congested shard may have as many calls outstanding as it answered in the last period, plus this many. Every
+/// validator adds its own to the shard's queue, and a cluster has about as many validators as shards.
+pub(crate) fn spare_calls(shards: usize) -> usize {
+    (1024 / shards).clamp(2, 32)
+}
 
 /// The extra delay before and between probes, in a cluster of this many shards. In a large cluster each validator sends
 /// a shard only an occasional request, so frequent probes would be a hundred times that traffic, just when the cluster
@@ -44,6 +51,8 @@ pub(crate) struct ShardHealth {
     slow_periods: u32,
     /// The number of replies in the last period, if the shard is congested.
     congested: Option<usize>,
+    /// Until then, the shard counts as congested because work for it has been refused.
+    limited_until: Now,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
 }
@@ -125,19 +134,30 @@ impl ShardHealth {
     }
 
     /// Returns how many more calls may be made until the next tick, and why not more, if there is a limit.
-    pub fn tick(&mut self, now: Now, owed: usize) -> Option<(usize, RetryReason)> {
-        self.silent_since.get_or_insert(now);
+    pub fn tick(&mut self, now: Now, owed: Option<usize>, spare: usize) -> Option<(usize, RetryReason)> {
+        if owed.is_some() || self.detour.is_some() {
+            self.silent_since.get_or_insert(now);
+        } else if !self.is_down(now) {
+            self.silent_since = None;
+        }
         if now >= self.period.began + PERIOD {
             let ended = std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
             let is_slow =
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
-            self.congested = (self.slow_periods == SLOW_PERIODS).then_some(ended.replies);
+            let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
+            self.congested = is_congested.then_some(ended.replies);
         }
         if self.is_down(now) {
             return Some((0, RetryReason::NoMajority));
         }
-        self.congested.map(|replies| ((replies + SPARE_CALLS).saturating_sub(owed), RetryReason::Overloaded))
+        let calls_left = (self.congested? + spare).saturating_sub(owed.unwrap_or(0));
+        Some((calls_left, RetryReason::Overloaded))
+    }
+
+    /// Records that the limit has refused some work.
+    pub fn note_refusal(&mut self, now: Now) {
+        self.limited_until = now + LIMIT_OUTLASTS_REFUSALS;
     }
 
     /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:
@@ -162,7 +182,7 @@ impl ShardHealth {
 
     /// Whether this record is worth keeping when the shard has no calls outstanding.
     pub fn is_troubled(&self, now: Now) -> bool {
-        self.is_down(now) || self.detour.is_some()
+        self.is_down(now) || self.detour.is_some() || now < self.limited_until
     }
 
     fn silence(&self, now: Now) -> Duration {

@@ -18,7 +18,7 @@ use tollgate_topology::timeouts::{
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use self::outbox::Outbox;
-use crate::health::{Period, ShardHealth, restraint};
+use crate::health::{Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
 /// resend.
@@ -87,6 +87,7 @@ struct ShardLimit {
     range: IdRange,
     calls_left: usize,
     reason: RetryReason,
+    has_refused: bool,
 }
 
 impl<T: Copy> ShardClient<T> {
@@ -112,6 +113,7 @@ impl<T: Copy> ShardClient<T> {
         };
         let mut limited = prefixes.clone().filter_map(|prefix| limit_of(&self.limits, prefix));
         if let Some(spent) = limited.find(|&position| self.limits[position].calls_left == 0) {
+            self.limits[spent].has_refused = true;
             return Err(self.limits[spent].reason);
         }
         for prefix in prefixes {
@@ -396,7 +398,10 @@ impl<T: Copy> ShardClient<T> {
     /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
     fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
         let mut suspects = Vec::new();
-        self.limits.clear();
+        for limit in self.limits.drain(..).filter(|limit| limit.has_refused) {
+            self.healths.entry(self.map.route(limit.range.first).group).or_default().note_refusal(now);
+        }
+        let spare = spare_calls(self.map.routes().len());
         self.healths.retain(|group, health| {
             owed[self.map.position(group.first())].is_some() || health.is_troubled(now)
         });
@@ -406,8 +411,8 @@ impl<T: Copy> ShardClient<T> {
         for (group, health) in &mut self.healths {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
-            if let Some((calls_left, reason)) = health.tick(now, owed[position].unwrap_or(0)) {
-                self.limits.push(ShardLimit { range: route.range, calls_left, reason });
+            if let Some((calls_left, reason)) = health.tick(now, owed[position], spare) {
+                self.limits.push(ShardLimit { range: route.range, calls_left, reason, has_refused: false });
             }
             if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
                 suspects.push(route.range.first);
