@@ -16,7 +16,7 @@ use tollgate_ledger::{
 };
 use tollgate_multiraft::disk::{Corrupt, Disk, DiskDone, ExpiredRows, History};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, ReplicaStatus, Superseded, Vouch};
-use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{
     ClientId, GroupChange, GroupId, IdRange, Membership, NodeId, Now, Route, Slowness, Timestamp,
@@ -382,6 +382,11 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// with its replies.
     pub fn set_backpressure(&mut self, has_backpressure: bool) {
         self.has_backpressure = has_backpressure;
+    }
+
+    /// See [`Validator::closed_ranges`].
+    pub fn closed_ranges(&self) -> impl Iterator<Item = (IdRange, Retry)> {
+        self.validator.closed_ranges()
     }
 
     /// While this is set, leaders make no entries and confirm no reads, so that their batches grow.

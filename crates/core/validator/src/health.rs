@@ -19,9 +19,9 @@ const PERIOD: Duration = Duration::from_millis(200);
 const PASSED_OVER_BY: Duration = Duration::from_millis(250);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
 const SLOW_PERIODS: u32 = 3;
-/// A limit on a shard stays until it has refused nothing for this long. The limit is what ends the queue, so a quick
+/// A limit on a shard stays for this long after it was last used up. The limit is what ends the queue, so a quick
 /// shard is no sign that it can go: everything that was refused is about to come back.
-const LIMIT_OUTLASTS_REFUSALS: Duration = Duration::from_secs(1);
+const LIMIT_LINGERS: Duration = Duration::from_secs(1);
 
 /// A congested shard may have as many calls outstanding as it answered in the last period, plus this many. Every
 /// validator adds its own to the shard's queue, and a cluster has about as many validators as shards.
@@ -51,7 +51,7 @@ pub(crate) struct ShardHealth {
     slow_periods: u32,
     /// The number of replies in the last period, if the shard is congested.
     congested: Option<usize>,
-    /// Until then, the shard counts as congested because work for it has been refused.
+    /// Until then, the shard counts as congested because its limit has been used up.
     limited_until: Now,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
@@ -133,7 +133,8 @@ impl ShardHealth {
         self.detour.take().is_some()
     }
 
-    /// Returns how many more calls may be made until the next tick, and why not more, if there is a limit.
+    /// Returns how many more calls may be made until the next tick, and why not more, if there is a limit. `owed` is
+    /// `None` if the shard has no calls outstanding.
     pub fn tick(&mut self, now: Now, owed: Option<usize>, spare: usize) -> Option<(usize, RetryReason)> {
         if owed.is_some() || self.detour.is_some() {
             self.silent_since.get_or_insert(now);
@@ -155,9 +156,8 @@ impl ShardHealth {
         Some((calls_left, RetryReason::Overloaded))
     }
 
-    /// Records that the limit has refused some work.
-    pub fn note_refusal(&mut self, now: Now) {
-        self.limited_until = now + LIMIT_OUTLASTS_REFUSALS;
+    pub fn note_limit_used_up(&mut self, now: Now) {
+        self.limited_until = now + LIMIT_LINGERS;
     }
 
     /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:

@@ -7,10 +7,12 @@ use std::time::Duration;
 use slab::Slab;
 use tollgate_flow::{Cause, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write};
-use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
+};
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE};
-use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
 use crate::attempt::retry_later;
@@ -273,6 +275,11 @@ impl Validator {
     /// `serving` says that the node which answers is the shard's leader.
     pub fn take_probe_answer(&mut self, now: Now, from: NodeId, route: &Route, serving: bool) {
         self.shard_client.take_probe_answer(now, from, route, serving);
+    }
+
+    /// The ranges whose payments would be refused just now, in ID order, each with the answer that they would get.
+    pub fn closed_ranges(&self) -> impl Iterator<Item = (IdRange, Retry)> {
+        self.shard_client.closed().map(|(range, reason)| (range, retry_later(reason)))
     }
 
     /// The shards that have long been silent.

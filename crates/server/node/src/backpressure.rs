@@ -1,5 +1,9 @@
-//! Backpressure between nodes: remembers which shards are overloaded, so that floods are kept away from them.
+//! What the signature threads know of overloaded shards, so that they check no payment that would be refused anyway.
 //!
+//! A validator **closes** a shard that is down, or that is slow and has all the work it can take. Every payment that needs
+//! a closed shard is refused. Clients send those again and again, so they must cost next to nothing.
+//!
+//! **Backpressure** comes earlier, and concerns only floods.
 //! A lane does its shards' work first, and takes new client requests in the time that is left. So floods that
 //! fast nodes admit could leave a slower node no time for its own clients. A lane in that state sets a flag
 //! in its shards' responses. A node that sees the flag refuses a flood's requests for those shards, before it
@@ -9,22 +13,47 @@
 //! quarter of an equal share: it may be only a burst, next to a greedy client that is never refused and so is
 //! not a flood.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use tollgate_payment::{ClientRequest, Payment};
-use tollgate_topology::{GroupId, RangeMap};
+use tollgate_payment::{ClientRequest, Payment, Retry};
+use tollgate_topology::{GroupId, IdRange, RangeMap};
 
 /// How long a signal of backpressure lasts: a few rounds of an overloaded lane.
 const SIGNAL_LASTS: Duration = Duration::from_millis(20);
 
-/// When each shard last signalled backpressure.
 #[derive(Default)]
-pub struct Backpressure(HashMap<GroupId, Instant>);
+pub struct Backpressure {
+    /// When each shard last signalled backpressure.
+    signals: HashMap<GroupId, Instant>,
+    /// The ranges that each lane's validator has closed, in ID order. A lane that has closed none is not listed.
+    closed: BTreeMap<usize, Vec<(IdRange, Retry)>>,
+}
 
 impl Backpressure {
     pub fn hear(&mut self, now: Instant, shard: GroupId) {
-        self.0.insert(shard, now);
+        self.signals.insert(shard, now);
+    }
+
+    pub fn close(&mut self, lane: usize, ranges: Vec<(IdRange, Retry)>) {
+        match ranges.is_empty() {
+            true => self.closed.remove(&lane),
+            false => self.closed.insert(lane, ranges),
+        };
+    }
+
+    pub fn has_closed_any(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
+    /// The answer that this lane would give to a payment that needs these prefixes, if it would refuse it.
+    pub fn refusal_by(&self, lane: usize, mut prefixes: impl Iterator<Item = u32>) -> Option<Retry> {
+        let closed = self.closed.get(&lane)?;
+        prefixes.find_map(|prefix| {
+            let (range, retry) = closed.get(closed.partition_point(|(range, _)| range.last < prefix))?;
+            range.contains_prefix(prefix).then_some(*retry)
+        })
     }
 
     pub fn is_needed_by(
@@ -35,7 +64,7 @@ impl Backpressure {
     ) -> bool {
         let mut heard = shards
             .prefixes_needed_by(client_request)
-            .filter_map(|prefix| self.0.get(&shards.route(prefix).group));
+            .filter_map(|prefix| self.signals.get(&shards.route(prefix).group));
         heard.any(|&heard| now < heard + SIGNAL_LASTS)
     }
 }
@@ -43,7 +72,7 @@ impl Backpressure {
 #[cfg(test)]
 mod tests {
     use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey};
-    use tollgate_topology::{IdRange, Membership, NodeId, Route};
+    use tollgate_topology::{Membership, NodeId, Route};
 
     use super::*;
 
@@ -68,6 +97,18 @@ mod tests {
             backpressure.is_needed_by(now, &shards, &ClientRequest::<Payment>::Status(PaymentId([byte; 32])))
         };
         assert_eq!([spared(now, 0), spared(now, 255), spared(now + SIGNAL_LASTS, 0)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_closed_range_refuses_only_for_its_own_lane_and_until_it_opens() {
+        let ([_, upper], mut backpressure) = (two_shards(1 << 31), Backpressure::default());
+        let retry = Retry::new(tollgate_payment::RetryReason::NoMajority, 200);
+        backpressure.close(1, vec![(upper.range, retry)]);
+        let refusals = [(1, [0, 1]), (1, [0, u32::MAX]), (0, [0, u32::MAX])]
+            .map(|(lane, prefixes)| backpressure.refusal_by(lane, prefixes.into_iter()));
+        assert_eq!(refusals, [None, Some(retry), None]);
+        backpressure.close(1, Vec::new());
+        assert!(!backpressure.has_closed_any());
     }
 
     #[test]

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tollgate_api::Tag;
-use tollgate_flow::Cause;
+use tollgate_flow::{Cause, Refusals};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, PaymentId, Rejection, SignedPayment, Verdict, Verifier,
+    ClientRequest, ClientResponse, PaymentId, Rejection, Retry, RetryReason, SignedPayment, Verdict, Verifier,
 };
+use tollgate_topology::RangeMap;
 
 use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
 use crate::lanes::{CheckedBatch, CheckedRequest};
@@ -49,16 +50,31 @@ pub fn serve(node: &Node) {
         let spent = node.spent.read();
         let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
         drop(spent);
-        for flood in batch.iter_mut().filter(|part| part.is_sheddable) {
-            let (view, backpressure) = (node.view.borrow().clone(), node.backpressure.read());
-            let refused = flood.turn_away(|request| {
-                !request.is_look_up() && backpressure.is_needed_by(started, &view.shards, request)
-            });
-            node.meters.refusals.lock().count(Cause::Pressure, refused);
-        }
+        batch.iter_mut().for_each(|part| spare_overloaded_shards(node, started, part));
         verify(&mut verifier, &mut batch);
         distribute(node, batch, started);
     }
+}
+
+/// Refuses the payments that need a closed shard, and a flood's payments that need a shard which signals backpressure.
+fn spare_overloaded_shards(node: &Node, now: Instant, part: &mut Checking) {
+    let (is_sheddable, backpressure) = (part.is_sheddable, node.backpressure.read());
+    if !is_sheddable && !backpressure.has_closed_any() {
+        return;
+    }
+    let (view, mut refusals) = (node.view.borrow().clone(), Refusals::default());
+    part.turn_away(|request| {
+        let ClientRequest::Submit(payment) = request else { return None };
+        let lane = lane_for(node, &view.shards, payment.id());
+        if let Some(retry) = backpressure.refusal_by(lane, view.shards.prefixes_needed_by(request)) {
+            refusals.count(Cause::SlowShard, usize::from(retry.reason == RetryReason::Overloaded));
+            return Some(retry);
+        }
+        let is_shed = is_sheddable && backpressure.is_needed_by(now, &view.shards, request);
+        refusals.count(Cause::Pressure, is_shed.into());
+        is_shed.then_some(OVERLOADED)
+    });
+    *node.meters.refusals.lock() += refusals;
 }
 
 /// One forged signature makes the verification of its whole batch several times slower, so the payments of a
@@ -75,13 +91,15 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
     }
 }
 
-/// Sends all requests with the same home shard to the same lane. So each lane builds batches for only some
+/// All requests with the same home shard go to the same lane. So each lane builds batches for only some
 /// shards, and a chain of payments stays in order. The lane is the one after that which holds the shard's
 /// replica, so that a hot shard's work is spread over two threads.
+fn lane_for(node: &Node, shards: &RangeMap, home: PaymentId) -> usize {
+    (node.lanes.index_of(shards.route(home.prefix()).group.lane_key()) + 1) % node.lanes.count()
+}
+
 fn distribute(node: &Node, batch: Vec<Checking>, started: Instant) {
     let view = node.view.borrow().clone();
-    let own_lane = |id: PaymentId| node.lanes.index_of(view.shards.route(id.prefix()).group.lane_key());
-    let lane_of = |id| (own_lane(id) + 1) % node.lanes.count();
     let mut by_lane: Vec<Vec<CheckedBatch>> = (0..node.lanes.count()).map(|_| Vec::new()).collect();
     for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
         stream.answer(refused, refused_cost);
@@ -92,7 +110,7 @@ fn distribute(node: &Node, batch: Vec<Checking>, started: Instant) {
                 ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
                 ClientRequest::Coin(coin) => (coin.coin.payment, ClientRequest::Coin(coin)),
             };
-            let lane_batches = &mut by_lane[lane_of(home)];
+            let lane_batches = &mut by_lane[lane_for(node, &view.shards, home)];
             if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {
                 lane_batches.push(CheckedBatch {
                     stream: stream.clone(),
@@ -141,16 +159,13 @@ impl Checking {
         part
     }
 
-    /// Returns how many requests it refused.
-    fn turn_away(&mut self, must_refuse: impl Fn(&ClientRequest<SignedPayment>) -> bool) -> usize {
-        let before = self.refused.len();
-        for (tag, cost, client_request) in
-            self.passed.extract_if(.., |(_, _, client_request)| must_refuse(client_request))
-        {
-            self.refused.push((tag, client_request.deferred(OVERLOADED)));
+    fn turn_away(&mut self, mut refusal: impl FnMut(&ClientRequest<SignedPayment>) -> Option<Retry>) {
+        self.passed.retain(|(tag, cost, client_request)| {
+            let Some(retry) = refusal(client_request) else { return true };
+            self.refused.push((*tag, client_request.deferred(retry)));
             self.refused_cost += cost;
-        }
-        self.refused.len() - before
+            false
+        });
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {

@@ -133,11 +133,13 @@ class Transport:
         """Tells the balancer what went wrong, and says how long to wait."""
         # An overloaded shard is no reason to send less to the others.
         is_full = failed_try.code == "overloaded" and failed_try.elsewhere
-        if is_full or failed_try.code == "rate_limited":
+        is_closed = failed_try.code in ("not_validating", "shutting_down")
+        if is_full or is_closed or failed_try.code == "rate_limited":
             self._balancer.cut_window(peer)
         pause_s = min(_FIRST_PAUSE_S * 2.0 ** min(failures - 1, 7), _LONGEST_PAUSE_S)
         # All the endpoints in use may be cut off. But other endpoints are no cure for overload.
-        rests = failed_try.code is None or (not is_full and failures >= self._balancer.links)
+        rests = failed_try.code is None or is_closed
+        rests |= not is_full and failures >= self._balancer.links
         if not (failed_try.elsewhere and self._balancer.shun(peer, rests)):
             pause_s = max(pause_s, failed_try.pause_s)
         return pause_s * random.uniform(1, 1.5)

@@ -87,7 +87,6 @@ struct ShardLimit {
     range: IdRange,
     calls_left: usize,
     reason: RetryReason,
-    has_refused: bool,
 }
 
 impl<T: Copy> ShardClient<T> {
@@ -113,7 +112,6 @@ impl<T: Copy> ShardClient<T> {
         };
         let mut limited = prefixes.clone().filter_map(|prefix| limit_of(&self.limits, prefix));
         if let Some(spent) = limited.find(|&position| self.limits[position].calls_left == 0) {
-            self.limits[spent].has_refused = true;
             return Err(self.limits[spent].reason);
         }
         for prefix in prefixes {
@@ -122,6 +120,11 @@ impl<T: Copy> ShardClient<T> {
             }
         }
         Ok(())
+    }
+
+    /// The ranges for which [`Self::admit`] refuses all work until the next tick, in ID order.
+    pub fn closed(&self) -> impl Iterator<Item = (IdRange, RetryReason)> {
+        self.limits.iter().filter(|limit| limit.calls_left == 0).map(|limit| (limit.range, limit.reason))
     }
 
     pub fn down(&self, now: Now) -> impl Iterator<Item = GroupId> {
@@ -398,8 +401,8 @@ impl<T: Copy> ShardClient<T> {
     /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
     fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
         let mut suspects = Vec::new();
-        for limit in self.limits.drain(..).filter(|limit| limit.has_refused) {
-            self.healths.entry(self.map.route(limit.range.first).group).or_default().note_refusal(now);
+        for limit in self.limits.drain(..).filter(|limit| limit.calls_left == 0) {
+            self.healths.entry(self.map.route(limit.range.first).group).or_default().note_limit_used_up(now);
         }
         let spare = spare_calls(self.map.routes().len());
         self.healths.retain(|group, health| {
@@ -412,7 +415,7 @@ impl<T: Copy> ShardClient<T> {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
             if let Some((calls_left, reason)) = health.tick(now, owed[position], spare) {
-                self.limits.push(ShardLimit { range: route.range, calls_left, reason, has_refused: false });
+                self.limits.push(ShardLimit { range: route.range, calls_left, reason });
             }
             if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
                 suspects.push(route.range.first);

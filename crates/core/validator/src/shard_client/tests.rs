@@ -72,6 +72,32 @@ fn parked_writes_do_not_make_a_shard_look_congested() {
     assert!(admits_after_slow_writes(true, 3));
 }
 
+/// A shard that takes 2,000 writes a second, and a validator that is offered five times as many for ten seconds.
+#[test]
+fn a_limit_that_has_emptied_the_queue_stays_while_the_demand_does() {
+    const TICK: Duration = Duration::from_millis(50);
+    let ((mut shard_client, group), mut queue) = (to_one_shard(), std::collections::VecDeque::new());
+    for tick in 0..300 {
+        let (now, offered) = (tick * TICK, if tick < 200 { 500 } else { 50 });
+        shard_client.review(now, true, |()| true);
+        for _ in 0..offered {
+            if shard_client.admit([0].into_iter()).is_ok() {
+                queue.push_back(ask_to_abort(&mut shard_client, now.as_millis() as u64));
+            }
+        }
+        // Now and then the shard is quick for a moment, as a machine is whose host leaves it alone.
+        let answered = if tick % 40 == 39 { queue.len() } else { queue.len().min(100) };
+        for call in queue.drain(..answered) {
+            shard_client.take_reply(now, call, &ShardReply::Accepted);
+        }
+        shard_client.heard(now, group);
+        if (60..200).contains(&tick) && tick % 40 > 12 {
+            assert!(queue.len() < 2000, "{} writes are queued at tick {tick}", queue.len());
+        }
+    }
+    assert!((0..10_000).all(|_| shard_client.admit([0].into_iter()).is_ok()), "the limit was never lifted");
+}
+
 #[test]
 fn one_stall_does_not_make_a_shard_look_congested() {
     assert!(admits_after_slow_writes(false, 2));

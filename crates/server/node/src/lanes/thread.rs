@@ -20,8 +20,9 @@ use tollgate_lane::{
 };
 use tollgate_mesh::SendOptions;
 use tollgate_multiraft::disk::Corrupt;
+use tollgate_payment::Retry;
 use tollgate_storage::LaneDisk;
-use tollgate_topology::Now;
+use tollgate_topology::{IdRange, Now};
 
 use super::{CheckedBatch, CheckedRequest, LaneInput, Mailbox, open_requests::OpenRequests};
 use crate::{archive, node::Node, process};
@@ -43,6 +44,8 @@ struct LaneThread<'a> {
     last_tag: u64,
     /// When the leaders here were last allowed to make entries.
     last_entries: Instant,
+    /// What the signature threads were last told of the validator's limits.
+    closed: Vec<(IdRange, Retry)>,
 }
 
 /// Loads the lane's replicas, and then runs the lane until the process ends.
@@ -63,6 +66,7 @@ pub fn serve(node: &Arc<Node>, index: usize, genesis: &Genesis) {
         locations: BTreeMap::new(),
         last_tag: 0,
         last_entries: Instant::now(),
+        closed: Vec::new(),
     };
     loop {
         runner.run_round(&node.lanes.0[index]);
@@ -217,6 +221,10 @@ impl LaneThread<'_> {
         }
         for shard in self.output.backpressure.drain(..) {
             self.node.backpressure.write().hear(self.node.started + now, shard);
+        }
+        if !self.lane.closed_ranges().eq(self.closed.iter().copied()) {
+            self.closed = self.lane.closed_ranges().collect();
+            self.node.backpressure.write().close(self.index, self.closed.clone());
         }
         self.output
             .uploads

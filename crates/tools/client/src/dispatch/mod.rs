@@ -398,7 +398,8 @@ impl<P: Purpose> Dispatcher<P> {
 
         // An overloaded shard is no reason to send less to the others, so only the budget holds its retries back.
         let is_full = retry.reason == RetryReason::Overloaded && retry.elsewhere;
-        match is_full || retry.reason == RetryReason::RateLimited {
+        let is_closed = matches!(retry.reason, RetryReason::NotValidating | RetryReason::ShuttingDown);
+        match is_full || is_closed || retry.reason == RetryReason::RateLimited {
             true => pool.peers[endpoint].windows[kind].refuse(at, batch),
             false => pool.peers[endpoint].windows[kind].release(batch),
         }
@@ -409,7 +410,8 @@ impl<P: Purpose> Dispatcher<P> {
         if retry.elsewhere {
             pool.balancer.shun(at, endpoint);
             // All the links may lead to nodes that are cut off. But more links are no cure for overload.
-            if !is_full && call.place.failures as usize >= pool.balancer.links() {
+            let has_failed_everywhere = call.place.failures as usize >= pool.balancer.links();
+            if is_closed || (has_failed_everywhere && !is_full) {
                 pool.balancer.note_failure(at, endpoint);
             }
         }
