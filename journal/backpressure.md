@@ -2,7 +2,7 @@
 
 - **Decision:** A lane that falls behind signals backpressure, and validators then refuse the requests of floods for the shards that it
   leads.
-- **Status:** In use, with the narrower meaning of a flood in [retry-storms.md](retry-storms.md). It does not recognise a flood of single calls.
+- **Status:** In use, with the narrower meaning of a flood in [retry-storms.md](retry-storms.md). A client's single calls are now [one stream](retry-storms.md#single-calls).
 - **Key figure:** With one node 25% slower, other clients' p99 in a surge was 54 to 114 ms. Without it, and with one node 35% slower, it was
   98 to 276 ms.
 - **What lost:** A window steered by latency, refusing at the leader, pacing all nodes to the slowest, and sparing a node's followers too.

@@ -105,8 +105,15 @@ because these nodes were all equally quick, and [flow.md](flow.md) found even 20
 Refusing on arrival, its shorter limit after a refusal, the cause `delay`, and the retry delay that grew with the overload. Clients that ignore the rules ignored that delay
 too, and the SDK now keeps a window. The rules moved to `core/flow`, whose test runs them in a model of one node.
 
+## Single calls
+
+Each call used to be a stream of its own, so no number of them was a flood, and 3,000 of them had 3,000 turns for each turn of the same client's burst. A client's single calls now share one
+queue, and their answers are sorted back by tag. A unit test of admission shows the equal shares and the refusal. We have not measured it on a cluster.
+
+An HTTP batch stays a stream of its own. In the shared queue it would be refused along with the flood, and the Python SDK has no other way to send a burst.
+
 ## What is left
 
-- A flood of single calls is still not recognised, since each call is a stream of its own.
+- A flood of small HTTP batches is still not recognised, since each is a stream of its own.
 - A look-up that its shard has not answered in 3 s is still told `overloaded`.
 - Backpressure still lasts 20 ms, which [flow.md](flow.md) found wrong in both directions.

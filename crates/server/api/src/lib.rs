@@ -24,6 +24,6 @@ mod stream;
 pub use auth::{Caller, Denied, require};
 pub use error::ApiError;
 pub use server::{ApiServer, Limits};
-pub use service::{Replier, Service};
+pub use service::{Replier, Service, SingleCalls};
 pub use tollgate_proto::Tag;
 pub use tollgate_topology::Scope;

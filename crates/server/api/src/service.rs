@@ -9,6 +9,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use slab::Slab;
 use tokio::sync::mpsc;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_payment::{
@@ -71,20 +73,65 @@ pub trait Service: Send + Sync + 'static {
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
 #[derive(Debug, Clone)]
-pub struct Replier(Arc<mpsc::UnboundedSender<Vec<(Tag, ClientResponse)>>>);
+pub struct Replier(Arc<Destination>);
+
+type Answers = Vec<(Tag, ClientResponse)>;
+
+#[derive(Debug)]
+enum Destination {
+    Stream(mpsc::UnboundedSender<Answers>),
+    SingleCall(mpsc::UnboundedSender<Answers>),
+    /// Each unanswered request's own tag and replier, under the tag that it was given here.
+    Joint(Mutex<Slab<(Tag, Replier)>>),
+}
 
 impl Replier {
     /// The channel needs no bound of its own, since it holds at most one response for each admitted request.
-    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Vec<(Tag, ClientResponse)>>) {
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Answers>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(Arc::new(sender)), receiver)
+        (Self(Arc::new(Destination::Stream(sender))), receiver)
+    }
+
+    /// The same for a call that makes only one request.
+    pub fn single_call() -> (Self, mpsc::UnboundedReceiver<Answers>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(Arc::new(Destination::SingleCall(sender))), receiver)
     }
 
     /// Never blocks. Answers to a client that has left are dropped.
-    pub fn send(&self, answers: Vec<(Tag, ClientResponse)>) {
-        if !answers.is_empty() {
-            let _ = self.0.send(answers);
+    pub fn send(&self, answers: Answers) {
+        match &*self.0 {
+            _ if answers.is_empty() => {}
+            Destination::Stream(sender) | Destination::SingleCall(sender) => _ = sender.send(answers),
+            Destination::Joint(calls) => {
+                for (place, answer) in answers {
+                    let (tag, replier) = calls.lock().remove(place as usize);
+                    replier.send(vec![(tag, answer)]);
+                }
+            }
         }
+    }
+}
+
+/// Makes one stream of many single calls, so that a node can tell when together they are a flood.
+pub struct SingleCalls(Replier);
+
+impl Default for SingleCalls {
+    fn default() -> Self {
+        Self(Replier(Arc::new(Destination::Joint(Mutex::default()))))
+    }
+}
+
+impl SingleCalls {
+    /// The replier through which to answer the requests. Those of a single call get new tags, and the joint replier.
+    pub fn join(&self, replier: &Replier, requests: &mut [(Tag, ClientRequest<Bytes>)]) -> Replier {
+        let (Destination::Joint(calls), Destination::SingleCall(_)) = (&*self.0.0, &*replier.0) else {
+            return replier.clone();
+        };
+        for (tag, _) in requests {
+            *tag = calls.lock().insert((*tag, replier.clone())) as Tag;
+        }
+        self.0.clone()
     }
 }
 
@@ -114,7 +161,8 @@ impl dyn Service {
         let mut answers: Vec<ClientResponse> =
             requests.iter().map(|request| request.deferred(stopped)).collect();
 
-        let (replier, mut replies) = Replier::channel();
+        let (replier, mut replies) =
+            if requests.len() == 1 { Replier::single_call() } else { Replier::channel() };
         self.ask(caller, (0..).zip(requests).collect(), replier);
         let mut unanswered = answers.len();
         while unanswered > 0

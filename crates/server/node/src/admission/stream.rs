@@ -33,7 +33,7 @@ impl MemoryAccount {
     }
 }
 
-/// One gRPC stream, or one single request.
+/// One gRPC stream, one HTTP batch, or all of a client's single calls.
 pub struct AdmittedStream {
     /// Unique in this process.
     pub number: u64,

@@ -64,6 +64,30 @@ fn clients_share_equally_however_many_streams_they_open() {
 }
 
 #[test]
+fn the_single_calls_of_a_client_are_one_stream() {
+    let (admission, now) = with_room_for(100_000);
+    let call = |now, tag| {
+        let (replier, replies) = Replier::single_call();
+        admission.offer(now, ClientId(1), vec![(tag, ClientRequest::Submit(vec![0; 256].into()))], &replier);
+        (tag, replies)
+    };
+    let (mut calls, burst) = (Vec::from_iter((7..3000).map(|tag| call(now, tag))), TestClient::of(1));
+    burst.ask(&admission, now, 256);
+    let parts = take(&admission, now, 4);
+    assert_eq!(burst.share_of(&parts), 256);
+    parts.into_iter().for_each(turn_away);
+
+    calls.push(call(now + 700 * MS, 0));
+    admission.sweep(now + 760 * MS);
+    assert_eq!(admission.meters.refusals.lock().of(Cause::Flood), 1);
+    admission.sweep(now + 1010 * MS);
+    for (tag, mut replies) in calls {
+        assert!(matches!(replies.try_recv().unwrap()[..], [(answered, _)] if answered == tag));
+        assert!(replies.is_closed());
+    }
+}
+
+#[test]
 fn wide_payments_are_charged_for_their_width() {
     let (admission, now) = with_room_for(100_000);
     let (wide, narrow) =
