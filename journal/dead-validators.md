@@ -39,6 +39,7 @@ A renewal is not logged, has no reply, and does not queue behind other writes. T
 cannot keep a coin for longer than before. Ordinary payments send none.
 
 With a live validator nothing should change. `slow-contest` (1,000 seeds), `rivals-amid-handovers` (200), `rings` (150), `stuck-rival`, `rivals` and `scrambled` (100 each) passed before and after.
+On real processes and a busy machine, `slow-disk`, `starvation`, `conflict-rings` and `validator-crash` passed once each at the light load of the tests. The slowest valid spend of `slow-disk` took 1.1 s.
 
 ## What is still open
 
