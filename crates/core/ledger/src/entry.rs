@@ -195,7 +195,9 @@ mod tests {
     proptest! {
         #[test]
         fn writes_come_back_as_they_went_in(writes in vec(write(), 0..200)) {
-            prop_assert_eq!(Vec::from_iter(decode(&encode(&writes, 0))), writes);
+            // Payments compare by their IDs alone, so this compares their bytes.
+            let decoded = Vec::from_iter(decode(&encode(&writes, 0)));
+            prop_assert_eq!(borsh::to_vec(&decoded).unwrap(), borsh::to_vec(&writes).unwrap());
         }
     }
 }

@@ -66,7 +66,7 @@ pub use crate::{
 };
 
 /// Raise this with any change to what is stored, including the encoding of entries, states and pieces.
-const FORMAT_VERSION: u32 = 11;
+const FORMAT_VERSION: u32 = 12;
 
 const FORMAT: &str = "format";
 const PENDING_FORMAT: &str = "format-pending";

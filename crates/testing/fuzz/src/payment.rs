@@ -56,7 +56,8 @@ pub fn check(data: &[u8]) {
 
     let mut packer = Packer::with_capacity(data.len());
     packer.payment(payment);
-    assert_eq!(Unpacker::new(&packer.finish()).payment(), *payment);
+    let unpacked = Unpacker::new(&packer.finish()).payment();
+    assert_eq!((unpacked.id(), unpacked.submission()), (payment.id(), payment.submission()));
 
     let verify = |backend| Verifier::new(ledger(), backend, [7; 32]).verify([&signed]);
     assert_eq!(verify(Backend::Ifma), verify(Backend::Fallback));
