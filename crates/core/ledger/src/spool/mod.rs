@@ -237,11 +237,11 @@ impl Spool {
     pub(crate) fn push_payment(&mut self, payment: &Payment, timestamp: u64) {
         self.open.push_payment(payment.id(), timestamp, payment.submission());
         if self.open.summary.size_bytes >= self.limits.page_bytes {
-            // Copying gives the page its exact size, and lets the next one reuse the buffer.
-            self.unwritten.push_back(Bytes::copy_from_slice(&self.open.bytes));
+            // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
+            let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
+            self.unwritten.push_back(std::mem::replace(&mut self.open.bytes, next).into_boxed_slice().into());
             self.unwritten_bytes += self.open.summary.size_bytes;
             self.add_page(self.open.summary);
-            self.open.bytes.clear();
             self.open.summary = PageSummary::empty_at(self.end());
         }
     }
