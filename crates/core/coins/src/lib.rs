@@ -14,6 +14,6 @@ mod table;
 mod tag;
 
 pub use part::CoinTotals;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_at};
 pub use table::{CoinChunk, CoinTable, STORED_COIN_BYTES};
 pub use tag::{CoinTag, TagKey};

@@ -1,14 +1,22 @@
 //! Fetching memory into the CPU's cache before it is needed.
 
 const LINE_BYTES: usize = 64;
+/// The processor notices a longer sequential read by itself.
+const MAX_BYTES: usize = 8 * LINE_BYTES;
 
-/// Starts to fetch every cache line of the value, and does not wait for them as a read would. So the fetches overlap
+/// Starts to fetch the cache lines of the value, and does not wait for them as a read would. So the fetches overlap
 /// with the work that follows (journal/cache-misses.md).
 #[inline]
-pub fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|at| prefetch_line(start.wrapping_add(at)));
-    prefetch_line(start.wrapping_add(size_of::<T>().saturating_sub(1)));
+pub fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_at(std::ptr::from_ref(value).addr(), size_of_val(value).min(MAX_BYTES));
+}
+
+/// The same for so many bytes at an address, which need not be valid.
+#[inline]
+pub fn prefetch_at(address: usize, bytes: usize) {
+    let start = std::ptr::without_provenance::<u8>(address);
+    (0..bytes).step_by(LINE_BYTES).for_each(|at| prefetch_line(start.wrapping_add(at)));
+    prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -134,7 +134,9 @@ pub struct Lane<D: Disk + History> {
     outbox: Vec<(NodeId, LaneMessage)>,
     /// Empty, and kept for its memory. It takes turns with `outbox`.
     spare_outbox: Vec<(NodeId, LaneMessage)>,
-    /// Replies that the validator has yet to take. It is quicker at many together.
+    /// Requests that shards have yet to take, and replies that the validator has yet to take. Both are quicker at many
+    /// together, since their cache misses then overlap.
+    requests: Vec<(GroupId, Requester, Vec<ShardRequest>)>,
     replies: Vec<(GroupId, Vec<(u64, ShardReply)>)>,
     backpressured_shards: Vec<GroupId>,
     spool_reads: Vec<SpoolRead>,
@@ -226,6 +228,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             again: false,
             outbox: Vec::new(),
             spare_outbox: Vec::new(),
+            requests: Vec::new(),
             replies: Vec::new(),
             backpressured_shards: Vec::new(),
             spool_reads: Vec::new(),
@@ -234,9 +237,20 @@ impl<D: Disk + History + 'static> Lane<D> {
         })
     }
 
+    /// Starts to fetch into the cache a request that will soon be [asked](Self::ask).
+    pub fn prefetch(&self, client_request: &ClientRequest<Payment>) {
+        if let ClientRequest::Submit(payment) = client_request {
+            tollgate_ledger::prefetch(&payment.submission()[..]);
+        }
+    }
+
     /// Starts a client request, which gets exactly one response with this tag. A payment's signatures must have
     /// been checked.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
+        // The tasks that these replies end leave their places, still in cache, to the new ones.
+        if !self.replies.is_empty() {
+            self.take_replies(now);
+        }
         if let ClientRequest::Submit(payment) = &client_request {
             self.tracer.submitted(now, tag, payment.id());
         }
@@ -397,9 +411,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     pub fn receive(&mut self, now: Now, from: NodeId, message: LaneMessage) {
         self.tracer.received(now, &message);
         match message {
-            LaneMessage::Requests { group, from: requester, requests } => {
-                self.take_requests(now, group, requester, requests);
-            }
+            LaneMessage::Requests { group, from, requests } => self.requests.push((group, from, requests)),
             LaneMessage::Replies { to, .. } if to.node != self.me.node => {
                 self.outbox.push((to.node, message))
             }
@@ -483,11 +495,25 @@ impl<D: Disk + History + 'static> Lane<D> {
     }
 
     fn take_replies(&mut self, now: Now) {
-        self.validator.warm(self.replies.iter().flat_map(|(_, replies)| replies).map(|&(call, _)| call));
+        self.validator.warm(&self.replies);
         self.replies.drain(..).for_each(|(group, replies)| self.validator.take_replies(now, group, replies));
     }
 
-    fn take_requests(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<ShardRequest>) {
+    fn take_requests(&mut self, now: Now) {
+        if self.requests.is_empty() {
+            return;
+        }
+        let mut batches = std::mem::take(&mut self.requests);
+        for (group, machine) in self.host.machines_mut() {
+            if let GroupMachine::Shard(shard) = machine {
+                shard.warm(batches.iter().filter(|it| it.0 == group).flat_map(|(.., requests)| requests));
+            }
+        }
+        batches.drain(..).for_each(|(group, from, requests)| self.take_batch(now, group, from, requests));
+        self.requests = batches;
+    }
+
+    fn take_batch(&mut self, now: Now, group: GroupId, from: Requester, requests: Vec<ShardRequest>) {
         let taken = match self.host.machine_mut(group) {
             Some(GroupMachine::Shard(shard)) => shard.take(now, from, requests),
             _ => Err(requests),
@@ -506,6 +532,7 @@ impl<D: Disk + History + 'static> Lane<D> {
 
     /// Takes one turn, whose work is bounded, and adds the effects to `output`.
     pub fn poll(&mut self, now: Now, output: &mut LaneOutput) {
+        self.take_requests(now);
         self.take_replies(now);
         if now >= self.next_tick {
             self.next_tick = now + self.tick;
@@ -545,7 +572,8 @@ impl<D: Disk + History + 'static> Lane<D> {
             Some(GroupMachine::Directory(directory)) => directory.deadline(),
             _ => None,
         };
-        let unsent = (self.again || !self.outbox.is_empty() || !self.replies.is_empty()).then_some(Now::ZERO);
+        let is_drained = self.outbox.is_empty() && self.requests.is_empty() && self.replies.is_empty();
+        let unsent = (self.again || !is_drained).then_some(Now::ZERO);
         let others = [directory, unsent, Some(self.host.deadline()), Some(self.agent.deadline())];
         others.into_iter().flatten().fold(self.next_tick, Now::min)
     }
@@ -734,6 +762,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
         }
         self.spare_outbox = messages;
+        self.take_requests(now);
         took_any
     }
 

@@ -14,6 +14,7 @@ mod sealer;
 mod shard;
 mod spool;
 mod state;
+mod table;
 mod trace;
 mod tuning;
 
@@ -27,6 +28,6 @@ pub use spool::{
     UploadOutcome, UploadTuning,
 };
 pub use state::{ShardAudit, ShardState};
-pub use tollgate_coins::TagKey;
+pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

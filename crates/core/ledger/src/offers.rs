@@ -7,13 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, Now, Timestamp};
 
+use crate::table::Table;
 use crate::{Grant, Ticket, Write};
 
 /// The most inputs that an offered ticket may claim. Matching grants to inputs takes quadratic time, and a wider
@@ -24,7 +23,7 @@ const OVERHEAD_BYTES: usize = 384;
 
 /// `T` is what the leader needs to screen and answer the Commit.
 pub struct Offers<T> {
-    attempts: HashMap<(Ticket, PaymentId), Gathering<T>>,
+    attempts: Table<(Ticket, PaymentId), Gathering<T>>,
     bytes: usize,
     max_bytes: usize,
 }
@@ -52,7 +51,7 @@ pub struct NoOffer;
 
 impl<T> Offers<T> {
     pub fn new(max_bytes: usize) -> Self {
-        Self { attempts: HashMap::new(), bytes: 0, max_bytes }
+        Self { attempts: Table::default(), bytes: 0, max_bytes }
     }
 
     pub fn bytes(&self) -> usize {
@@ -70,6 +69,10 @@ impl<T> Offers<T> {
                 gathering.offer = OfferStage::Waiting(commit, context);
             }
         })
+    }
+
+    pub(crate) fn prefetch(&self, ticket: Ticket, payment: PaymentId) {
+        self.attempts.prefetch(&key(ticket, payment));
     }
 
     /// The Commit that waits for this grant, and perhaps for others.
@@ -109,7 +112,7 @@ impl<T> Offers<T> {
     /// Drops the entries that were made before `since`.
     pub fn expire(&mut self, since: Now) {
         self.retain(|gathering| gathering.since >= since);
-        self.attempts.shrink_to(2 * self.attempts.len() + 256);
+        self.attempts.shrink();
     }
 
     fn update(
@@ -119,16 +122,12 @@ impl<T> Offers<T> {
         key: (Ticket, PaymentId),
         change: impl FnOnce(&mut Gathering<T>),
     ) -> Option<(Write, T)> {
-        let gathering = match self.attempts.entry(key) {
-            Entry::Occupied(entry) => {
-                self.bytes -= entry.get().size_bytes();
-                entry.into_mut()
-            }
-            Entry::Vacant(entry) => {
-                let (granted, watermark, offer) = (SmallVec::new(), Timestamp::ZERO, OfferStage::Absent);
-                entry.insert(Gathering { since: now, client, granted, watermark, offer })
-            }
-        };
+        let gathering = self.attempts.get_or_insert_with(key, || {
+            self.bytes += OVERHEAD_BYTES;
+            let (granted, watermark, offer) = (SmallVec::new(), Timestamp::ZERO, OfferStage::Absent);
+            Gathering { since: now, client, granted, watermark, offer }
+        });
+        self.bytes -= gathering.size_bytes();
         change(gathering);
         let watermark = if planted(Bug::IgnoreGrants) { Timestamp::ZERO } else { gathering.watermark };
         let commit = if gathering.is_granted() { gathering.take(watermark) } else { None };
@@ -143,7 +142,7 @@ impl<T> Offers<T> {
     fn evict(&mut self) {
         reached("offers: evicted");
         let mut used = BTreeMap::<ClientId, usize>::new();
-        self.attempts.values().for_each(|it| *used.entry(it.client).or_default() += it.size_bytes());
+        self.attempts.iter().for_each(|(_, it)| *used.entry(it.client).or_default() += it.size_bytes());
         let mut ranking = Vec::from_iter(used.iter().map(|(&client, &bytes)| (bytes, client)));
         ranking.sort_unstable();
         let mut left = self.bytes;
@@ -156,8 +155,8 @@ impl<T> Offers<T> {
     }
 
     fn retain(&mut self, stays: impl Fn(&Gathering<T>) -> bool) {
-        let dropped = self.attempts.extract_if(|_, gathering| !stays(gathering));
-        self.bytes -= dropped.map(|(_, gathering)| gathering.size_bytes()).sum::<usize>();
+        let dropped = self.attempts.split_off(|_, gathering| !stays(gathering));
+        self.bytes -= dropped.iter().map(|(_, gathering)| gathering.size_bytes()).sum::<usize>();
     }
 }
 

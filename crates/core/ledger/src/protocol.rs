@@ -108,6 +108,14 @@ impl Write {
         }
     }
 
+    /// Starts to fetch a Commit's payment into the cache.
+    #[inline]
+    pub(crate) fn prefetch_payment(&self) {
+        if let Self::Commit { payment, .. } = self {
+            crate::prefetch(&payment.submission()[..]);
+        }
+    }
+
     /// Roughly its size before it is packed.
     #[inline]
     pub fn size_bytes(&self) -> usize {

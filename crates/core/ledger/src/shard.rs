@@ -86,6 +86,14 @@ impl<H: History> Shard<H> {
         &self.state
     }
 
+    /// Fetches into the cache what a leader needs to [take](Self::take) these requests. The more that are given at once,
+    /// the more of their cache misses overlap.
+    pub fn warm<'a>(&self, requests: impl Iterator<Item = &'a ShardRequest>) {
+        if let Some(proposer) = &self.proposer {
+            proposer.warm_requests(&self.state, requests.map(|request| &request.op));
+        }
+    }
+
     /// Takes requests from a validator. It gives them back if this replica does not lead.
     pub fn take(
         &mut self,
@@ -94,11 +102,6 @@ impl<H: History> Shard<H> {
         requests: Vec<ShardRequest>,
     ) -> Result<(), Vec<ShardRequest>> {
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
-        self.state.warm_inputs(requests.iter().filter_map(|request| match &request.op {
-            Op::Write(write) | Op::DryRun(write) | Op::Offer(write @ Write::Claim { .. }) => Some(write),
-            Op::Grant(grant) => proposer.commit_awaiting(grant),
-            _ => None,
-        }));
         for request in requests {
             // An Offer and the messages that complete it are one request's worth of load.
             let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });

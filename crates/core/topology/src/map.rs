@@ -84,6 +84,16 @@ impl RangeMap {
         self.firsts.partition_point(|&first| first <= prefix) - 1
     }
 
+    /// The range of the route for `prefix`. It does not read the route, which is seldom in cache.
+    #[inline]
+    pub fn range(&self, prefix: u32) -> IdRange {
+        let position = self.position(prefix);
+        IdRange {
+            first: self.firsts[position],
+            last: self.firsts.get(position + 1).map_or(u32::MAX, |next| next - 1),
+        }
+    }
+
     /// The prefixes of the shards that a client request needs: that of each input which is not on the home shard, and
     /// then the home's. An input in the home's slot may still be on another shard, since a split may lie inside a slot.
     pub fn prefixes_needed_by<'a, P: AsRef<Payment>>(
@@ -95,7 +105,7 @@ impl RangeMap {
             ClientRequest::Status(payment)
             | ClientRequest::Coin(Input { coin: CoinId { payment, .. }, .. }) => (*payment, None),
         };
-        let at_home = self.route(home.prefix()).range;
+        let at_home = self.range(home.prefix());
         let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);
         parents.filter(move |parent| !at_home.contains(parent)).chain([home]).map(|id| id.prefix())
     }

@@ -184,6 +184,13 @@ impl Attempt {
         self.payment.id()
     }
 
+    /// Starts to fetch the payment into the cache, if settling its claims will read it.
+    pub(crate) fn prefetch_payment(&self) {
+        if self.stage == AttemptStage::Committing && self.inputs.contains(&Hold::Granted) {
+            tollgate_ledger::prefetch(&self.payment.submission()[..]);
+        }
+    }
+
     /// Whether the call is still worth sending.
     pub fn wants(&self, call: CallKind) -> bool {
         match (call, self.stage) {

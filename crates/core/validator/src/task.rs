@@ -218,7 +218,7 @@ impl AttemptContext for TaskContext<'_> {
     }
 
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
-        self.shard_client.map().route(other.prefix()).range.contains(one)
+        self.shard_client.map().range(other.prefix()).contains(one)
     }
 
     fn may_offer(&self, payment: &Payment) -> bool {

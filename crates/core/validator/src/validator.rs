@@ -1,12 +1,11 @@
 //! Runs a validator's tasks: attempts at payments, look-ups, and the resolution of abandoned claims.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hint::black_box;
 use std::time::Duration;
 
 use slab::Slab;
 use tollgate_flow::{Cause, Refusals};
-use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write};
+use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
 };
@@ -167,11 +166,18 @@ impl Validator {
         self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
     }
 
-    /// Brings these calls and their tasks into cache, ahead of their replies. The misses of a loop like this overlap,
-    /// whereas each reply would wait for its own.
-    pub fn warm(&self, calls: impl Iterator<Item = u64>) {
-        let purposes = calls.filter_map(|call| self.shard_client.purpose(call));
-        black_box(purposes.filter(|purpose| is_wanted(&self.tasks, purpose)).count());
+    /// Brings into cache what these replies will need: their calls, then those calls' tasks, and then the payments. The
+    /// misses of a loop like this overlap, whereas each reply would wait for its own.
+    pub fn warm(&self, batches: &[(GroupId, Vec<(u64, ShardReply)>)]) {
+        let calls = || batches.iter().flat_map(|(_, replies)| replies).map(|&(call, _)| call);
+        let tasks = || calls().filter_map(|call| self.tasks.get(self.shard_client.purpose(call)?.place));
+        self.shard_client.prefetch(batches.iter().map(|(group, _)| *group), calls());
+        tasks().for_each(prefetch);
+        for task in tasks() {
+            if let TaskKind::Submit(attempt) = &task.work {
+                attempt.prefetch_payment();
+            }
+        }
     }
 
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, ShardReply)>) {

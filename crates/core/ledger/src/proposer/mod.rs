@@ -15,12 +15,13 @@ mod parking;
 mod spenders;
 mod timekeeper;
 mod turn;
+mod warm;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hashbrown::{HashMap, HashSet};
-use tollgate_coins::{CoinTag, prefetch};
+use hashbrown::HashSet;
+use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
@@ -38,7 +39,8 @@ use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
-use crate::state::{WriteTags, prefetch_entry};
+use crate::state::WriteTags;
+use crate::table::Table;
 use crate::{
     Grant, LedgerTuning, Obstacle, Offers, Op, Read, Requester, ShardReply, ShardRequest, ShardState,
     SpoolStats, Ticket, Waiting, Write, entry,
@@ -133,10 +135,10 @@ pub(crate) struct Proposer {
     pace: LogPace,
     last_claim: Option<Ticket>,
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
-    taking: HashMap<CoinId, PaymentId>,
-    accepting: HashSet<PaymentId>,
+    taking: Table<CoinId, PaymentId>,
+    accepting: Table<PaymentId>,
     /// The coins that queued writes would settle.
-    settling: HashSet<CoinId>,
+    settling: Table<CoinId>,
     parking: Parking,
     contests: Contests,
     backlog: Backlog,
@@ -167,9 +169,9 @@ impl Proposer {
             queued_bytes: 0,
             pace: LogPace::default(),
             last_claim: None,
-            taking: HashMap::new(),
-            accepting: HashSet::new(),
-            settling: HashSet::new(),
+            taking: Table::default(),
+            accepting: Table::default(),
+            settling: Table::default(),
             parking: Parking::default(),
             contests: Contests::default(),
             backlog: Backlog::default(),
@@ -209,7 +211,7 @@ impl Proposer {
             Op::Read(read) => self.take_read(state, caller, read),
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
-                if state.holder(&coin).is_none() || !self.settling.insert(coin) => {}
+                if state.holder(&coin).is_none() || !self.settling.insert(coin, ()) => {}
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
                 let pending = PendingWrite::new(caller, client, waiting, now, write);
                 self.take_write(state, PendingWrite { is_dry_run, is_offered, ..pending });
@@ -250,7 +252,9 @@ impl Proposer {
 
     fn screen<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite, is_new: bool) {
         let range = state.range();
-        let tags = state.input_tags(&pending.write);
+        // A write that ends a claim is judged without looking at its coin.
+        let takes_coins = payment_of(&pending.write).is_some();
+        let tags = if takes_coins { state.input_tags(&pending.write) } else { Default::default() };
         let judged = self.recall_spender(state, &pending.write, &tags);
         let judged = judged.and_then(|()| {
             state.judge_tagged(&pending.write, &tags, |parent| self.accepting.contains(parent))
@@ -385,10 +389,10 @@ impl Proposer {
 
     fn enqueue(&mut self, range: IdRange, pending: PendingWrite) {
         if let Some(taker) = payment_of(&pending.write) {
-            self.taking.extend(coins_taken(range, &pending.write).map(|(_, coin)| (coin, taker)));
+            coins_taken(range, &pending.write).for_each(|(_, coin)| _ = self.taking.insert(coin, taker));
         }
         if let Write::Commit { payment, .. } = &pending.write {
-            self.accepting.insert(payment.id());
+            self.accepting.insert(payment.id(), ());
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
         if let Write::Claim { ticket, .. } = pending.write {
@@ -406,12 +410,13 @@ impl Proposer {
 
     /// The next entry, and how many writes it holds.
     pub fn take_proposal(&mut self) -> (Vec<u8>, usize) {
-        let (mut writes, mut bytes) = (Vec::new(), 0);
+        let (mut writes, mut bytes) = (Vec::with_capacity(self.queue.len() - self.proposed), 0);
         for pending in self.queue.range(self.proposed..) {
             if bytes >= self.tuning.max_entry_bytes {
                 break;
             }
             bytes += pending.write.size_bytes();
+            pending.write.prefetch_payment();
             writes.push(&pending.write);
         }
         let count = writes.len();
@@ -440,7 +445,7 @@ impl Proposer {
                 self.take_read(state, caller, read);
             }
         }
-        self.prefetch_oldest(count);
+        self.warm_oldest(state.range(), count);
         for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             self.queued_bytes -= pending.write.size_bytes();
@@ -465,15 +470,6 @@ impl Proposer {
             }
         }
         self.screen_backlog(state);
-    }
-
-    /// Writes leave the cache while their entry is replicated. The second loop needs what the first one fetches.
-    fn prefetch_oldest(&self, count: usize) {
-        self.queue.range(..count).for_each(prefetch);
-        for pending in self.queue.range(..count) {
-            coins_taken(IdRange::ALL, &pending.write)
-                .for_each(|(_, coin)| prefetch_entry(&self.taking, &coin));
-        }
     }
 
     fn apply_write<H: History>(
@@ -527,10 +523,10 @@ impl Proposer {
 
     /// Shrinks the tables that a burst has left far too large, since those miss the cache at every use.
     pub fn shrink(&mut self) {
+        self.taking.shrink();
+        self.accepting.shrink();
+        self.settling.shrink();
         let room = 2 * self.queue.len() + 256;
-        self.taking.shrink_to(room);
-        self.accepting.shrink_to(room);
-        self.settling.shrink_to(room);
         if self.queue.capacity() > 4 * room {
             self.queue.shrink_to(room);
         }

@@ -45,10 +45,6 @@ impl Proposer {
         }
     }
 
-    pub fn commit_awaiting(&self, grant: &Grant) -> Option<&Write> {
-        self.offers.waiting_for(grant)
-    }
-
     pub(super) fn take_granted<H: History>(
         &mut self,
         now: Now,

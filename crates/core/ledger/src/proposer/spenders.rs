@@ -19,6 +19,10 @@ impl Spenders {
         self.0[place] = Some((coin, spender));
     }
 
+    pub fn prefetch(&self, coin: &CoinId) {
+        crate::prefetch(&self.0[self.place(coin)]);
+    }
+
     pub fn of(&self, coin: &CoinId) -> Option<PaymentId> {
         self.0[self.place(coin)].as_ref().filter(|(spent, _)| spent == coin).map(|(_, spender)| *spender)
     }

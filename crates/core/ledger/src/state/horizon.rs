@@ -36,7 +36,7 @@ impl<H> ShardState<H> {
     /// No payment that expires below this holds a claim here or waits in the spool, and none ever will. That stays
     /// true of the range through any split, so a report of it is never out of date.
     pub fn finished_below(&self) -> Expiry {
-        let claims = self.claims.values().map(|claim| claim.holder.expiry());
+        let claims = self.claims.iter().map(|(_, claim)| claim.holder.expiry());
         let claims = claims.filter(|_| !planted(Bug::HorizonPassesClaims));
         let spooled = self.spool.lowest_expiry().filter(|_| !planted(Bug::HorizonPassesSpool));
         claims.chain(spooled).fold(self.first_open_expiry(), Expiry::min)

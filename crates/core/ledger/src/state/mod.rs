@@ -20,7 +20,6 @@ mod time;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tollgate_archive_rules::Split;
 use tollgate_coins::{CoinTable, CoinTag, TagKey};
@@ -32,9 +31,10 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now, Timestamp};
 
 pub use self::audit::ShardAudit;
-pub(crate) use self::tags::{WriteTags, prefetch_entry};
+pub(crate) use self::tags::WriteTags;
 use self::time::ShardTime;
 pub(crate) use self::time::is_past_expiry;
+use crate::table::Table;
 use crate::{Obstacle, Read, ShardReply, Spool, SpoolSlice, SpoolStart, Ticket, Write};
 
 #[derive(Clone)]
@@ -43,9 +43,9 @@ pub struct ShardState<H> {
     tag_key: TagKey,
     coins: CoinTable,
     /// The claims, keyed by coin ID, because Settle and Release name a coin by its ID alone.
-    claims: HashMap<CoinId, Claim>,
-    /// The tag of each claim, with its holder. This is what keeps a rival out.
-    claimed_tags: HashMap<CoinTag, PaymentId>,
+    claims: Table<CoinId, Claim>,
+    /// The tag of each claim. This keeps a rival out even if it names another coin whose tag is the same.
+    claimed_tags: Table<CoinTag>,
     /// Dead tickets above the floor. Every Commit searches them, and tickets compare faster than IDs.
     aborts: BTreeSet<(Ticket, PaymentId)>,
     totals: Totals,
@@ -339,13 +339,22 @@ impl<H: History> ShardState<H> {
                 None => Obstacle::ParentUnseen,
             });
         }
-        match (self.claims.get(&input.coin), self.claimed_tags.get(&tag)) {
-            (None, None) => Ok(true),
-            (Some(claim), _) if (claim.holder, claim.tag, claim.amount) == (*payment, tag, input.amount) => {
+        match self.claims.get(&input.coin) {
+            Some(claim) if (claim.holder, claim.tag, claim.amount) == (*payment, tag, input.amount) => {
                 Ok(false)
             }
-            (Some(&Claim { holder, .. }), _) | (None, Some(&holder)) => Err(Obstacle::Held { holder }),
+            Some(&Claim { holder, .. }) => Err(Obstacle::Held { holder }),
+            None if self.claimed_tags.contains(&tag) => {
+                Err(Obstacle::Held { holder: self.holder_of_tag(tag) })
+            }
+            None => Ok(true),
         }
+    }
+
+    /// A scan will do, since it is needed only if two coins have one tag, which no client can bring about.
+    #[cold]
+    fn holder_of_tag(&self, tag: CoinTag) -> PaymentId {
+        self.claims.iter().find(|(_, claim)| claim.tag == tag).expect("a claimed tag has a claim").1.holder
     }
 
     fn check_alive(&self, payment: PaymentId, ticket: Ticket) -> Result<(), ShardReply> {
@@ -369,9 +378,9 @@ impl<H: History> ShardState<H> {
 
     fn claim(&mut self, coin: CoinId, tag: CoinTag, amount: Amount, holder: PaymentId, ticket: Ticket) {
         assert!(self.range.contains(&coin.payment), "claimed coin {coin} is outside the range");
-        let claim = self.claims.entry(coin).or_insert_with(|| {
-            assert!(self.claimed_tags.insert(tag, holder).is_none(), "the tag of {coin} is claimed already");
-            Claim { tag, amount, holder, tickets: SmallVec::new(), seen: None }
+        let claim = self.claims.get_or_insert_with(coin, || {
+            assert!(self.claimed_tags.insert(tag, ()), "the tag of {coin} is claimed already");
+            Claim { tag, amount, holder, tickets: SmallVec::from_buf([ticket]), seen: None }
         });
         assert_eq!(claim.holder, holder, "coin {coin} was claimed for two payments");
         if !claim.tickets.contains(&ticket) {
@@ -439,11 +448,8 @@ impl<H: History> ShardState<H> {
             range: upper,
             tag_key: self.tag_key,
             coins: self.coins.split(at),
-            claimed_tags: self
-                .claimed_tags
-                .extract_if(|tag, _| upper.contains_prefix(tag.prefix()))
-                .collect(),
-            claims: self.claims.extract_if(|coin, _| upper.contains(&coin.payment)).collect(),
+            claimed_tags: self.claimed_tags.split_off(|tag, _| upper.contains_prefix(tag.prefix())),
+            claims: self.claims.split_off(|coin, _| upper.contains(&coin.payment)),
             aborts: self.aborts.extract_if(.., |(_, payment)| upper.contains(payment)).collect(),
             totals: Totals { minted: 0, redeemed: 0, time: self.totals.time.inherited(), ..self.totals },
             history: self.history.clone(),
@@ -465,11 +471,9 @@ impl<H: History> ShardState<H> {
         })
     }
 
-    /// Shrinks a table that a burst has left far too large, since it misses the cache at every use.
     pub(crate) fn shrink(&mut self) {
-        let room = 2 * self.claims.len() + 256;
-        self.claims.shrink_to(room);
-        self.claimed_tags.shrink_to(room);
+        self.claims.shrink();
+        self.claimed_tags.shrink();
     }
 
     pub(crate) fn highest_aborted_ticket(&self) -> Option<Ticket> {

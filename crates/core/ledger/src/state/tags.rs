@@ -1,11 +1,8 @@
 //! The tags that a write needs, made once, and ahead of time so that many coins can be fetched into the cache together.
 
-use std::hash::{BuildHasher, Hash};
-
-use hashbrown::HashMap;
 use smallvec::SmallVec;
-use tollgate_coins::{CoinTag, prefetch};
-use tollgate_payment::{Input, Payment};
+use tollgate_coins::CoinTag;
+use tollgate_payment::{CoinId, Input, Payment};
 
 use super::ShardState;
 use crate::Write;
@@ -25,18 +22,22 @@ impl<H> ShardState<H> {
         writes: impl ExactSizeIterator<Item = &'a Write> + Clone,
     ) -> Vec<WriteTags> {
         for write in writes.clone() {
-            if let Write::Settle { coin } = write {
-                prefetch_entry(&self.claims, coin);
+            if let Write::Settle { coin } | Write::Claim { input: Input { coin, .. }, .. } = write {
+                self.prefetch_claim(coin);
             }
         }
         let tags: Vec<WriteTags> = writes.clone().map(|write| self.tags(write)).collect();
         for (write, tags) in writes.zip(&tags) {
-            if let (Write::Settle { .. }, [tag]) = (write, &tags.inputs[..]) {
-                prefetch_entry(&self.claimed_tags, tag);
+            if let (Write::Settle { .. } | Write::Claim { .. }, [tag]) = (write, &tags.inputs[..]) {
+                self.claimed_tags.prefetch(tag);
             }
         }
         self.coins.warm(tags.iter().flat_map(|it| it.inputs.iter().chain(&it.outputs)).copied());
         tags
+    }
+
+    pub(crate) fn prefetch_claim(&self, coin: &CoinId) {
+        self.claims.prefetch(coin);
     }
 
     /// Prefetches only the inputs, which is all that judging needs. A write whose parent is missing may never be applied.
@@ -78,14 +79,6 @@ impl<H> ShardState<H> {
 
     fn output_tags(&self, payment: &Payment) -> SmallVec<[CoinTag; 2]> {
         (0..payment.output_count()).map(|index| self.tag(&payment.spend(index))).collect()
-    }
-}
-
-/// Prefetches the entry that probably has this key. Comparing the keys would mean waiting for it.
-pub(crate) fn prefetch_entry<K: Hash, V>(map: &HashMap<K, V>, key: &K) {
-    if let Some((key, value)) = map.raw_entry().from_hash(map.hasher().hash_one(key), |_| true) {
-        prefetch(key);
-        prefetch(value);
     }
 }
 

@@ -9,7 +9,7 @@ mod outbox;
 use std::collections::BTreeMap;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write};
+use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write, prefetch};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{
@@ -214,6 +214,12 @@ impl<T: Copy> ShardClient<T> {
         let destination = self.outbox.destination(position)?;
         self.outbox.push(position, request);
         Some(destination)
+    }
+
+    /// Starts to fetch into the cache the records of these shards and calls.
+    pub fn prefetch(&self, groups: impl Iterator<Item = GroupId>, calls: impl Iterator<Item = u64>) {
+        calls.filter_map(|call| self.calls.get(place_of(call))).for_each(prefetch);
+        groups.filter_map(|group| self.healths.get(&group)).for_each(prefetch);
     }
 
     /// The purpose of the call, if it is outstanding.

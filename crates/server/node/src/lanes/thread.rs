@@ -139,6 +139,14 @@ impl LaneThread<'_> {
         let mut inputs = std::mem::take(&mut self.inputs);
         self.lane.set_backpressure(mailbox.take(&mut inputs));
         let now = self.node.started.elapsed();
+        // Client requests go last. Their payments reach the cache meanwhile, and they reuse the tasks that replies end.
+        let is_from_client = |input: &LaneInput| matches!(input, LaneInput::Requests(_));
+        for input in &inputs {
+            if let LaneInput::Requests(batch) = input {
+                batch.requests.iter().for_each(|request| self.lane.prefetch(&request.client_request));
+            }
+        }
+        inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
         self.poll();
