@@ -114,7 +114,7 @@ before those fixes, and 4.2, 2.1 and 2.5 s after them. So the fault is smaller, 
   readiness is promised only once faults end. It now reports the wait, ends the fault, and allows the same 60 s again. With the same seed, the node was then ready in 0.3 s, and every promise held.
   A second reviewer agreed. The new schedule demands less, but [all that is promised](../docs/guarantees.md): the faults, the load and the checks of the record are the same, and so are the 60 s once a fault has ended.
   Our guess of a hundred syncs in a row was wrong. `strace` shows nine before the node starts, and in the run of 29 s every replica was current after 6 s. A node is ready only once all its replicas are
-  fewer than 64 entries behind at one moment, and under load so slow a disk probably trails by about that many. We left that as it is.
+  fewer than 64 entries behind at one moment, and under load so slow a disk probably trails by about that many. We left that as it was, and [changed it later](coming-back.md#a-slow-disk-was-another-matter).
 - A node died of SIGHUP while it was paused. We do not know what sent the signal. A second run of that schedule and seed finished, and every promise held.
 
 Once, `archive_unusable` ("cannot answer for an old payment") was still raised on two nodes 23 s after the archive was back.
