@@ -1,9 +1,9 @@
 # Losing a zone at 500,000 a second
 
-- **Decision:** None yet. This records a miss, and what we know of its cause.
-- **Status:** Open.
-- **Key figure:** After a zone of 21 machines was killed for 12 s, the slowest payment took 54 s, against an aim of 3 s. No answer was wrong.
-- **What lost:** Nothing has been tried against it.
+- **Decision:** A validator keeps its limit on a congested shard for as long as the limit is used up. Payments that the limit would refuse are turned away before their signatures are checked.
+- **Status:** In use since f6d8d64 and 3ab31aa.
+- **Key figure:** With a zone gone and two very slow survivors among 27 nodes, the median payment took 7 s before, and takes 0.1 to 0.7 s now.
+- **What lost:** Lifting the limit as soon as the shard is quick again.
 
 ## The run
 
@@ -35,14 +35,34 @@ The elections were over within a second or two. What follows them is an overload
 accepted payments. There were 9.3 million `overloaded` answers and 2.3 million of `no_majority`. The same shows without any fault: offered 750,000 a second, these machines accepted 631,000, where the first version
 had carried 900,000 on others.
 
-## What we suspect
+## Reproducing it on one machine
 
-None of these is proved.
+`retry-storm` had passed all along, because its nodes are equally fast. So we ran 27 nodes on one machine, each under a CPU quota of 0.62 cores, at 130,000 payments a second. Two had a quota of 0.115. While all zones were up
+that did no harm, since the two handed over their leaderships and were not needed for a majority. We then killed a zone for 12 s. With a quota of 0.16 nothing collapsed, and with 0.115 it looked like the run above.
 
-1. **Work is thrown away late.** A payment that is refused at a busy shard has already had its signatures checked and its other inputs claimed, and since [Offers](offers.md) it must also be aborted before those are released. In
-   [an earlier collapse](fewer-turns.md#real-time-priority-won-every-probe-and-was-a-mistake), four nodes that we sampled had each given up on 90,000 to 175,000 requests only at their deadline of 3 s.
-2. **Retries gather on the shards that are already behind.** A client's budget allows them a fifth of its traffic, whichever shards they need.
-3. **With a zone gone, every commit needs both survivors,** so each slow machine holds up its whole team. At least one machine was losing over a core to its host throughout.
-4. **The return costs more than the absence.** Accepted payments fell furthest just as the zone's nodes began to catch up. Clients also sent 2.3 million requests to nodes that were still starting.
+## The cause
 
-`retry-storm` passes on one machine, where all nodes are equally fast. It needs a case with many shards of which a few are slow.
+A validator limited its calls to a shard once that had been slow for 600 ms, and lifted the limit after one quick period. But the limit itself makes the shard quick. So it was lifted just when clients held a large backlog for
+exactly that shard, and it took another 600 ms to come back. Retries may be a fifth of a client's traffic, which is many times what a few shards of a large cluster can take. Each such opening therefore left seconds of work in the shard's queue.
+That work passed its deadline, was sent again, and had to be aborted. The shard seemed dead, and the stuck payments filled the clients' windows, so payments that never touched it waited too.
+
+Now the limit stays for a second after it was last used up. It still allows what the shard answered in the last 200 ms, so it grows severalfold in each period once the shard has recovered. The same holds for a shard that
+was down, which used to get its whole backlog in the instant of its return. The spare calls that each validator may add now shrink as the cluster grows, since 63 validators with 32 each are a queue of their own.
+
+| one run each, on a busy machine | accepted while the zone was away | median latency, at its worst | refusals at the deadline, a second | largest backlog | signature threads, of a core |
+| --- | --- | --- | --- | --- | --- |
+| 87c17fa | 50 to 92%, and 20% on its return | 8.8 s | 3,600 to 6,900 | 1,310,000 | 0.09 |
+| f6d8d64: the limit stays | 86 to 111% | 0.28 s | 1 to 3 | 210,000 | 0.15 |
+| 3ab31aa: and refusals come before signatures | 60 to 103% | 0.76 s | 88 to 2,050 | 490,000 | 0.11 |
+
+The machine was slower in the last run (its lanes took 15% more before the fault), and the slow nodes' quota was the same, so only the last column compares the last two rows. The second change matters because a third to a half of
+all requests are then refused retries, and each had cost a signature check.
+
+The payments that need a slow shard still wait for as long as it is short of capacity. No rule of admission can change that.
+
+## Wrong guesses
+
+- **That the return cost more than the absence because the zone's nodes had to catch up.** It was the clients, which sent their whole backlog through nodes that were still starting. That is in [the entry on coming back](coming-back.md).
+- **That a team's leaderships piled up on one survivor and overloaded it.** They did pile up, but nodes that led three shards were no busier than those that led none.
+- **That the clients' budget for retries was too generous.** It needed no change once the shard was protected and a refusal was cheap.
+- **That Aborts and other late work were the root.** They were a consequence of the queue.

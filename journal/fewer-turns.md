@@ -64,11 +64,19 @@ On six nodes and one 32-core EPYC without IFMA, these are medians of three alter
 So on one machine the turns for replication buy latency with CPU. A node there has five links, and the budget of packets alone gives it a round every 2 or 3 ms. That is why a round now
 also costs 16 times the length of its turn, up to 5 ms. A nearly idle node has short turns and still sends at once, and a node with 16 links is not affected.
 
-## A second entry in a long round is unproved
+## A second entry in a long round
 
-A leader may make a second entry when a round lasts 8 ms or more (`ENTRY_GAP`). That is meant for 240 machines, where every round lasts 10 ms, and we have not run it there. On 63 machines the evidence is against it. With 1,700 packets a second and
-a gap of 5 ms, the median was 96 ms, where 2,200 packets gave 69. At 278,000 payments a second, 2,300 packets gave 53 ms and 3,000 gave 42. Both comparisons change the budget too, so neither isolates the second entry. Its packets lengthen the next
-round, which makes a second entry likelier again. Take it out of the whole in the next large run, and delete it unless it wins.
+A leader may make a second entry when a round lasts 8 ms or more (`ENTRY_GAP`). That is meant for 240 machines, where every round lasts 10 ms. Two probes on 63 machines seemed to speak against it: with 1,700 packets a second and
+a gap of 5 ms, the median was 96 ms, where 2,200 packets gave 69. But they changed the budget too. We expected to delete the rule, and first took it out of the whole, at 3ab31aa.
+
+The runs had 27 nodes on one busy machine, 100,000 payments a second, and a budget of 900 packets a second, which makes every round last 10 ms. They are three alternating probes of 11 s, and each figure is the median second's.
+
+| | p50, ms | p99, ms | a lane, of a core |
+| --- | --- | --- | --- |
+| with the second entry | 40, 41, 42 | 70, 73, 73 | 0.20, 0.24, 0.23 |
+| without | 48, 48, 47 | 79, 81, 77 | 0.22, 0.22, 0.22 |
+
+So it stays. A packet costs less on loopback than between machines, so the gain there may be smaller.
 
 ## Real-time priority won every probe, and was a mistake
 
@@ -81,7 +89,7 @@ of the team's shards, and its lane ran for 83 to 89% of the time. Other nodes fo
 accepted 85 to 90% of its load for three minutes, and almost nothing for ten seconds. It had nearly worked off its backlog when we stopped it after five. The slowest payments had waited four minutes. No answer was wrong.
 
 We believe that the lane starved the kernel's threads which are bound to its core, and which carry the machine's packets. We did not prove that. With ordinary priority the same machines ran
-[the ten minutes](../docs/performance.md), but their hosts may have been quieter by then. Two other things made the collapse worse, and both remain. A client's budget lets retries be a fifth of its traffic, which is four times what three shards
+[the ten minutes](../docs/performance.md), but their hosts may have been quieter by then. Two other things made the collapse worse, and [both have been dealt with since](a-zone-at-full-load.md). A client's budget lets retries be a fifth of its traffic, which is four times what three shards
 of 63 can take. And the planner began to split and move the team's shards in the middle of it. **Probes of 3 s could never have shown this,** since no lane was full in any of them.
 
 ## What the skeleton of the payment path said
