@@ -83,7 +83,8 @@ async fn many_tokens_hold_no_more_than_the_limit_and_leave_room_for_another() {
     let before_kb = process.status().unwrap().vmrss.unwrap();
 
     for attack in [Windows, Headers, BytesOfAStream, BytesOfABody, Paths, Frames] {
-        process.clear_refs(ClearRefs::PeakRSS).unwrap();
+        // If the system does not allow this, the peak includes the earlier attacks, which is only stricter.
+        let _ = process.clear_refs(ClearRefs::PeakRSS);
         let mut attackers = Vec::new();
         for token in 1..=TOKENS {
             for _ in 0..attack.connections() {
