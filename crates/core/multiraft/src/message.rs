@@ -10,6 +10,9 @@ use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 use crate::disk::{Cursor, Piece, Position};
 use crate::starts::{ReplicaStarts, Start};
 
+/// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
+pub(crate) const ACKNOWLEDGEMENT_FOLLOWS: u64 = 1;
+
 /// A message about one group. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaMessage {
@@ -25,15 +28,18 @@ impl ReplicaMessage {
         self.group
     }
 
-    /// Whether it should be sent at once. A heartbeat that confirms no read can wait for other traffic.
+    /// Whether it should be sent at once. A heartbeat that confirms no read can wait for other traffic. So can
+    /// a reply that an acknowledgement will soon follow: by itself it would cost a packet, and the leader a turn.
     pub fn is_urgent(&self) -> bool {
         let MessageBody::Envelope(Envelope { payload: Payload::Raft(RaftMessage(raft)), .. }) = &self.body
         else {
             return true;
         };
-        let heartbeat =
-            matches!(raft.msg_type, MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse);
-        !heartbeat || !raft.context.is_empty()
+        match raft.msg_type {
+            MessageType::MsgHeartbeatResponse if raft.index == ACKNOWLEDGEMENT_FOLLOWS => false,
+            MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse => !raft.context.is_empty(),
+            _ => true,
+        }
     }
 }
 
