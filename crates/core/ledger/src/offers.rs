@@ -24,6 +24,8 @@ const OVERHEAD_BYTES: usize = 384;
 /// `T` is what the leader needs to screen and answer the Commit.
 pub struct Offers<T> {
     attempts: Table<(Ticket, PaymentId), Gathering<T>>,
+    /// No entry was made before this.
+    earliest: Now,
     bytes: usize,
     max_bytes: usize,
 }
@@ -51,7 +53,7 @@ pub struct NoOffer;
 
 impl<T> Offers<T> {
     pub fn new(max_bytes: usize) -> Self {
-        Self { attempts: Table::default(), bytes: 0, max_bytes }
+        Self { attempts: Table::default(), earliest: Now::ZERO, bytes: 0, max_bytes }
     }
 
     pub fn bytes(&self) -> usize {
@@ -111,7 +113,11 @@ impl<T> Offers<T> {
 
     /// Drops the entries that were made before `since`.
     pub fn expire(&mut self, since: Now) {
-        self.retain(|gathering| gathering.since >= since);
+        // Nearly all entries are short-lived, so a scan is seldom needed.
+        if self.earliest < since {
+            self.retain(|gathering| gathering.since >= since);
+            self.earliest = self.attempts.iter().map(|(_, it)| it.since).min().unwrap_or(Now::MAX);
+        }
         self.attempts.shrink();
     }
 
@@ -123,7 +129,7 @@ impl<T> Offers<T> {
         change: impl FnOnce(&mut Gathering<T>),
     ) -> Option<(Write, T)> {
         let gathering = self.attempts.get_or_insert_with(key, || {
-            self.bytes += OVERHEAD_BYTES;
+            (self.bytes, self.earliest) = (self.bytes + OVERHEAD_BYTES, self.earliest.min(now));
             let (granted, watermark, offer) = (SmallVec::new(), Timestamp::ZERO, OfferStage::Absent);
             Gathering { since: now, client, granted, watermark, offer }
         });
