@@ -60,6 +60,14 @@ all requests are then refused retries, and each had cost a signature check.
 
 The payments that need a slow shard still wait for as long as it is short of capacity. No rule of admission can change that.
 
+## A limit that never ended
+
+A review found that the lingering limit could stay on a healthy shard for ever. It followed the last period's replies, and those are few when little is asked. So after one outage, a client that sent 200 payments
+every half second used it up each time, and 84% of them were refused. Payments that count against the limit and never reach the shard did the same, so their sender could shut out other clients of that node.
+
+In a period with no slow write and no silence, the limit now keeps its value, and rises to what was admitted and is no longer owed. Two unit tests of the shard client failed before and pass now.
+A period with even one slow write is treated as before. The figures above were taken before this change.
+
 ## Wrong guesses
 
 - **That the return cost more than the absence because the zone's nodes had to catch up.** It was the clients, which sent their whole backlog through nodes that were still starting. That is in [the entry on coming back](coming-back.md).

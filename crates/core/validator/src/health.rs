@@ -49,8 +49,10 @@ pub(crate) struct ShardHealth {
     tried: Vec<NodeId>,
     period: Period,
     slow_periods: u32,
-    /// The number of replies in the last period, if the shard is congested.
+    /// How many calls the shard is known to finish in a period, if it is congested.
     congested: Option<usize>,
+    /// How many calls the last tick allowed.
+    allowed: usize,
     /// Until then, the shard counts as congested because its limit has been used up.
     limited_until: Now,
     /// When the latest write that the shard has answered was sent.
@@ -63,6 +65,8 @@ pub(crate) struct Period {
     replies: usize,
     writes: usize,
     slow_writes: usize,
+    /// The calls of the ticks whose limits were used up.
+    admitted: usize,
     reached: Now,
 }
 
@@ -147,16 +151,25 @@ impl ShardHealth {
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
             let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
-            self.congested = is_congested.then_some(ended.replies);
+            // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
+            // would be used up by the next burst, or by payments that fail elsewhere, and so would never end.
+            let has_kept_up = !is_slow && ended.slow_writes == 0 && self.silence(now) < STANDING_DELAY;
+            let taken = ended.admitted.saturating_sub(owed.unwrap_or(0));
+            let at_least = self.congested.filter(|_| has_kept_up).map_or(0, |before| before.max(taken));
+            self.congested = is_congested.then_some(ended.replies.max(at_least));
         }
-        if self.is_down(now) {
-            return Some((0, RetryReason::NoMajority));
-        }
-        let calls_left = (self.congested? + spare).saturating_sub(owed.unwrap_or(0));
-        Some((calls_left, RetryReason::Overloaded))
+        let limit = match self.is_down(now) {
+            true => Some((0, RetryReason::NoMajority)),
+            false => self
+                .congested
+                .map(|calls| ((calls + spare).saturating_sub(owed.unwrap_or(0)), RetryReason::Overloaded)),
+        };
+        self.allowed = limit.map_or(0, |(calls_left, _)| calls_left);
+        limit
     }
 
     pub fn note_limit_used_up(&mut self, now: Now) {
+        self.period.admitted += self.allowed;
         self.limited_until = now + LIMIT_LINGERS;
     }
 

@@ -98,6 +98,41 @@ fn a_limit_that_has_emptied_the_queue_stays_while_the_demand_does() {
     assert!((0..10_000).all(|_| shard_client.admit([0].into_iter()).is_ok()), "the limit was never lifted");
 }
 
+/// A shard has been down, and now answers everything within a tick. At each tick `offered` gives the number of requests
+/// that come, and how many of the first of them never reach the shard. Returns how many are refused in the last 5 s of 10.
+fn refusals_long_after_an_outage(offered: impl Fn(u32) -> (usize, usize)) -> usize {
+    const TICK: Duration = Duration::from_millis(50);
+    let ((mut shard_client, group), mut refused) = (to_one_shard(), 0);
+    let mut calls = vec![ask_to_abort(&mut shard_client, 0)];
+    for tick in 0..260 {
+        let now = tick * TICK;
+        shard_client.review(now, true, |()| true);
+        calls_sent(&mut shard_client);
+        let Some((requests, in_vain)) = tick.checked_sub(60).map(&offered) else { continue };
+        calls.drain(..).for_each(|call| _ = shard_client.take_reply(now, call, &ShardReply::Accepted));
+        shard_client.heard(now, group);
+        for request in 0..requests {
+            match shard_client.admit([0].into_iter()) {
+                Ok(()) if request < in_vain => {}
+                Ok(()) => calls.push(ask_to_abort(&mut shard_client, now.as_millis() as u64)),
+                Err(_) => refused += usize::from(tick >= 160),
+            }
+        }
+    }
+    refused
+}
+
+#[test]
+fn bursts_do_not_keep_a_quick_shard_limited() {
+    assert_eq!(refusals_long_after_an_outage(|tick| (if tick % 10 == 0 { 200 } else { 0 }, 0)), 0);
+}
+
+/// Such as payments that fail on another shard first. Their sender would otherwise shut everybody else out.
+#[test]
+fn requests_that_never_reach_a_quick_shard_do_not_keep_it_limited() {
+    assert_eq!(refusals_long_after_an_outage(|_| (110, 100)), 0);
+}
+
 #[test]
 fn one_stall_does_not_make_a_shard_look_congested() {
     assert!(admits_after_slow_writes(false, 2));
