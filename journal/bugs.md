@@ -688,3 +688,23 @@ The abstention is still needed, since forgetting a vote cannot undo an election 
 The attack `forgotten-win` now plays that case, and `vote-twice` again switches off the abstention alone. The first candidate wins and crashes before it has synced an entry, so no fence stops the second.
 That gives a term two leaders in 78 seeds of 100 with the bug planted, and in none without. We had expected it to need five voters and a delayed request, but three voters do. Our first script caught nothing in the shard,
 because it crashed the winner before the checker had seen it lead. `second-vote` is unchanged, and now fails only if both rules are lost.
+
+## An independent review of the tests that changed after 87c17fa
+
+The reviewer wrote none of these changes. Counts are of seeds 0 to 19, with the named bug planted.
+
+| change | verdict |
+| --- | --- |
+| 83d987f: `old-ledger` names the ID that it complains of | **As strict.** It makes the same two requests, under the same condition. The system was fixed, and not the test. |
+| The load engine's patience under `ExpiresSomeEarly`, from 60 s to 10 s | **At least as strict.** The test demands only that a violation is reported, and now allows less time for that. It had not been failing. |
+| The model of claims on up to eight threads | **As strict,** by reading. It is the same exhaustive search, with the same cases and properties. |
+| e559807: `scripts/test` and `.ci/run` | No command was dropped. But it was **less strict,** and is repaired. Failures were noted in a file, so a part whose shell was killed, or a failure on a full disk, ended in "All tests passed". We showed the first with stand-in commands. Failures are exit codes again. |
+| 937f31f: `vote-twice` is the abstention alone | **As strict as before 21c022b.** `forgotten-win` catches it in 12 seeds, and `two-twins-vote` catches `keep-twins-vote` in 20. `second-vote` catches it in none, so no planted bug now shows that this older attack can fail. |
+| c99b0cd: the twin attacks share their closing steps | **As strict.** Each takes the same steps in the same order. Nine of them were run with a planted bug, and caught it in 5 to 20 seeds. |
+| fc6d797: the model of rejoining excuses two kinds of answer | **Stricter than before.** The excuses apply only to the new step, which changes no state, so the old property is checked in full. `twin-while-rejoining` catches `current-unconfirmed` in 11 seeds. But see below. |
+| 128fbfb: two tests of contests renew their holder while they wait | **As strict** for the new rule, with the same times. A new test covers the holder that stops renewing. |
+| a1a0934: the round trips of entries and of packed payments | **Stricter.** Both now compare the ID and the bytes. |
+| a4978d3: the unit test of crowded quotas is deleted | Its mechanism is gone, and the test of real memory is **stricter.** So is 2573f05's change to that test, since a peak that is not reset can only be higher. |
+
+One of the model's excuses hides a real gap. A rolled-back partner beside a twin makes two old disks, which the guarantees exclude. A voter that has left the group without knowing it is no second fault.
+So with a twin and a move at once, `this replica is current` can still be false. The runbook tells the operator not to rely on the line if a twin may have run, and [replication.md](../docs/replication.md) now names the case.

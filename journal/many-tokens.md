@@ -59,5 +59,5 @@ The windows are unchanged. Through a proxy that adds a round trip of 50 ms, agai
 ## What is still open
 
 - The count is an estimate. A connection's fixed buffers, of about 64 KiB for a frame and as much for TLS, are bounded only by the 4,096 connections. The kernel's socket buffers are not counted.
-- It is too high for a stream that stays unread beside a busy one on the same connection, which is charged for all the busy one's bytes. That costs the connection only when the node is at its limit.
+- It is too high for a stream that stays unread beside a busy one on the same connection, which is charged for all the busy one's bytes. That charge alone brings the node to its limit once the busy one has sent 1 GiB, and the connection is then closed. An idle `Ask` is not affected, since it is polled twice a second.
 - The limit does not follow the machine's memory.
