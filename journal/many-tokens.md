@@ -32,7 +32,7 @@ each other in one process, so a figure includes what the allocator kept from the
 | Shrink the quotas further as the node fills. | Refusing frees nothing, since unread bytes stay for as long as their connection. So the first tokens keep what they took, and either each later one adds a little or it gets nothing. |
 | **Close the largest connection of the client that holds the most.** | It frees everything, whatever it was. A client below an equal share is never touched. Parking, Offers and anonymous connections already work in this way. |
 
-Payments outlive their connection by a few seconds, and keep their batch. Such remains evict nobody, since that would free none of them. If they bring the sum to twice the limit, every body and
+Payments outlive their connection by a few seconds, and keep their batch. Such remains evict nobody, since that would free none of them. If they bring the metered bytes to twice the limit, every body and
 response is refused until they have gone.
 
 ## What to count
@@ -55,9 +55,12 @@ The windows are unchanged. Through a proxy that adds a round trip of 50 ms, agai
 - We expected one byte to keep a buffer of the largest frame, 256 KiB. It kept about 10 kB, since the library takes a new small buffer after a large frame.
 - Our first attack with headers held only 5 kB a request. The JSON routes drop their headers before they read a body, and gRPC does not.
 - The test's honest client was evicted at first. It held about 2 MB, where an equal share among 35 clients was under 1 MB. That is the rule, so it now sends smaller batches.
+- At first everything that a closed connection had yet to drop counted as its remains. A review showed that one token could then end other clients' streams. It sent empty frames, each counted as 265 bytes,
+  on 450 connections. Evicted connections that were waiting to be dropped brought the sum to 2.4 GiB, and an honest stream was told that it sent too much. Now only bytes that a client's quotas bound can cause a refusal.
 
 ## What is still open
 
 - The count is an estimate. A connection's fixed buffers, of about 64 KiB for a frame and as much for TLS, are bounded only by the 4,096 connections. The kernel's socket buffers are not counted.
 - It is too high for a stream that stays unread beside a busy one on the same connection, which is charged for all the busy one's bytes. That charge alone brings the node to its limit once the busy one has sent 1 GiB, and the connection is then closed. An idle `Ask` is not affected, since it is polled twice a second.
+- A connection belongs to the first client that used it. Clients that share one through a proxy are evicted together.
 - The limit does not follow the machine's memory.

@@ -21,8 +21,9 @@ struct PoolState {
     opened: u64,
     /// The sum over the open connections.
     open_bytes: usize,
-    /// This includes what closed connections have left behind, such as payments that are still being decided.
-    all_bytes: usize,
+    /// The bodies and responses of all connections, closed ones too, whose payments may still be undecided. The rest
+    /// goes with its connection, and must not count here: no quota bounds it, so one client could have all others refused.
+    payload_bytes: usize,
 }
 
 struct OpenConnection {
@@ -43,6 +44,7 @@ pub(crate) struct ConnectionMemory {
 pub(crate) struct Charge {
     memory: ConnectionMemory,
     bytes: usize,
+    is_payload: bool,
 }
 
 /// A connection can be evicted until this is dropped.
@@ -66,9 +68,12 @@ impl MemoryPool {
 }
 
 impl PoolState {
-    fn change(&mut self, number: u64, before: usize, after: usize) {
-        self.all_bytes = self.all_bytes - before + after;
-        if let Some(connection) = self.open.get_mut(&number) {
+    fn change(&mut self, charge: &Charge, after: usize) {
+        let before = charge.bytes;
+        if charge.is_payload {
+            self.payload_bytes = self.payload_bytes - before + after;
+        }
+        if let Some(connection) = self.open.get_mut(&charge.memory.number) {
             connection.bytes = connection.bytes - before + after;
             self.open_bytes = self.open_bytes - before + after;
         }
@@ -101,9 +106,14 @@ impl ConnectionMemory {
     }
 
     pub fn charge(&self, bytes: usize) -> Charge {
-        let mut charge = Charge { memory: self.clone(), bytes: 0 };
+        let mut charge = Charge { memory: self.clone(), bytes: 0, is_payload: false };
         charge.grow_to(bytes);
         charge
+    }
+
+    /// An empty charge for bytes that may outlive the connection. A client's quota must bound them.
+    pub fn payload_charge(&self) -> Charge {
+        Charge { memory: self.clone(), bytes: 0, is_payload: true }
     }
 }
 
@@ -114,7 +124,7 @@ impl Charge {
 
     pub fn grow_to(&mut self, bytes: usize) {
         if bytes > self.bytes {
-            self.memory.pool.0.lock().change(self.memory.number, self.bytes, bytes);
+            self.memory.pool.0.lock().change(self, bytes);
             self.bytes = bytes;
         }
     }
@@ -123,14 +133,14 @@ impl Charge {
     /// seconds, as their payments are decided.
     pub fn may_grow(&self) -> bool {
         let state = self.memory.pool.0.lock();
-        state.all_bytes / 2 <= state.limit
+        state.payload_bytes / 2 <= state.limit
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
         if self.bytes > 0 {
-            self.memory.pool.0.lock().change(self.memory.number, self.bytes, 0);
+            self.memory.pool.0.lock().change(self, 0);
         }
     }
 }
@@ -148,7 +158,8 @@ mod tests {
     fn hold(pool: &MemoryPool, client: u32, bytes: usize) -> (Membership, Charge) {
         let member = pool.open();
         member.memory.set_owner(ClientId(client));
-        let charge = member.memory.charge(bytes);
+        let mut charge = member.memory.payload_charge();
+        charge.grow_to(bytes);
         (member, charge)
     }
 
@@ -161,7 +172,16 @@ mod tests {
 
         drop(all);
         let state = pool.0.lock();
-        assert_eq!((state.open.len(), state.open_bytes, state.all_bytes), (0, 0, 0));
+        assert_eq!((state.open.len(), state.open_bytes, state.payload_bytes), (0, 0, 0));
+    }
+
+    /// An evicted connection keeps its backlog until its tasks next run, and one client can have hundreds in that state.
+    #[test]
+    fn the_backlogs_of_evicted_connections_get_nobody_refused() {
+        let pool = MemoryPool::new(100);
+        let (honest, charge) = hold(&pool, 1, 10);
+        let _backlogs = [95; 3].map(|bytes| hold(&pool, 2, 0).0.memory.charge(bytes));
+        assert!(!honest.evicted.is_cancelled() && charge.may_grow());
     }
 
     #[test]

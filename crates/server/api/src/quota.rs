@@ -42,7 +42,7 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 
     pub fn no_bytes_for(&self, party: K, memory: &ConnectionMemory) -> Share<K> {
-        Share { quota: self.clone(), party, amount: 0, charge: Some(memory.charge(0)) }
+        Share { quota: self.clone(), party, amount: 0, charge: Some(memory.payload_charge()) }
     }
 }
 
@@ -76,7 +76,7 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     /// Moves all of this share into a new one.
     pub fn split_off(&mut self) -> Self {
-        let charge = self.charge.as_ref().map(|charge| charge.memory().charge(0));
+        let charge = self.charge.as_ref().map(|charge| charge.memory().payload_charge());
         mem::replace(self, Self { quota: self.quota.clone(), party: self.party, amount: 0, charge })
     }
 
