@@ -2,6 +2,7 @@
 
 - **Decision:** Before a replica applies an entry, it prefetches the claims and the queued writes that the entry needs.
 - **Status:** It stands. We aimed to save 10 µs a payment on replicas and found 1.5, which is too little to show in a whole cluster on this machine.
+  Prefetching across a turn's messages [won later](lane-cost.md), measured on a larger cluster.
 - **Key figure:** The ledger's work on three replicas fell from 13.1 to 11.7 µs a payment, with cold caches.
 - **What lost:** Prefetch instructions for coins, dense maps, prefetching across a turn's messages, and three layers in front of the allocator.
 
