@@ -14,6 +14,7 @@ use crate::ReplicaTuning;
 use crate::disk::{Disk, Position};
 use crate::log::RaftLog;
 use crate::replica::SavedReplica;
+use crate::timeouts::MOST_DOUBLINGS;
 
 pub(crate) struct RaftNode<D: Disk>(RawNode<RaftLog<D>>);
 
@@ -31,6 +32,7 @@ impl<D: Disk> RaftNode<D> {
             id: saved.id.to_raft(),
             applied: applied.index,
             election_tick: tuning.election_ticks,
+            max_election_tick: (2 * tuning.election_ticks) << MOST_DOUBLINGS,
             heartbeat_tick: tuning.heartbeat_ticks,
             pre_vote: true,
             check_quorum: true,

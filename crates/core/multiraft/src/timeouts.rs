@@ -9,6 +9,8 @@ pub const HELLO_INTERVAL: Duration = Duration::from_millis(40);
 pub const OPTIONAL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the intended leader of a new group keeps campaigning without waiting for an election timeout.
 pub const EAGER_FOR: Duration = Duration::from_secs(2);
+/// A candidate's election timeout doubles each time that it runs out, at most this many times.
+pub const MOST_DOUBLINGS: u32 = 2;
 
 /// A leader counts a member as alive for this long after hearing from it.
 pub const ALIVE_FOR: Duration = Duration::from_secs(1);

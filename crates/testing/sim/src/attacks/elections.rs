@@ -131,6 +131,19 @@ pub fn quick_failover(script: &mut AttackScript) {
     script.expect_within(Duration::from_secs(1), "the election", |script| script.has_leader(SHARD));
 }
 
+/// A vote waits for the candidate's sync and then for the voter's. Either disk may be the slow one, or both.
+pub fn slow_election(script: &mut AttackScript) {
+    let [leader, one, other] = script.members();
+    let delays_ms = script.world.rng.pick(&[[400, 400], [600, 600], [0, 1200], [1200, 0]]);
+    script.world.crash(script.server(leader));
+    for (node, delay_ms) in [one, other].into_iter().zip(delays_ms) {
+        script.world.delay_syncs(script.server(node), Duration::from_millis(delay_ms));
+    }
+    script
+        .expect_within(ELECTION_LIMIT, "the election", |script| script.has_won(one) || script.has_won(other));
+    [one, other].into_iter().for_each(|node| script.world.delay_syncs(script.server(node), Duration::ZERO));
+}
+
 /// Removes one of five voters, since only with an even number of voters does a removal lower the size of a majority.
 /// The leader is first in the result.
 fn shrink_to_four_voters(script: &mut AttackScript) -> [NodeId; 4] {
