@@ -88,6 +88,10 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
     for number in [1, 2] {
         json_of(part(number, "--import-only"));
     }
+    for number in [1, 2, 1] {
+        json_of(part(number, "--import-only --idle-coins 5000"));
+    }
+    assert_eq!(cluster.audit().await.coins, 5800, "an import that is run again adds nothing");
     json_of(part(1, "--skip-import"));
 
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use tollgate_bulk::mint_all;
 use tollgate_client::Endpoint;
-use tollgate_payment::SecretKey;
+use tollgate_payment::{MAX_OUTPUTS, SecretKey};
 
 use crate::{LoadPart, Stock};
 
@@ -21,4 +21,26 @@ pub async fn mint_stock(
     let (ledger, stock) = (*stock.ledger(), stock.clone());
     let mints = (0..part.among(stock.mints())).map(move |n| Ok(stock.mint(part.nth(n))));
     mint_all(endpoints, ledger, issuer, mints, progress).await
+}
+
+/// Creates `part` of `idle_coins` coins that only fill the ledger. The mints follow from the stock, so doing it again
+/// adds none.
+pub(crate) async fn mint_idle_coins(
+    endpoints: &[Endpoint],
+    issuer: &SecretKey,
+    stock: &Arc<Stock>,
+    part: LoadPart,
+    idle_coins: u64,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (ledger, stock) = (*stock.ledger(), stock.clone());
+    let mints = 0..part.among(idle_coins.div_ceil(MAX_OUTPUTS as u64));
+    mint_all(
+        endpoints,
+        ledger,
+        issuer,
+        mints.map(move |n| Ok(stock.idle_mint(part.nth(n), idle_coins))),
+        progress,
+    )
+    .await
 }

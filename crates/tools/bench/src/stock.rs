@@ -4,6 +4,7 @@
 //! them without talking. Coin number `n` belongs to owner `n % owners` and is an output of mint `n / 2`.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256, Sha512};
 use tollgate_payment::{
-    Amount, CoinId, Draft, Expiry, Input, Ledger, Output, Payment, PaymentId, PublicKey, SecretKey,
+    Amount, CoinId, Draft, Expiry, Input, Ledger, MAX_OUTPUTS, Output, Payment, PaymentId, PublicKey,
+    SecretKey,
 };
 
 use crate::Workload;
@@ -124,11 +126,22 @@ impl Stock {
 
     fn draft(&self, number: u64) -> Draft {
         let first = number * COINS_PER_MINT;
-        let outputs = (first..self.coins.min(first + COINS_PER_MINT)).map(|coin| Output {
+        self.mint_of(number, first..self.coins.min(first + COINS_PER_MINT))
+    }
+
+    /// One of the mints that create `idle_coins` more coins, which no load spends. They are as wide as a mint may be.
+    pub(crate) fn idle_mint(&self, number: u64, idle_coins: u64) -> Payment {
+        let first = self.coins + number * MAX_OUTPUTS as u64;
+        let coins = first..(self.coins + idle_coins).min(first + MAX_OUTPUTS as u64);
+        self.mint_of(self.mints() + number, coins).seal().expect("a mint may have this many outputs")
+    }
+
+    fn mint_of(&self, nonce: u64, coins: Range<u64>) -> Draft {
+        let outputs = coins.map(|coin| Output {
             owner: self.public_key((coin % u64::from(self.owners())) as Owner),
             amount: self.amount(coin),
         });
-        Draft::mint(number, outputs.collect()).expiring(self.expiry)
+        Draft::mint(nonce, outputs.collect()).expiring(self.expiry)
     }
 
     pub(crate) fn seed(&self) -> u64 {

@@ -19,6 +19,9 @@ use tollgate_payment::{
 
 use crate::once::MintService;
 
+/// In every limit below, a mint counts once for each this many outputs, so that wide mints fill neither our memory nor
+/// the cluster's queues.
+const OUTPUTS_PER_WEIGHT: u16 = 200;
 const MINTS_PER_CHUNK: usize = 256;
 const MINTS_SIGNED_AT_ONCE: usize = 16_384;
 /// At most this many mints are in flight, plus as many as were accepted in the last [`WINDOW`]. So the queue grows with
@@ -38,6 +41,10 @@ struct MintRequest {
 }
 
 impl Purpose for MintRequest {}
+
+fn weight(coins: u16) -> usize {
+    coins.div_ceil(OUTPUTS_PER_WEIGHT).max(1).into()
+}
 
 type RequestChunk = Vec<(MintRequest, ClientRequest<Bytes>)>;
 
@@ -59,7 +66,7 @@ pub struct Minter {
     ledger: Ledger,
     issuer: SecretKey,
     most_open: usize,
-    /// When each answer of the last [`WINDOW`] came.
+    /// When each answer of the last [`WINDOW`] came, repeated for its weight.
     recent: VecDeque<Instant>,
     progress: ProgressBar,
 }
@@ -114,12 +121,13 @@ impl Minter {
         mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
     ) -> Result<()> {
         let Self { dispatcher, recent, most_open, .. } = self;
-        let mut last_answer = Instant::now();
+        let (mut last_answer, mut open) = (Instant::now(), 0);
         loop {
             for reply in dispatcher.collect() {
+                let weight = weight(reply.purpose.coins);
                 hear(reply.purpose, reply.response)?;
-                last_answer = reply.at;
-                recent.push_back(reply.at);
+                (last_answer, open) = (reply.at, open - weight);
+                recent.extend(std::iter::repeat_n(reply.at, weight));
             }
             let now = Instant::now();
             while recent.pop_front_if(|at| now - *at > WINDOW).is_some() {}
@@ -130,12 +138,13 @@ impl Minter {
                 bail!("no mint was decided for {GIVE_UP_AFTER:?}: {why}. It is safe to import again");
             }
 
-            while dispatcher.open() < (FEWEST_OPEN_MINTS + recent.len()).min(*most_open) {
+            while open < (FEWEST_OPEN_MINTS + recent.len()).min(*most_open) {
                 match chunks.try_recv() {
-                    Ok(chunk) => chunk
-                        .into_iter()
-                        .for_each(|(request, client_request)| dispatcher.ask(request, client_request)),
-                    Err(TryRecvError::Disconnected) if dispatcher.open() == 0 => return Ok(()),
+                    Ok(chunk) => chunk.into_iter().for_each(|(request, client_request)| {
+                        open += weight(request.coins);
+                        dispatcher.ask(request, client_request)
+                    }),
+                    Err(TryRecvError::Disconnected) if open == 0 => return Ok(()),
                     Err(_) => break,
                 }
             }
@@ -185,13 +194,14 @@ fn sign(
         let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
         (MintRequest { position, coins: mint.output_count() }, ClientRequest::Submit(signed.bytes().clone()))
     };
-    let mut mints = mints.enumerate().map(|(position, mint)| Ok((position, mint?)));
-    loop {
-        let unsigned: Vec<_> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE).collect::<Result<_>>()?;
-        let signed: Vec<RequestChunk> = unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK).collect();
+    let mut mints = mints.enumerate().map(|(position, mint)| Ok((position, mint?))).peekable();
+    // A caller's mints are about equally wide, so the first of a batch stands for the rest.
+    while let Some(first) = mints.peek() {
+        let weight = first.as_ref().map_or(1, |(_, mint)| weight(mint.output_count()));
+        let unsigned: Vec<_> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE / weight).collect::<Result<_>>()?;
+        let signed: Vec<RequestChunk> =
+            unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK / weight).collect();
         signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
-        if unsigned.len() < MINTS_SIGNED_AT_ONCE {
-            return Ok(());
-        }
     }
+    Ok(())
 }

@@ -48,6 +48,9 @@ pub(super) struct BenchOptions {
     /// How many coins to start with
     #[arg(long, default_value_t = 2_000_000)]
     pub coins: u64,
+    /// How many more coins to import, which the load never spends. Wide mints create them many times faster
+    #[arg(long, default_value_t = 0, value_name = "COINS")]
+    pub idle_coins: u64,
     /// Payments a second from this machine. Several rates, with commas, run in turn on the same ledger
     #[arg(long, default_value = "10000", value_delimiter = ',', value_parser = value_parser!(u64).range(1..1 << 32))]
     pub rate: Vec<u64>,

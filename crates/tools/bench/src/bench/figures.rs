@@ -66,6 +66,7 @@ pub struct Series {
     pub span_ends_s: Vec<u64>,
     pub server_cpu_us_per_payment: Vec<f64>,
     pub server_memory_bytes: Vec<u64>,
+    pub server_stored_bytes: Vec<u64>,
 }
 
 impl Figures {
@@ -117,14 +118,15 @@ impl Figures {
 impl Measurement {
     pub fn series(&self) -> Series {
         let seconds = &self.tally.seconds;
-        let mut spans: BTreeMap<u64, (f64, u64)> = BTreeMap::new();
+        let mut spans: BTreeMap<u64, (f64, u64, u64)> = BTreeMap::new();
         for span in self.servers.values().flat_map(|node| node.windows(2)) {
             let accepted =
                 seconds[span[0].second as usize..span[1].second as usize].iter().map(|s| s.accepted);
-            let (cpu_us_per_payment, memory) = spans.entry(span[1].second).or_default();
+            let (cpu_us_per_payment, memory, stored) = spans.entry(span[1].second).or_default();
             *cpu_us_per_payment +=
                 growth(span, |usage| usage.cpu_us) as f64 / accepted.sum::<u64>().max(1) as f64;
             *memory += span[1].resident_bytes;
+            *stored += span[1].stored_bytes;
         }
         let quantile =
             |quantile| seconds.iter().map(|second: &Second| second.quantile_ms(quantile)).collect();
@@ -135,8 +137,9 @@ impl Measurement {
             max_ms: quantile(1.0),
             backlog: seconds.iter().map(|second| second.backlog).collect(),
             span_ends_s: spans.keys().copied().collect(),
-            server_cpu_us_per_payment: spans.values().map(|(cpu, _)| (cpu * 10.0).round() / 10.0).collect(),
-            server_memory_bytes: spans.values().map(|(_, memory)| *memory).collect(),
+            server_cpu_us_per_payment: spans.values().map(|(cpu, ..)| (cpu * 10.0).round() / 10.0).collect(),
+            server_memory_bytes: spans.values().map(|(_, memory, _)| *memory).collect(),
+            server_stored_bytes: spans.values().map(|(.., stored)| *stored).collect(),
         }
     }
 }

@@ -22,6 +22,7 @@ use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
 use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
+use crate::minting::mint_idle_coins;
 use crate::{Conduct, Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
 
 /// A hung node must not make the next run miss its start.
@@ -66,7 +67,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
         workload: Path::new(&options.workload).file_stem().unwrap_or_default().display().to_string(),
         workload_definition: workload,
         nodes: session.count_nodes().await,
-        coins: options.coins,
+        coins: options.coins + options.idle_coins,
         owners: stock.owners(),
         seed,
         ledger: ledger.id,
@@ -149,9 +150,15 @@ impl<'a> BenchSession<'a> {
         let coins = part.among(stock.coins());
         let what = format!("{} coins", whole(coins as f64));
         mint_stock(&self.endpoints, &issuer, stock, part, &bar(&format!("Importing {what}"), coins)).await?;
-        let seconds = started.elapsed().as_secs_f64();
-        eprintln!("Imported {what} in {seconds:.1} s.");
-        Ok(seconds)
+        eprintln!("Imported {what} in {:.1} s.", started.elapsed().as_secs_f64());
+        if let idle_coins @ 1.. = self.options.idle_coins {
+            let (coins, started) = (part.among(idle_coins), Instant::now());
+            let what = format!("{} idle coins", whole(coins as f64));
+            let bar = bar(&format!("Importing {what}"), coins);
+            mint_idle_coins(&self.endpoints, &issuer, stock, part, idle_coins, &bar).await?;
+            eprintln!("Imported {what} in {:.1} s.", started.elapsed().as_secs_f64());
+        }
+        Ok(started.elapsed().as_secs_f64())
     }
 
     async fn measure_all(&self, mut load: Load, results: &mut Results) -> Result<()> {

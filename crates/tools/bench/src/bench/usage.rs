@@ -21,7 +21,9 @@ pub struct Usage {
     pub packets: u64,
     pub disk_bytes: u64,
     pub resident_bytes: u64,
-    pub log_bytes: u64,
+    /// The size of all its files.
+    #[serde(default)]
+    pub stored_bytes: u64,
     pub coins: u64,
 }
 
@@ -33,7 +35,7 @@ impl Usage {
             packets: stats.packets_sent,
             disk_bytes: stats.disk_written_bytes,
             resident_bytes: stats.rss_bytes,
-            log_bytes: stats.log_disk_bytes,
+            stored_bytes: stats.disk_bytes,
             coins: stats.coins,
         }
     }
