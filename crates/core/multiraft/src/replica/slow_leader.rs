@@ -24,6 +24,9 @@ use crate::{StateMachine, disk::Disk, io::HostContext};
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
 /// leaderships move only for a difference of this much.
 const GRAVE: Duration = Duration::from_millis(50);
+/// A follower that is slower than this is given no leadership, even by a leader that is slower still. Its election would
+/// pause the shard for seconds, and a few of those would keep claims beyond their limit.
+const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 
 /// What a replica knows of the other members' slowness.
 #[derive(Default)]
@@ -91,7 +94,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let expected =
             |id: ReplicaId| if id == self.id { Some(own) } else { self.slowness.expected(id.node) };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
-        let is_slow = |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest));
+        let is_unfit = |id, it| id != self.id && Duration::from(it) > TOO_SLOW_TO_TAKE_OVER;
+        let is_slow =
+            |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest) || is_unfit(id, it));
         membership.voters().filter(is_slow).map(|id| id.node).collect()
     }
 

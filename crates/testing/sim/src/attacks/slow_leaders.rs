@@ -81,6 +81,16 @@ pub fn all_slow(script: &mut AttackScript) {
         .for_each(|server| script.world.delay_syncs(server, Duration::from_millis(21 + 2 * server as u64)));
     script.wait(Duration::from_secs(60));
     assert_eq!(script.term_on(leader(script)), term, "the leadership moved");
+
+    // Nor is it worth an election to go from a very slow disk to one that is merely slow.
+    let leading = script.server(leader(script));
+    for server in servers.clone() {
+        script.world.delay_syncs(server, Duration::from_millis(250));
+    }
+    script.wait(Duration::from_secs(1));
+    script.world.delay_syncs(leading, Duration::from_millis(900));
+    script.wait(Duration::from_secs(10));
+    assert_eq!(script.term_on(leader(script)), term, "the leadership moved to a slow disk");
     servers.for_each(|server| script.world.delay_syncs(server, Duration::ZERO));
 }
 
