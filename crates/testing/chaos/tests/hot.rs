@@ -29,6 +29,7 @@ fn every_scenario_keeps_the_promises() {
         ("starvation", "valid_spends"),
         ("overload", "accepted_to_capacity"),
         ("retry-storm", "accepted_to_capacity"),
+        ("slow-survivor", "bystanders_share"),
         ("hostile-client", "limited_dust_coins_per_s"),
     ] {
         let report = play(scenario);

@@ -1,5 +1,6 @@
-//! Faults that a local cluster cannot cause by itself: damaged disks and network partitions.
+//! Faults that a local cluster cannot cause by itself: damaged disks, network partitions and slow processors.
 
 pub mod disk;
 pub mod network;
 pub mod preload;
+pub mod throttle;

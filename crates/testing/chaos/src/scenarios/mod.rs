@@ -75,6 +75,7 @@ pub const ALL: &[Scenario] = &[
     hot::starvation::SCENARIO,
     hot::overload::SCENARIO,
     hot::retry_storm::SCENARIO,
+    hot::slow_survivor::SCENARIO,
     hot::hostile::SCENARIO,
 ];
 

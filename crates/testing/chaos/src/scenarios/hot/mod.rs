@@ -14,6 +14,7 @@ pub mod retry_storm;
 pub mod rings;
 mod sampler;
 pub mod slow_disk;
+pub mod slow_survivor;
 pub mod starvation;
 pub mod storm;
 pub mod sweeps;
