@@ -13,8 +13,6 @@ use crate::{Ledger, PublicKey, RejectReason, Rejection, Signature, SignedPayment
 
 /// Below this many signatures, checking each alone is as cheap as another batch.
 const SMALLEST_BATCH: usize = 4;
-/// Larger batches save little more, and lose it again once one signature in a thousand is forged.
-const BEST_BATCH: usize = 64;
 
 /// The library that does the arithmetic. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +31,15 @@ impl Backend {
             return Self::Ifma;
         }
         Self::Fallback
+    }
+
+    /// Batches have from this many signatures to twice as many. Larger ones save little more, and lose it again once
+    /// one signature in a thousand is forged.
+    fn best_batch(self) -> usize {
+        match self {
+            Self::Ifma => 64,
+            Self::Fallback => 24,
+        }
     }
 }
 
@@ -75,7 +82,7 @@ impl Verifier {
             }
             results.push(Ok(()));
         }
-        let batches = (checks.len() / BEST_BATCH).max(1);
+        let batches = (checks.len() / self.backend.best_batch()).max(1);
         for batch in checks.chunks(checks.len().div_ceil(batches).max(1)) {
             self.find_forgeries(batch, false, &mut results);
         }

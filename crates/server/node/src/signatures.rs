@@ -2,7 +2,7 @@
 //! the lanes.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tollgate_api::Tag;
@@ -15,10 +15,6 @@ use tollgate_topology::RangeMap;
 use crate::admission::{AdmittedStream, OVERLOADED, StreamBatch, cost};
 use crate::lanes::{CheckedBatch, CheckedRequest};
 use crate::{node::Node, process, spent::SpentCoins};
-
-/// The least time between two batches of one thread, unless a full one waits. Every batch costs wake-ups here and in the
-/// lanes, which would not send it on before their next round anyway.
-const BATCH_GAP: Duration = Duration::from_micros(1_500);
 
 /// A [`StreamBatch`] on its way through the checks.
 struct Checking {
@@ -36,13 +32,9 @@ pub fn serve(node: &Node) {
     // These threads start new payments, so they get a lower priority than the lanes, which finish them.
     process::yield_to_other_threads();
     let mut verifier = Verifier::new(node.ledger, node.config.backend(), rand::random());
-    let mut started = Instant::now();
     loop {
-        if !node.admission.has_full_batch() {
-            std::thread::sleep((started + BATCH_GAP).saturating_duration_since(Instant::now()));
-        }
         let parts = node.admission.next_batch();
-        started = Instant::now();
+        let started = Instant::now();
         let mut waits = node.meters.queue.lock();
         parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
         drop(waits);

@@ -34,6 +34,10 @@ pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
 const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
+/// A smaller batch than this waits until [`BATCH_GAP`] after the last one, whichever thread took that. Every batch costs
+/// wake-ups, and as much arithmetic as two more signatures. The lanes would not send it on before their next round anyway.
+const WORTHWHILE_COST: u64 = BATCH_COST / 4;
+const BATCH_GAP: Duration = Duration::from_micros(1_500);
 /// A client may hold this many times the free memory. A single stream may hold only as much as is free.
 const CLIENT_SHARE: u64 = 4;
 /// The signatures of a stream that is suspected of forgery are checked one by one, at up to this many times the cost.
@@ -68,6 +72,10 @@ struct AdmissionState {
     clients: FairQueue<ClientId, ClientQueues>,
     /// The total cost of the queued requests.
     queued: u64,
+    /// When a batch may be taken however small it is.
+    gap_ends: Duration,
+    /// Whether a thread will wake by itself when the gap ends.
+    is_gap_timed: bool,
     demand: Demand,
     streams_opened: u64,
 }
@@ -117,7 +125,8 @@ impl Admission {
         queued.queue.note_refused_later(now, queued.stream.refused_after_queue.swap(0, Relaxed));
         queued.queue.push(now, offered, requests);
         state.demand.offer(now, offered);
-        if state.queued == 0 {
+        let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
+        if state.queued == 0 && !state.is_gap_timed || becomes_worthwhile {
             self.has_work.notify_one();
         }
         state.queued += cost;
@@ -136,8 +145,21 @@ impl Admission {
     /// Waits for requests, and takes as many as have gathered, up to a full batch.
     pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
-        self.has_work.wait_while(&mut state, |state| state.queued == 0);
-        let batch = self.take_batch(&mut state, Instant::now());
+        while state.queued < WORTHWHILE_COST {
+            let gap_left = state.gap_ends.saturating_sub(self.began.elapsed());
+            if gap_left.is_zero() && state.queued > 0 {
+                break;
+            } else if gap_left.is_zero() || state.is_gap_timed {
+                self.has_work.wait(&mut state);
+            } else {
+                state.is_gap_timed = true;
+                self.has_work.wait_for(&mut state, gap_left);
+                state.is_gap_timed = false;
+            }
+        }
+        let now = Instant::now();
+        let batch = self.take_batch(&mut state, now);
+        state.gap_ends = now - self.began + BATCH_GAP;
         if state.queued > 0 {
             self.has_work.notify_one();
         }
@@ -159,10 +181,6 @@ impl Admission {
     /// The total cost of the queued requests.
     pub fn queued(&self) -> u64 {
         self.state.lock().queued
-    }
-
-    pub fn has_full_batch(&self) -> bool {
-        self.queued() >= BATCH_COST
     }
 
     /// The total cost of the admitted requests that are not yet answered.

@@ -254,3 +254,29 @@ fn each_cause_of_refusal_is_counted_apart() {
     let refusals = *admission.meters.refusals.lock();
     assert_eq!([Cause::Flood, Cause::Expired, Cause::Memory].map(|it| refusals.of(it)), [10, 3007, 5]);
 }
+
+#[test]
+fn small_batches_keep_their_gap_however_many_threads_take_them_and_none_is_left_waiting() {
+    const PAYMENTS: usize = 200;
+    let (admission, began) = with_room_for(100_000);
+    let (admission, (taken, batches)) = (Arc::new(admission), std::sync::mpsc::channel());
+    for _ in 0..4 {
+        let (admission, taken) = (admission.clone(), taken.clone());
+        let take = move || admission.next_batch().iter().map(|part| part.requests.len()).sum::<usize>();
+        std::thread::spawn(move || while taken.send(take()).is_ok() {});
+    }
+
+    // They arrive in the future, so that none is shed however long the machine stalls.
+    let (client, arrival) = (TestClient::of(1), began + Duration::from_secs(3600));
+    for _ in 0..PAYMENTS {
+        client.ask(&admission, arrival, 1);
+        std::thread::sleep(BATCH_GAP / 10);
+    }
+    let (mut payments, mut small_batches) = (0, 0);
+    while payments < PAYMENTS {
+        let size = batches.recv_timeout(Duration::from_secs(60)).expect("a thread takes what is queued");
+        payments += size;
+        small_batches += u32::from(size as u64 * PAYMENT_COST < WORTHWHILE_COST);
+    }
+    assert!(BATCH_GAP * small_batches <= began.elapsed() + BATCH_GAP, "{small_batches} small batches");
+}
