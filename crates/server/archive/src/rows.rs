@@ -71,6 +71,10 @@ impl Row for Accepted {
         rows.iter().position(fills).map_or(rows.len(), |last| last + 1)
     }
 
+    fn bytes(&self) -> usize {
+        32 + 8 + 8 + 4 + self.signed.len()
+    }
+
     fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {
         group.ids(rows.iter().map(|row| row.id))?;
         group.column::<Int64Type>(rows.iter().map(|row| row.serial as i64))?;
@@ -108,6 +112,10 @@ impl Row for AcceptedId {
 
     fn group_length(rows: &[Self]) -> usize {
         rows.len().min(ID_GROUP_ROWS)
+    }
+
+    fn bytes(&self) -> usize {
+        32 + 8 + 4
     }
 
     fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {

@@ -26,6 +26,8 @@ use crate::{Error, Result, frame};
 
 /// The index follows Parquet's magic number.
 pub(crate) const INDEX_OFFSET: usize = 4;
+/// More than a row group adds in page headers, the index and the footer.
+const GROUP_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// A kind of row, and so a kind of file.
 pub(crate) trait Row: Sized {
@@ -39,6 +41,8 @@ pub(crate) trait Row: Sized {
     fn key(&self) -> Key;
     /// How many of these rows go into the next row group. At least one.
     fn group_length(rows: &[Self]) -> usize;
+    /// What the row takes in a file.
+    fn bytes(&self) -> usize;
     fn write(rows: &[Self], group: &mut GroupWriter) -> ParquetResult<()>;
     fn read(group: &mut GroupReader) -> ParquetResult<Vec<Self>>;
 }
@@ -113,7 +117,9 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
         parts.push(part);
     }
 
-    let mut file = Vec::new();
+    // A buffer that grew as it filled would be copied, and touch three times as much fresh memory.
+    let row_bytes: usize = parts.iter().copied().flatten().map(R::bytes).sum();
+    let mut file = Vec::with_capacity(row_bytes + (parts.len() + 1) * GROUP_OVERHEAD_BYTES);
     let mut writer = SerializedFileWriter::new(&mut file, R::schema().root_schema_ptr(), properties())?;
     // The index has its final length already, and is filled in below.
     writer.write_all(&frame::encode(ledger, &index))?;
