@@ -303,7 +303,7 @@ impl NodeConfig {
             cores,
             lanes: self.lanes.map_or(lanes, |lanes| lanes.get().into()),
             signatures: self.signature_threads.map_or(cores.div_ceil(cores_per_checker), usize::from),
-            network: self.network_threads.map_or(cores.div_ceil(4).min(8), usize::from),
+            network: self.network_threads.map_or(cores.div_ceil(8).min(8), usize::from),
             api: self.api_threads.map_or(cores.div_ceil(4).min(8), usize::from),
         }
     }
