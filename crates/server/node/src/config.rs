@@ -334,7 +334,6 @@ impl NodeConfig {
     pub(crate) fn storage_options(&self) -> tollgate_storage::StorageOptions {
         let mut options = tollgate_storage::StorageOptions {
             log_hold: tollgate_mesh::MAX_ROUND_WAIT,
-            on_files_thread_start: process::run_in_background,
             ..Default::default()
         };
         set_bytes(&mut options.log_file_bytes, self.log_file_size);

@@ -5,9 +5,7 @@ use std::time::{Duration, SystemTime};
 use std::{fmt::Display, fs, path::Path, thread};
 
 use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
-use rustix::process::{
-    Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
-};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::Timestamp;
@@ -72,22 +70,9 @@ pub fn die_with_any_task() {
 
 /// Lets other threads go before this one when the processors are all busy.
 pub fn yield_to_other_threads() {
-    set_niceness(2);
-}
-
-/// For work that no payment waits for, and that comes in bursts of tens of milliseconds. Such a thread gets a third as
-/// much of a busy processor as a lane does.
-pub fn run_in_background() {
-    set_niceness(5);
-}
-
-/// Sets this thread's niceness, relative to the main thread's. A new thread has that of the thread that started it.
-fn set_niceness(above_main: i32) {
     // Elsewhere, niceness belongs to the whole process.
-    if cfg!(target_os = "linux")
-        && let Ok(main) = getpriority_process(Some(getpid()))
-    {
-        let _ = setpriority_process(None, main + above_main);
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(2);
     }
 }
 

@@ -27,7 +27,6 @@ pub enum FileTask {
 }
 
 pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
-    (shared.options.on_files_thread_start)();
     let mut files = Files { shared, drafts: HashMap::new() };
     for task in tasks {
         match task {

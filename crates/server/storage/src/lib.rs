@@ -90,18 +90,11 @@ pub struct StorageOptions {
     pub history_buffer_rows: usize,
     /// The longest that a log job waits for [`Storage::release_log`].
     pub log_hold: Duration,
-    /// Runs first on the thread that writes checkpoints and history.
-    pub on_files_thread_start: fn(),
 }
 
 impl Default for StorageOptions {
     fn default() -> Self {
-        Self {
-            log_file_bytes: 32 << 20,
-            history_buffer_rows: 200_000,
-            log_hold: Duration::ZERO,
-            on_files_thread_start: || {},
-        }
+        Self { log_file_bytes: 32 << 20, history_buffer_rows: 200_000, log_hold: Duration::ZERO }
     }
 }
 

@@ -78,7 +78,6 @@ impl NodeArchive {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(process::ARCHIVE_THREAD)
-            .on_thread_start(process::run_in_background)
             .enable_all()
             .build()?;
         let archive = Arc::new(Self {

@@ -23,12 +23,8 @@ use tollgate_storage::{Failure, LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
 /// Small enough for a test to fill many files.
-pub const TINY: StorageOptions = StorageOptions {
-    log_file_bytes: 8 << 10,
-    history_buffer_rows: 150,
-    log_hold: Duration::ZERO,
-    on_files_thread_start: || {},
-};
+pub const TINY: StorageOptions =
+    StorageOptions { log_file_bytes: 8 << 10, history_buffer_rows: 150, log_hold: Duration::ZERO };
 
 pub struct TestStorage {
     pub storage: Storage,
