@@ -2,6 +2,7 @@
 
 - **Decision:** Each lane has one thread, signatures are verified in batches of 64 to 127, and a busy thread gathers work for up to 2 ms.
 - **Status:** In use, except that the public port now has [threads of its own](hostile-clients.md#the-port), and [rounds](rounds.md) have replaced the gathering.
+  Without IFMA, [batches are smaller](outside-the-lanes.md).
 - **Key figure:** With one forgery in 1,000, a signature costs 8.0 µs in batches of 64 and 10.7 µs in batches of 256.
 - **What lost:** Larger batches, waking a lane for every message, and choosing the lane by stream.
 
