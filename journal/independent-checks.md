@@ -146,3 +146,35 @@ We do not know that any shard really lacked a majority for so long, so **this ru
 
 One probe of 15 machines reported 8,916 wrong answers, and the fault was ours. One of nine load machines had not imported its coins. The others asked about that machine's mints, as the workload tells them to, and were truly told `not_found`.
 The examples that we read all have the import's expiry, and their number fits a ninth of such queries. [The probe](../docs/performance.md) had none when it was repeated with all nine.
+
+## The check after the changes for overload, restarts and renewals
+
+A third person, who had written none of the code, listed the promises again. They are the six, and these: final answers stay; rejections are true; only signed payments are accepted; a valid spend is decided
+within 10 s on healthy shards; the archive and the feed have each payment once; the supply adds up; a limited token sees only its own payments; and nodes recover by themselves. The checker covered those, but it
+judged the 10 s only by decisions, which are not promised on unhealthy shards. So it now also measures claims, in every schedule: by how long an abandoned payment's rival is refused, and by each node's
+`oldest_claim_s`. It caught 23 of 23 corrupted records. Five schedules are new. In the first two, decisions may be late while the shards are unhealthy, but claims may not.
+
+| schedule | faults |
+| --- | --- |
+| overload | At 13,500 payments a second, a zone is killed while a survivor runs for 20 ms in every 200. The zone returns before that ends. |
+| slowclaims | Every disk syncs in 120, 250 and then 400 ms, and each time a node is killed for 12 s. |
+| absent, kept | A member is away while the others take checkpoints, pause or restart. It returns, is killed again, or has an old disk. `absent` has more load, and so needs snapshots. |
+| waking | A hung node wakes while its stand-in is rejoining. Each has one partner, and then they swap. |
+
+| code | seeds | runs | accepted | requests | wrong answers | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| eb934fb | 90211 | 9 | 164,063 | 3,418,400 | none | `slowclaims`, `reshard` |
+| 9a1cf0a's fix, on earlier bases | 90211, 61877 | 11 | 191,765 | 3,826,454 | none | `slowclaims`, twice |
+| 9a1cf0a with b9b4d95's fix | 90211, 33419 | 16 | 288,497 | 5,824,819 | none | `slowclaims`, twice |
+
+The last row has each of the nine old schedules, the five new ones and `leaders`. The machine's load average was 60 to 180. Outside `slowclaims`, the slowest decision took 3.6 s, or 7.3 s in `overload`,
+where the oldest claim was 6.5 s. In `kept`, a member that came back on its own disk needed no snapshot in the run that we read.
+
+**`slowclaims` found two faults of the system.** A shard on slow disks failed every election, and leaders handed over to followers that were slow too. Both broke the 10 s of promise 3, and [both are fixed](slow-elections.md).
+The longest claim of one payment was then 9.0 and 8.9 s. **The schedule still fails,** because `oldest_claim_s` also counts the wait for a coin that keeps changing hands, and that reached 15.5 s.
+The checker wrote those two fixes, so for them this check is not independent.
+
+**The failure of `reshard` was the new measure's.** One sample of 12.5 s came from a leader that had just woken from a pause of 12 s. It stepped down 0.1 s later, and its shards had had new leaders since 0.7 s into the pause.
+Ages now count from a node's waking, as they do in `tollgate-chaos`. Nobody else has reviewed that change yet.
+
+These runs did not cover power loss, wrong clocks, damaged or full disks, hostile clients, the 3 s within which a slow leader hands over, or commits after b9b4d95.
