@@ -168,7 +168,7 @@ judged the 10 s only by decisions, which are not promised on unhealthy shards. S
 | 9a1cf0a with b9b4d95's fix | 90211, 33419 | 16 | 288,497 | 5,824,819 | none | `slowclaims`, twice |
 
 The last row has each of the nine old schedules, the five new ones and `leaders`. The machine's load average was 60 to 180. Outside `slowclaims`, the slowest decision took 3.6 s, or 7.3 s in `overload`,
-where the oldest claim was 6.5 s. In `kept`, a member that came back on its own disk needed no snapshot in the run that we read.
+where the oldest claim was 6.5 s. In `kept`, six returns of a member on its own disk needed one snapshot in all.
 
 **`slowclaims` found two faults of the system.** A shard on slow disks failed every election, and leaders handed over to followers that were slow too. Both broke the 10 s of promise 3, and [both are fixed](slow-elections.md).
 The longest claim of one payment was then 9.0 and 8.9 s. **The schedule still fails,** because `oldest_claim_s` also counts the wait for a coin that keeps changing hands, and that reached 15.5 s.
