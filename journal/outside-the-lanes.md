@@ -2,7 +2,7 @@
 
 - **Decision:** A node's signature threads share one gap between small batches. Without IFMA a batch has 24 to 47 signatures. A node has one network thread for eight cores.
   The `release` profile stays as it is.
-- **Status:** In use.
+- **Status:** In use since 2282f53, fa39b1a and 8dd91e9.
 - **Key figure:** Without IFMA, a payment takes 2.1 to 2.3 µs less of about 87. One network thread may save up to 1 µs more.
 - **What lost:** One unit of code generation (it saves 2.2 µs, and doubles the build's time), x86-64-v3, a lower priority for background threads, and an allocator that keeps free memory for longer.
 
@@ -20,8 +20,8 @@ These are the shares of the servers' samples in `perf record` at df3f824, on a m
 | API | 4% | 7% |
 | archive, checkpoints and history | 9% | 2% |
 
-In the second column, half of the network thread and three quarters of the log's are in the kernel, where the largest items are sleeping and waking.
-The archive's share in the first is mostly the kernel clearing fresh pages.
+With the 12 nodes, half of the network thread and three quarters of the log's are in the kernel, where the largest items are sleeping and waking.
+The archive's share of the six is mostly the kernel clearing fresh pages.
 
 ## How we measured
 
@@ -58,7 +58,7 @@ The first row's changes were not measured apart, and its newer build also had th
 - **One unit of code generation.** A clean `cargo build --release -p tollgate` took 258 s in place of 125 on 32 cores, though 16% less CPU time. Every edit and every run of CI would wait for that,
   and `dist` has the gain already. We did not try thin LTO again, which had [gained nothing](one-machine.md#what-did-not-help).
 - **x86-64-v3.** With the builds of `batch_sizes` sharing one core, it saved about 4% of a signature with the fallback, and about 1% with IFMA. That does not pay for a program that older processors cannot start.
-- **Niceness 5 for the archive, checkpoints and history.** We expected their bursts to be the p99 on two cores. Two clusters of six nodes, each node pinned to two cores of which it used one, ran side by side
+- **Niceness 5 for the archive, checkpoints and history** (390b210, removed in the next commit). We expected their bursts to be the p99 on two cores. Two clusters of six nodes, each node pinned to two cores of which it used one, ran side by side
   at 66,000 a second for 24 s. The p99 was 41.7, 37.4 and 35.8 ms without it, and 57.3, 37.4 and 35.3 with it. It might still help a fuller machine.
 - **Keeping free memory for 20 s in place of 4** (`MIMALLOC_PURGE_DELAY=5000`). In a profile, never returning memory had removed about two fifths of the time spent clearing huge pages. In the same pinned clusters, CPU went from
   94.9, 90.2 and 91.0 µs to 94.2, 90.6 and 89.8, p99 did not move, and the nodes held 5 to 7% more memory.
@@ -68,5 +68,5 @@ The first row's changes were not measured apart, and its newer build also had th
 ## What is left
 
 - Decoding points is 28% of the fallback's time, and multiplying them most of the rest. Both are inside the library.
-- In one overloaded cluster of 24 nodes, `ss -ti` showed that 17% of the packets between nodes were bare TCP acknowledgements, which the budget of packets does not count. As we understand it, Linux sends
+- With 18 nodes on the grid at 30,000 a second, on a busy machine, `ss -ti` showed that 15 to 16% of the packets between nodes were bare TCP acknowledgements, which the budget of packets does not count. As we understand it, Linux sends
   one when a second packet arrives before the node has written back. Where [packets are dear](many-small-machines.md), links whose two ends write strictly in turn might save them.
