@@ -2,10 +2,8 @@
 //!
 //! When a shard moves away or coins are spent, the allocator returns only the huge pages that are wholly free, and
 //! those some seconds later. New coins will fill the rest, so it counts as free memory. Otherwise a node that was once
-//! full could refuse new coins forever, however many nodes were added to relieve it. Once many coins have gone
-//! or come, the node also makes the allocator return the smaller gaps.
-
-use std::time::Duration;
+//! full could refuse new coins forever, however many nodes were added to relieve it. Once many coins have gone,
+//! the node also makes the allocator return the smaller gaps.
 
 use mimalloc::sys::{mi_collect, mi_option_arena_purge_min_size, mi_option_set};
 
@@ -13,21 +11,12 @@ use mimalloc::sys::{mi_collect, mi_option_arena_purge_min_size, mi_option_set};
 const BYTES_PER_COIN: u64 = 27;
 /// Gaps are returned each time that one coin in this many has gone.
 const PURGE_AFTER_ONE_IN: u64 = 16;
-/// Growing tables leave gaps of about a tenth of their size. Those are returned once this many coins have come, if the
-/// node then takes more for each than operators are told to plan for.
-const PURGE_AFTER_NEW_COINS: u64 = 32_000_000;
-const PURGE_ABOVE_BYTES_PER_COIN: u64 = 38;
-/// Further growth would only make new gaps. It has ended when a thousandth more coins take this long to come.
-const GROWTH_ENDS_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Footprint {
     most_coins: u64,
     most_resident_bytes: u64,
     most_coins_since_purge: u64,
-    coins_at_purge: u64,
-    /// The coins and the time at which they were last seen to change by a thousandth.
-    changed: (u64, Duration),
 }
 
 impl Footprint {
@@ -40,18 +29,9 @@ impl Footprint {
     }
 
     /// Whether to call [`purge`] now.
-    pub fn take_purge(&mut self, uptime: Duration, resident_bytes: u64, coins: u64) -> bool {
-        if coins.abs_diff(self.changed.0) > coins / 1000 {
-            self.changed = (coins, uptime);
-        }
-        let has_grown = coins > self.coins_at_purge + PURGE_AFTER_NEW_COINS
-            && uptime >= self.changed.1 + GROWTH_ENDS_AFTER
-            && resident_bytes > coins * PURGE_ABOVE_BYTES_PER_COIN;
+    pub fn take_purge(&mut self, coins: u64) -> bool {
         let most = self.most_coins_since_purge.max(coins);
-        let is_due = has_grown || most - coins > most / PURGE_AFTER_ONE_IN;
-        if is_due {
-            self.coins_at_purge = coins;
-        }
+        let is_due = most - coins > most / PURGE_AFTER_ONE_IN;
         self.most_coins_since_purge = if is_due { coins } else { most };
         is_due
     }
@@ -88,21 +68,7 @@ mod tests {
     #[test]
     fn memory_is_purged_as_coins_dwindle_but_not_while_they_are_steady() {
         let mut footprint = Footprint::default();
-        let purges = [0, 1600, 1550, 1600, 1490, 1490, 1450, 1390, 2000]
-            .map(|it| footprint.take_purge(Duration::ZERO, 0, it));
+        let purges = [0, 1600, 1550, 1600, 1490, 1490, 1450, 1390, 2000].map(|it| footprint.take_purge(it));
         assert_eq!(purges, [false, false, false, false, true, false, false, true, false]);
-    }
-
-    #[test]
-    fn memory_is_purged_once_after_a_large_import_unless_it_is_well_packed() {
-        let purges = |bytes_per_coin: u64| {
-            let mut footprint = Footprint::default();
-            let purge = |&second: &u64| {
-                let coins = second.min(100) * 1_000_000;
-                footprint.take_purge(Duration::from_secs(second), coins * bytes_per_coin, coins)
-            };
-            Vec::from_iter((0..200).filter(purge))
-        };
-        assert_eq!((purges(41), purges(35)), (vec![110], vec![]));
     }
 }

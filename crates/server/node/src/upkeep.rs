@@ -113,11 +113,10 @@ async fn measure(node: Arc<Node>) {
     let mut footprint = Footprint::default();
     loop {
         let coins = node.lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
-        let resident_bytes = process::resident_bytes();
-        if footprint.take_purge(node.started.elapsed(), resident_bytes, coins) {
+        if footprint.take_purge(coins) {
             tokio::task::spawn_blocking(crate::footprint::purge);
         }
-        let used_bytes = footprint.used_bytes(resident_bytes, coins);
+        let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
         node.lanes.set_memory(MemoryUsage { used_bytes, limit_bytes: node.memory_limit_bytes });
         sleep(MEASURE_EVERY).await;
     }
