@@ -55,5 +55,6 @@ a part of it has been used again meanwhile, which we suspect is the cause. We di
 
 ## A short soak
 
-Fifteen minutes of `workloads/steady.toml`, at 10,000 a second with one-minute expiries and a million coins, gave no wrong answer. Disk and CPU a payment showed no trend. A node's mean memory was 362 MiB in the fifth minute, 405 in the
-tenth and 434 in the fifteenth, so **it had not stopped growing**. SOAK2
+Fifteen minutes of `workloads/steady.toml`, at 10,000 a second with one-minute expiries and a million coins, gave no wrong answer. Disk and CPU a payment showed no trend. A node's mean memory was 357 MiB in the fifth minute, 404 in the
+tenth and 435 in the fifteenth, so **it had not stopped growing**. Without huge pages, and with gaps returned promptly, a node took 166 MiB in the fifth minute and 186 in the eighth. So about half is the
+allocator's. We have not traced what still grew. The archive's caches, which fill slowly up to 32 MiB, may be part of it.
