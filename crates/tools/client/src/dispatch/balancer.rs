@@ -18,6 +18,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(10);
 const EXPLORE_ONE_IN: u32 = 6;
 /// An endpoint that has refused is the last choice for this long. It owes nothing, and would otherwise look the best.
 const SHUN_FOR: Duration = Duration::from_millis(500);
+/// A dead shard makes every endpoint look cut off. If each were then replaced, the client would do little but connect.
+const SUSPECT_EVERY: Duration = Duration::from_millis(500);
 /// The time constants with which latency is averaged, and with which it is forgotten when no answers come.
 const AVERAGE_OVER_S: f64 = 0.1;
 const FORGET_OVER_S: f64 = 2.0;
@@ -56,6 +58,7 @@ pub(super) struct Balancer {
     /// The latency over all endpoints.
     typical: Average,
     review_at: Instant,
+    may_suspect_at: Instant,
 }
 
 #[derive(Clone, Default)]
@@ -94,6 +97,7 @@ impl Balancer {
             links,
             typical: Average::default(),
             review_at,
+            may_suspect_at: now,
         }
     }
 
@@ -160,6 +164,14 @@ impl Balancer {
         self.records[endpoint].rests_until = Some(now + REST_AFTER_FAILURE);
     }
 
+    /// Lets an endpoint rest that may be cut off from some shard, unless another has just been made to.
+    pub fn suspect(&mut self, now: Instant, endpoint: usize) {
+        if now >= self.may_suspect_at {
+            self.may_suspect_at = now + SUSPECT_EVERY;
+            self.note_failure(now, endpoint);
+        }
+    }
+
     /// Now and then, lets the slowest of the endpoints `in_use` rest.
     pub fn review(&mut self, now: Instant, in_use: &[usize]) {
         if now < self.review_at || self.links == 1 {
@@ -209,6 +221,16 @@ mod tests {
         let later = now + 6000 * MS;
         balancer.note_answers(later, 1, 1, 50 * MS, Duration::ZERO);
         assert!(balancer.latency(later, 0) < balancer.latency(later, 1));
+    }
+
+    #[test]
+    fn a_dead_shard_replaces_one_endpoint_at_a_time() {
+        let now = Instant::now();
+        let mut balancer = Balancer::new(now, Vec::from_iter(0..9), 3);
+        (0..3).for_each(|endpoint| balancer.suspect(now, endpoint));
+        assert_eq!(balancer.wanted(now, |_| true), [1, 2, 3]);
+        balancer.suspect(now + SUSPECT_EVERY, 2);
+        assert_eq!(balancer.wanted(now + SUSPECT_EVERY, |_| true), [1, 3, 4]);
     }
 
     #[test]

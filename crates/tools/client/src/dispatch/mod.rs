@@ -411,8 +411,10 @@ impl<P: Purpose> Dispatcher<P> {
             pool.balancer.shun(at, endpoint);
             // All the links may lead to nodes that are cut off. But more links are no cure for overload.
             let has_failed_everywhere = call.place.failures as usize >= pool.balancer.links();
-            if is_closed || (has_failed_everywhere && !is_full) {
+            if is_closed {
                 pool.balancer.note_failure(at, endpoint);
+            } else if has_failed_everywhere && !is_full {
+                pool.balancer.suspect(at, endpoint);
             }
         }
         // The node's delay is for asking that node again. It holds for the others too once they refuse as well.
