@@ -120,7 +120,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [horizon.md](horizon.md): forgetting expired payments safely, so that nodes do not grow with the ledger's age.
 - [scattered-expiries.md](scattered-expiries.md): why clients could choose how many files a node opens, and how large a sealed file is.
 - [cache-misses.md](cache-misses.md): what a replica waits for when its caches are cold, and what prefetching can hide.
-- [lane-cost.md](lane-cost.md): measuring 63 lanes on one core, and what took a fifth off their work.
+- [lane-cost.md](lane-cost.md): measuring 63 lanes on one core, and what that took off their work.
 - [flush-policy.md](flush-policy.md): a budget of packets, and when to send through relays.
 - [node-certificates.md](node-certificates.md): binding a certificate to a node ID, and a separate key for the public API.
 - [links.md](links.md): dialling, noticing death, and certificates between nodes.

@@ -2,7 +2,7 @@
 
 - **Decision:** Log entries use a packed encoding of our own.
 - **Status:** In use, though its lead over LZ4 is only 8%. The figures are from before a Commit [carried its
-  signatures](spool.md#signatures) and [its ID](lane-cost.md).
+  signatures](spool.md#signatures).
 - **Key figure:** 995 bytes a payment over three logs, against 1,497 with `borsh`.
 - **What lost:** Plain `borsh`, LZ4 and zstd.
 

@@ -1,7 +1,8 @@
 //! A short form of payments and their parts, for nodes and their disks, which trust each other.
 //!
 //! Numbers take only the bytes that they need. An ID or a key that has just been written takes one byte.
-//! An expiry is written as its distance from the one before. The rest is digests, keys and signatures, which nothing can shorten.
+//! An expiry is written as its distance from the one before. A payment's ID is left out, and worked out
+//! again. The rest is digests, keys and signatures, which nothing can shorten.
 
 use bytes::{BufMut, BytesMut};
 
@@ -15,8 +16,6 @@ const PLACES: usize = 64;
 const NEW_NAME: u8 = 0xff;
 /// A payment's version, kind and placement, and the length of its reference.
 const FLAGS_BYTES: usize = 4;
-/// A payment's ID without its expiry.
-const ID_BYTES: usize = 28;
 /// Unpacked payments share buffers of about this size.
 const BODIES_BYTES: usize = 16 << 10;
 
@@ -71,8 +70,6 @@ impl Packer {
         let signatures = &payment.submission()[payment.body().len()..];
         self.number((signatures.len() / SIGNATURE_BYTES) as u64);
         self.number(payment.nonce());
-        // Hashing the payment again would cost each follower more than these bytes do.
-        self.bytes.extend_from_slice(&payment.id().0[..ID_BYTES]);
         self.expiry(payment.expiry());
         payment.inputs().for_each(|input| self.input(&input));
         payment.outputs().for_each(|output| self.output(&output));
@@ -162,14 +159,11 @@ impl<'a> Unpacker<'a> {
         body.put_u16(inputs as u16);
         body.put_u16(outputs as u16);
         body.put_u64(self.number());
-        let mut id = PaymentId([0; 32]);
-        id.0[..ID_BYTES].copy_from_slice(&self.take::<ID_BYTES>());
-        let id = id.with_expiry(self.expiry());
-        body.put_u32(id.expiry().0);
+        body.put_u32(self.expiry().0);
         (0..inputs).for_each(|_| self.input().encode(&mut body));
         (0..outputs).for_each(|_| self.output().encode(&mut body));
         body.put_slice(self.bytes.split_off(..verbatim).expect("it was packed whole"));
-        let payment = Payment::of_valid_parts(id, body.split().freeze());
+        let payment = Payment::of_valid_bytes(body.split().freeze());
         self.bodies = body;
         payment
     }

@@ -105,8 +105,10 @@ impl Payment {
         Ok((payment.placed(), digest))
     }
 
-    pub(crate) fn of_valid_parts(id: PaymentId, bytes: Bytes) -> Self {
-        Self { id, bytes }
+    pub(crate) fn of_valid_bytes(bytes: Bytes) -> Self {
+        let mut payment = Self { id: PaymentId([0; 32]), bytes };
+        payment.id = PaymentId(payment.digest());
+        payment.placed()
     }
 
     /// Turns the digest into the ID.
