@@ -79,6 +79,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [balancing-clients.md](balancing-clients.md): clients that avoid slow nodes and hold their backlog, and how we came to ship ones that did not.
 - [failover.md](failover.md): what the slowest payment waits for when a machine fails.
 - [slow-elections.md](slow-elections.md): why a shard on slow disks could never elect a leader.
+- [withdrawn-claims.md](withdrawn-claims.md): why valid rivals on slow disks never finished, and why a leader is not more patient with a slow follower.
 - [a-zone-at-full-load.md](a-zone-at-full-load.md): five power cuts and the loss of a zone on 63 machines, and the congestion collapse that followed.
 - [coming-back.md](coming-back.md): where a restart's time goes, and why a zone's return cost more than its absence.
 - [thousand-nodes.md](thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.

@@ -79,6 +79,12 @@ pub enum Op {
         coin: CoinId,
         ticket: Ticket,
     },
+    /// Sent to the coin's shard: this ticket no longer wants its Claim, which is refused if it is waiting for the coin.
+    /// Nothing is logged, and a Claim that has entered the log is not affected.
+    Withdraw {
+        coin: CoinId,
+        ticket: Ticket,
+    },
 }
 
 /// The Claim of this ticket on this coin has been applied, at this watermark of the coin's shard.
@@ -146,7 +152,7 @@ impl Op {
             }
             Self::Grant(Grant { payment, .. }) | Self::CommitOffer { payment, .. } => payment.prefix(),
             Self::Read(read) => read.address().prefix(),
-            Self::Renew { coin, .. } => coin.payment.prefix(),
+            Self::Renew { coin, .. } | Self::Withdraw { coin, .. } => coin.payment.prefix(),
         }
     }
 
@@ -155,7 +161,9 @@ impl Op {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Write(write) | Self::DryRun(write) | Self::Offer(write) => write.size_bytes(),
-            Self::Grant(_) | Self::CommitOffer { .. } | Self::Renew { .. } => size_of::<Grant>(),
+            Self::Grant(_) | Self::CommitOffer { .. } | Self::Renew { .. } | Self::Withdraw { .. } => {
+                size_of::<Grant>()
+            }
             Self::Read(_) => size_of::<Read>(),
         }
     }
@@ -167,14 +175,14 @@ impl Op {
                 matches!(write, Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. })
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
-            Self::Grant(_) | Self::Renew { .. } => false,
+            Self::Grant(_) | Self::Renew { .. } | Self::Withdraw { .. } => false,
         }
     }
 
     /// Whether a client is waiting for it.
     #[inline]
     pub fn is_urgent(&self) -> bool {
-        self.expects_reply() || matches!(self, Self::Grant(_) | Self::Renew { .. })
+        self.expects_reply() || matches!(self, Self::Grant(_) | Self::Renew { .. } | Self::Withdraw { .. })
     }
 }
 

@@ -29,7 +29,9 @@ impl TracedCall {
                 span: SpanId::of([call.span.0]),
                 ..call
             }),
-            Op::Read(_) | Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } => None,
+            Op::Read(_) | Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } | Op::Withdraw { .. } => {
+                None
+            }
         }
     }
 

@@ -60,6 +60,8 @@ pub enum Effect {
     CommitOffer { payment: PaymentId, after: Timestamp },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
+    /// The ticket is given up, but its Claim may still be waiting for this coin. Losing this costs only time.
+    Withdraw { coin: CoinId, ticket: Ticket },
     /// Another payment spent this coin.
     Contested { coin: CoinId, spender: PaymentId },
     /// The attempt is over, and only the archive has the answer.
@@ -527,6 +529,9 @@ impl Attempt {
                 coin: self.payment.input(input).coin,
                 ticket: self.ticket,
             }));
+        }
+        for input in self.inputs_that_are(Hold::Asked).filter(|_| self.is_slowed) {
+            world.emit(Effect::Withdraw { coin: self.payment.input(input).coin, ticket: self.ticket });
         }
         self.inputs.fill(Hold::Wanted);
         (self.after, self.is_offered) = (Timestamp::ZERO, false);

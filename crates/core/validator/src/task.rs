@@ -252,6 +252,9 @@ impl AttemptContext for TaskContext<'_> {
                 self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
             }
             Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
+            Effect::Withdraw { coin, ticket } => {
+                self.shard_client.tell(self.client, Op::Withdraw { coin, ticket })
+            }
             Effect::Contested { coin, spender } => self.contested.push((coin, spender)),
             Effect::TooOld => self.is_too_old = true,
             Effect::Answer(verdict) => {

@@ -17,7 +17,7 @@ use tollgate_payment::{CoinId, Input, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now};
 
-use super::parking::Awaited;
+use super::parking::{Awaited, Parked};
 use super::{PendingWrite, Proposer, coin_at, coins_taken, payment_of};
 use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
 
@@ -159,7 +159,10 @@ impl Proposer {
                 .filter(|_| is_stale(self))
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
-        let is_repeated = || state.has_ticket(&coin, ticket) || self.taking.get(&coin) == Some(&payment);
+        // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent
+        // often, so that must not let new tickets keep a stale claim alive.
+        let may_be_queued = || self.taking.get(&coin) == Some(&payment) && !is_stale(self);
+        let is_repeated = || state.has_ticket(&coin, ticket) || may_be_queued();
         let is_contested = self.contests.has(&coin);
         // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
         // resolver. A junior copy of the holder waits too, or copies could fill the log with Claims and Releases.
@@ -205,13 +208,16 @@ impl Proposer {
 
     /// The coin for which a dry run should wait a little before it passes. Most holders soon spend their coins, and an
     /// attempt that has given way would otherwise claim and release its other inputs again and again until then.
+    /// If the log `is_slow`, a payment that is about to take the coin counts as its holder.
     pub(super) fn coin_to_watch<H: History>(
         &self,
         state: &ShardState<H>,
         pending: &PendingWrite,
+        is_slow: bool,
     ) -> Option<CoinId> {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
-        let is_rival = state.holder(&coin).is_some_and(|holder| holder != payment);
+        let taker = self.taking.get(&coin).copied().filter(|_| is_slow);
+        let is_rival = state.holder(&coin).into_iter().chain(taker).any(|it| it != payment);
         let has_priority = self.contests.seniority(&coin).is_some() && self.is_senior(pending, coin);
         (is_rival && !has_priority).then_some(coin)
     }
@@ -252,6 +258,17 @@ impl Proposer {
                     );
                 }
             }
+        }
+    }
+
+    /// Ends the wait of a Claim whose attempt has given up its ticket. It would otherwise be granted in its turn, and
+    /// keep the coin from everybody for two writes. On a slow log such Claims arrive faster than that.
+    pub(super) fn withdraw(&mut self, coin: CoinId, ticket: Ticket) {
+        let is_its =
+            |it: &PendingWrite| matches!(it.write, Write::Claim { ticket: own, .. } if own == ticket);
+        for Parked { pending, reply, .. } in self.parking.take_waiters(coin, is_its) {
+            reached("proposer: a waiting claim was withdrawn");
+            pending.caller.reply(&mut self.replies, reply);
         }
     }
 

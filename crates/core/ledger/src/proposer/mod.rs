@@ -208,6 +208,7 @@ impl Proposer {
                 self.commit_offer(now, state, caller, (payment, ticket, after))
             }
             Op::Renew { coin, ticket } => self.contests.renew(coin, ticket, state.claim_age(&coin, now)),
+            Op::Withdraw { coin, ticket } => self.withdraw(coin, ticket),
             Op::Read(read) => self.take_read(state, caller, read),
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
@@ -264,8 +265,11 @@ impl Proposer {
             Ok(()) if pending.is_dry_run => {
                 let refusal = self.refusal(state, &pending.write, is_new);
                 let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
-                match self.coin_to_watch(state, &pending).filter(|_| refusal.is_none()) {
-                    Some(coin) => (Awaited::Coin(coin), self.tuning.grace, reply),
+                // On a slow log no holder finishes within the grace period.
+                let is_slow = reply == ShardReply::GrantedSlowly;
+                let wait = if is_slow { patience } else { self.tuning.grace };
+                match self.coin_to_watch(state, &pending, is_slow).filter(|_| refusal.is_none()) {
+                    Some(coin) => (Awaited::Coin(coin), wait, reply),
                     None => return pending.caller.reply(&mut self.replies, reply),
                 }
             }

@@ -1,6 +1,7 @@
 //! Requests that wait at the leader: for a coin to be decided, or for a parent to arrive.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::{ClientId, Now};
@@ -67,6 +68,17 @@ impl Parking {
             self.account_for_leaving(&parked);
             woken.extend(parked.into_iter().map(|parked| parked.pending));
         }
+    }
+
+    /// Removes some of the requests that wait for this coin.
+    pub fn take_waiters(&mut self, coin: CoinId, leaves: impl Fn(&PendingWrite) -> bool) -> Vec<Parked> {
+        let Entry::Occupied(mut waiters) = self.waiting.entry(Awaited::Coin(coin)) else { return Vec::new() };
+        let taken = Vec::from_iter(waiters.get_mut().extract_if(.., |parked| leaves(&parked.pending)));
+        if waiters.get().is_empty() {
+            waiters.remove();
+        }
+        self.account_for_leaving(&taken);
+        taken
     }
 
     pub fn take_if(&mut self, mut leaves: impl FnMut(&Parked) -> bool) -> Vec<Parked> {

@@ -24,7 +24,7 @@ impl Proposer {
                 self.settling.prefetch(coin);
             }
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => screened.push(write),
-            Op::Read(_) | Op::Renew { .. } => {}
+            Op::Read(_) | Op::Renew { .. } | Op::Withdraw { .. } => {}
         });
         let granted = grants.into_iter().filter_map(|grant| self.offers.waiting_for(grant));
         screened.extend(granted.inspect(|commit| commit.prefetch_payment()));

@@ -318,6 +318,51 @@ fn a_holder_loses_its_time_to_finish_when_its_own_renewals_stop() {
 }
 
 #[test]
+fn a_new_ticket_cannot_join_a_stale_claim_behind_a_queued_one() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    assert!(is_claimed(leader.call(claim(&payment, 10))));
+    leader.wait(0);
+    leader.wait(2500);
+    let queued = leader.send(claim(&payment, 11), true);
+    leader.wait(500);
+    let late = leader.send(claim(&payment, 12), true);
+    leader.round();
+    assert!(is_claimed(leader.reply(queued)));
+    assert!(!is_claimed(leader.reply(late)));
+}
+
+#[test]
+fn a_withdrawn_claim_does_not_get_the_coin() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(0);
+    leader.send_with(claim(&pay(coin, 1), 10), after_dry_run(10));
+    leader.round();
+    let [withdrawn, other] =
+        [2, 3].map(|it| leader.send_with(claim(&pay(coin, it), 10 + it), after_dry_run(it)));
+    leader.send(Op::Withdraw { coin: coin.coin, ticket: ticket(12) }, true);
+    leader.call(release(coin, 10));
+    leader.round();
+    assert!(!is_claimed(leader.reply(withdrawn)));
+    assert!(is_claimed(leader.reply(other)));
+}
+
+#[test]
+fn on_a_slow_log_a_dry_run_waits_for_a_queued_rival_to_finish() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(0);
+    leader.send(claim(&pay(coin, 1), 10), true);
+    leader.wait(0);
+    leader.wait(100);
+    let waits = leader.send(dry_run(&pay(coin, 2), 11), true);
+    leader.round();
+    leader.wait(500);
+    assert_ne!(leader.reply(waits), Some(ShardReply::GrantedSlowly));
+    leader.call(release(coin, 10));
+    assert_eq!(leader.reply(waits), Some(ShardReply::GrantedSlowly));
+}
+
+#[test]
 fn a_dry_run_reports_a_slow_log_and_fails_on_a_hung_one() {
     let mut leader = TestLeader::new();
     let (payment, other) = (pay(leader.mint(0), 1), pay(leader.mint(1), 1));

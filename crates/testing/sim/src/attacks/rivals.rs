@@ -3,6 +3,7 @@
 use std::{iter::repeat_with, time::Duration};
 
 use tollgate_payment::{ClientRequest, Draft, Input};
+use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{ChangeKind, GroupId};
 
 use super::resolver::{merge, mint, output, unseen_beside};
@@ -97,6 +98,53 @@ pub fn dead_validator(script: &mut AttackScript) {
     assert_eq!(script.world.clients.told_to_retry, retries, "the answer was not final");
     script.world.mix.conditions = NetworkConditions::steady();
     script.world.start(script.server(validator));
+}
+
+/// Each contest has two to four valid rivals, whose inputs overlap. Their clients send a copy about twice a second.
+pub fn slow_rivals(script: &mut AttackScript) {
+    const TURN: Duration = Duration::from_millis(50);
+    /// With syncs of 400 ms, a write waits for half of one on average, and then for its own.
+    const WRITE: Duration = Duration::from_millis(600);
+    script.world.clients.paused = true;
+    script.silence_directory();
+    four_shards(script);
+    let (mut coins, servers) = (coins(script), 0..script.world.servers.len());
+    servers.clone().for_each(|server| script.world.delay_syncs(server, WRITE));
+    let (rng, mut contests) = (&mut script.world.rng, Vec::new());
+    for _ in 0..20 {
+        let mut inputs = coins.split_off(coins.len() - rng.pick(&[4, 5, 6, 7]));
+        let rivals = Vec::from_iter((0..rng.pick(&[2, 3, 4])).map(|_| {
+            rng.shuffle(&mut inputs);
+            merge(inputs[..rng.number(2..=inputs.len() - 1)].to_vec())
+        }));
+        contests.push(rivals);
+    }
+
+    let (began, nodes) = (script.world.event_queue.now(), script.world.nodes());
+    for turn in 0.. {
+        for rivals in &mut contests {
+            let won = Vec::from_iter(
+                rivals.iter().filter(|it| script.is_accepted(it.id())).flat_map(|it| it.inputs()),
+            );
+            rivals.retain(|it| it.inputs().all(|input| !won.contains(&input)));
+        }
+        contests.retain(|rivals| !rivals.is_empty());
+        let waited = script.world.event_queue.now() - began;
+        if contests.is_empty() {
+            tracing::info!(?waited, "every contest is decided");
+            break;
+        }
+        assert!(waited < CLAIM_LIMIT, "{} contests had no winner after {CLAIM_LIMIT:?}", contests.len());
+        for payment in contests.iter().flatten() {
+            if turn == 0 || script.world.rng.chance(0.1) {
+                let node = script.world.rng.pick(&nodes);
+                script.ask(node, ClientRequest::Submit(payment.clone()));
+            }
+        }
+        script.wait(TURN);
+    }
+    servers.for_each(|server| script.world.delay_syncs(server, Duration::ZERO));
+    script.world.wake_clients();
 }
 
 /// Twice a second a shard is told to change its leader. As often a disk stalls, for long enough that dry runs report it.

@@ -164,7 +164,7 @@ impl ModelState {
                 reply
             }
             Op::Offer(commit) => self.write(op.prefix(), &self.gather(commit)?),
-            Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } => {
+            Op::Grant(_) | Op::CommitOffer { .. } | Op::Renew { .. } | Op::Withdraw { .. } => {
                 unreachable!("an attempt sends none of these")
             }
             Op::Read(read) => self.read_shard(*read),
@@ -256,7 +256,13 @@ impl ModelCase {
                         Verdict::EXPIRED
                     });
                 }
-                (Effect::Ask { .. } | Effect::CommitOffer { .. } | Effect::Contested { .. }, _) => {}
+                (
+                    Effect::Ask { .. }
+                    | Effect::CommitOffer { .. }
+                    | Effect::Contested { .. }
+                    | Effect::Withdraw { .. },
+                    _,
+                ) => {}
             }
         }
     }
