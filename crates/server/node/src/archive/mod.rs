@@ -44,6 +44,9 @@ const WITNESSING_AT_ONCE: usize = 64;
 const READS_AT_ONCE: usize = 16;
 /// Each may read a page from disk, on the thread that writes checkpoints.
 const SPOOL_READS_AT_ONCE: usize = 2;
+/// Each thread keeps a heap, and tokio gives work to the idle ones in turn, so with its usual 10 s the threads of one
+/// burst never end. A limit on their number would instead let a mount that hangs hold up reads of the spool.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(20);
 const CONNECT_EVERY: Duration = Duration::from_millis(250);
 const RECONNECT_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 /// Without a limit, a mount that hangs would never count as lost.
@@ -78,6 +81,7 @@ impl NodeArchive {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(process::ARCHIVE_THREAD)
+            .thread_keep_alive(IDLE_THREAD_LIFE)
             .enable_all()
             .build()?;
         let archive = Arc::new(Self {
