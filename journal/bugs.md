@@ -707,4 +707,5 @@ The reviewer wrote none of these changes. Counts are of seeds 0 to 19, with the 
 | a4978d3: the unit test of crowded quotas is deleted | Its mechanism is gone, and the test of real memory is **stricter.** So is 2573f05's change to that test, since a peak that is not reset can only be higher. |
 
 One of the model's excuses hides a real gap. A rolled-back partner beside a twin makes two old disks, which the guarantees exclude. A voter that has left the group without knowing it is no second fault.
-So with a twin and a move at once, `this replica is current` can still be false. The runbook tells the operator not to rely on the line if a twin may have run, and [replication.md](../docs/replication.md) now names the case.
+So with a twin and a move at once, `this replica is current` can still be false. The runbook tells the operator not to rely on the line if a twin may have run, and [replication.md](../docs/replication.md) named the case.
+Seed 51 then failed for a related reason. [One rule closed both](saying-current.md#which-answers-count), and the model's excuses are gone.

@@ -117,6 +117,8 @@ pub(crate) struct RecoveryState {
     pub membership: Membership,
     /// Learners that entries not yet applied would make voters.
     pub promoted: Vec<ReplicaId>,
+    /// It has rejoined and reached its fence, and its log holds no change of membership that may be uncommitted.
+    pub is_settled: bool,
 }
 
 #[derive(Debug, Clone, PartialEq)]

@@ -23,6 +23,7 @@ fn attack_for(bug: Bug) -> Option<&'static str> {
         Bug::KeepTwinsSupport => Some("two-twins"),
         Bug::KeepTwinsVote => Some("two-twins-vote"),
         Bug::CurrentUnconfirmed => Some("twin-while-rejoining"),
+        Bug::CurrentOnOldAnswers => Some("twin-of-learner"),
         Bug::VouchAlone => Some("twin-vouched-alone"),
         Bug::WaitForSplit => Some("missed-split"),
         Bug::SkipOpenSplit => Some("only-copy"),

@@ -412,26 +412,26 @@ impl State {
         Some(())
     }
 
-    /// Of three voters, the process and one other are a majority. Two kinds of answer are left out, since no later start
-    /// has registered with them: that of a replica which has left the group, and that of a second old disk.
+    /// Of three voters, the process and one other are a majority. Both must have joined, know of the same membership, and
+    /// hold no later change.
     fn is_wrongly_current(&self, case: &Case, group: usize, process: usize) -> Option<bool> {
         let own = self.replica(process, group).filter(|it| it.recovery == Recovery::Joined)?;
         let truth = self.truth[group][slot(own.id)];
         (truth.later_has_counted && truth.first_is_later != (process == B)).then_some(())?;
-        let members = case.members(group, self.last(case, group)?);
-        let is_old_disk = |voter| {
-            voter == A
-                && self.processes[A].incarnation != Some(0)
-                && self.replica(A, group).is_none_or(|it| it.recovery != Recovery::Joined)
-        };
+        let members = case.members(group, own.heard?);
+        let is_settled =
+            |it: Replica| it.recovery == Recovery::Joined && it.heard == own.heard && it.stored <= it.heard;
         let confirms = |voter: usize| {
             // Other steps can deliver the same envelopes, so a copy of the state takes them.
             let mut state = *self;
             members[voter].is_some_and(|id| state.deliver(case, group, process, (voter, id)))
+                && state.replica(voter, group).is_some_and(is_settled)
                 && state.deliver(case, group, voter, (process, own.id))
         };
-        let is_confirmed = [A, C, D].into_iter().any(|voter| !is_old_disk(voter) && confirms(voter));
-        (members[B] == Some(own.id)).then_some(is_confirmed || case.rules == Rules::CurrentUnconfirmed)
+        let is_confirmed = is_settled(own) && [A, C, D].into_iter().any(confirms);
+        // The line means nothing once the replica has been removed, since no vouch can bring it back.
+        let is_member = case.members(group, self.last(case, group)?)[B] == Some(own.id);
+        is_member.then_some(is_confirmed || case.rules == Rules::CurrentUnconfirmed)
     }
 
     fn note_unsplit_range(&mut self, case: &Case, process: usize) -> Option<()> {
