@@ -104,6 +104,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [coin-tags.md](coin-tags.md): a coin in 24 bytes, against whole coins in memory or on disk.
 - [costs.md](costs.md): what keeping every payment costs in CPU, and what bounds a restart.
 - [a-full-node.md](a-full-node.md): one team at the full ledger's size: how to load it, where its memory goes, and how long a restart and a repair take.
+- [flat-memory.md](flat-memory.md): why a node's memory kept growing without a leak, and what huge pages cost and save.
 - [message-costs.md](message-costs.md): what a validator and its small messages cost, and why a cache in front of the allocator gained nothing.
 - [outside-the-lanes.md](outside-the-lanes.md): batches of signatures, threads and the build profile, and how to measure a gain of 1 µs.
 - [coin-memory.md](coin-memory.md): the bytes and cache misses of a whole coin, before that.

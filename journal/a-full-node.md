@@ -1,7 +1,7 @@
 # A node at the full ledger's size
 
 - **Decision:** `bench --idle-coins` fills a ledger with wide mints. Nodes of this size keep three large shards each, and get higher rates for checkpoints and snapshots. A node does not return the gaps that growth leaves.
-- **Status:** In use. The aim of 40 bytes a coin is met by a two-core node, and missed by one that is sized for 32 cores.
+- **Status:** In use. The aim of 40 bytes a coin is met by a two-core node, and was missed by one that is sized for 32 cores. That miss and the soak's growth were [traced later](flat-memory.md).
 - **Key figure:** A two-core node with 121 million coins takes 35 bytes a coin, under load and through checkpoints and a repair.
 - **What lost:** Returning the allocator's gaps once after a large import.
 
