@@ -2,7 +2,7 @@
 
 - **Decision:** The archive's idle threads end after 20 ms, and mimalloc is built without its offset for large blocks. Huge pages stay on.
 - **Status:** In use. A node that is sized for 32 cores meets 40 bytes a coin in a 30-second run, but not for good.
-- **Key figure:** In the fifteenth minute of a soak a node takes 197 to 220 MiB, where it took 435. Its live objects take 60 to 70 MiB.
+- **Key figure:** In the fifteenth minute of a soak a node takes 197 to 219 MiB, where it took 435. Its live objects take 60 to 70 MiB.
 - **What lost:** Doing without huge pages, returning gaps all the time, and a limit on the number of threads.
 
 [Two aims were at risk](a-full-node.md#memory): flat memory in a soak, and 40 bytes a coin. We began at ba86528. The machine had 32 cores and a load average of 20 to 120, and each figure is from one run.
@@ -31,9 +31,9 @@ Since 17b1d20 an idle thread ends after 20 ms. We did not limit their number, be
 | before, with the profiler on | 365 | 428 | 498 | 521 | 48 |
 | before, [without it](a-full-node.md#a-short-soak) | | 357 | 404 | 435 | |
 | 17b1d20 | 185 | 185 | 197 | 197 | 15 |
-| 17b1d20 again; the load average reached 120 after the eighth minute | 193 | 203 | 214 | 220 | 15 |
+| 17b1d20 again; the load average reached 120 after the eighth minute | 193 | 203 | 214 | 219 | 15 |
 
-By `/proc/PID/pagemap`, filling all the gaps that are left would add 2 to 6%.
+The last run went on for 22 minutes. It averaged 219 MiB in minutes 11 to 15, and 220 in minutes 18 to 22. By `/proc/PID/pagemap`, filling all the gaps that are left would add 2 to 6%.
 
 ## 100 million coins
 
