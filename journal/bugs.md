@@ -709,3 +709,43 @@ The reviewer wrote none of these changes. Counts are of seeds 0 to 19, with the 
 One of the model's excuses hides a real gap. A rolled-back partner beside a twin makes two old disks, which the guarantees exclude. A voter that has left the group without knowing it is no second fault.
 So with a twin and a move at once, `this replica is current` can still be false. The runbook tells the operator not to rely on the line if a twin may have run, and [replication.md](../docs/replication.md) named the case.
 Seed 51 then failed for a related reason. [One rule closed both](saying-current.md#which-answers-count), and the model's excuses are gone.
+
+## An independent review of the tests that changed after dada799
+
+The reviewer wrote none of these changes. No assertion was removed, and no checker or limit in this repository changed.
+
+| change | verdict |
+| --- | --- |
+| b9b4d95: `all-slow` has a second phase | **Stricter.** The first phase is as it was. Without the new rule the attack fails in 20 seeds of 20. But nothing tested that the rule ever lets go, and [it may not](#a-slow-leader-that-never-handed-over). |
+| c55f958: the model of rejoining counts only settled answers | **Stricter.** Both excuses are gone, and the property and the cases are the same. It fails if an answer need not come from a replica that has rejoined, or may come from one that holds a later change. It passes without the demand for the same membership. |
+| c55f958: `twin-of-learner` and `current-on-old-answers` | New, and they test less than they seem to. The planted bug switches off three conditions at once. With any one off, or the asker's own, 100 seeds of 100 pass. With both freshness and the same membership off, 87 fail. So no test of the code needs `is_settled`. |
+| a8982bb: the model of claims ignores `Withdraw` | **As strict.** The model has no slow log, so it never sends one. A withdrawn Claim is only refused, and the model may refuse any call at any time. |
+| 9a1cf0a, a8982bb, 2e0b170, 2282f53, ba86528, aeaecdf | They only add attacks, a scenario, tests or steps. |
+| The outside client counts claims' ages from a node's waking | **Less strict than it need be,** and now tightened. It was right to excuse a deposed leader that has just woken. But after even the shortest pause it hid every age on that node for 10 s. The excuse now lasts 2 s. `tollgate-chaos` has long had the wider one, and still has. |
+| 578684d: `scripts/test` passes failures as exit codes | A second engineer has read the script as it now is, and found it sound. |
+
+The same reviewer [replaced one judgement of the outside schedule `slowclaims`](independent-checks.md#what-slowclaims-judges).
+
+## A slow leader that never handed over
+
+Reading b9b4d95 showed this. A follower that is slower than 150 ms gets no leadership, but that rule looks at `expected`, which includes how slow the follower once was *as the leader*.
+The rule for hot shards renews that memory for as long as the present leader is slow. So once both followers have led with a slow disk, a third slow leader stays, however slow it is and however quick they now are.
+
+We gave two nodes syncs of 300 ms in turn, made both quick again, and then gave the third 1.2 s. Only one disk is ever slow, and no node dies. The outside schedule `rotation` does this with seed 70423.
+
+| code | simulator: it led for over 3 s | real processes |
+| --- | --- | --- |
+| before b9b4d95 | 0 seeds of 20, with the rule switched off | On eb934fb it led nothing after 4 s. |
+| c55f958 | 20 of 20, and still after 120 s | It kept 3 groups for all 40 s. **One payment held a coin for 19.2 s,** and 243 waited for over 10 s, the slowest for 40.8 s. |
+| a trial that looks at what the follower states now | 0 of 100 | It led nothing after 4 s, and the slowest decision took 2.1 s. |
+
+No answer was wrong, but this breaks the 10 s of promise 3, and the promise that a slow node stops leading within 3 s. **It is not fixed in c55f958.**
+We also expected three equally slow leaders in turn to be taken for a hot shard. Two runs on real processes, at 300 ms and at 1.2 s, did not show that.
+
+## A late answer still makes a replica current
+
+The answers that confirm a replica must *arrive* within one tick, but every tick asks under the same round number, so an answer can be of any age. We held back a voter's answers in `twin-while-rejoining`, and
+delivered them after the twin had stored a payment. The replica then said that it was current, and the simulator's check failed, in 48 seeds of 100. This is the limit that
+[replication.md](../docs/replication.md) states: the line holds as of those answers. It misleads only an operator who vouches although a twin has run. But a random seed may one day fail that check in this way.
+
+We found no fault in `Withdraw`, the rule for stale claims, the candidate's timer or `Admission::next_batch`, by reading them.

@@ -175,6 +175,45 @@ The longest claim of one payment was then 9.0 and 8.9 s. **The schedule still fa
 The checker wrote those two fixes, so for them this check is not independent.
 
 **The failure of `reshard` was the new measure's.** One sample of 12.5 s came from a leader that had just woken from a pause of 12 s. It stepped down 0.1 s later, and its shards had had new leaders since 0.7 s into the pause.
-Ages now count from a node's waking, as they do in `tollgate-chaos`. Nobody else has reviewed that change yet.
+Ages now count from a node's waking, as they do in `tollgate-chaos`. A later review [narrowed that excuse](bugs.md#an-independent-review-of-the-tests-that-changed-after-dada799).
 
 These runs did not cover power loss, wrong clocks, damaged or full disks, hostile clients, the 3 s within which a slow leader hands over, or commits after b9b4d95.
+
+## The check after the fixes for slow disks
+
+A fourth person, who had written none of the code or tests, compared the checker's list with [the guarantees](../docs/guarantees.md). It has the six promises and most of the others. It did not have the 3 s within which a slow leader
+hands over, which the new schedule `rotation` now checks. It still lacks power loss, wrong clocks, corrupt or full disks, hostile clients, the 30 s of a rolling restart, and that payments on other shards go on during an outage.
+The load average was 40 to 150. The checker caught 23 of 23 corrupted records in both full runs.
+
+| code | seed | schedules | accepted | requests | wrong answers | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| c55f958 | 70423 | all 20 | 365,371 | 7,507,475 | none | both runs of `slowclaims`, on `oldest_claim_s` |
+| c55f958 | 70423 | `rotation` | 13,486 | 208,963 | none | **a claim of 19.2 s, and decisions of up to 40.8 s** |
+| c55f958 with a trial fix | 70423 | `rotation`, `slowclaims` | 33,559 | 626,625 | none | `slowclaims`, with **a claim of 10.4 s** |
+| df5fe46 with that fix | 81357 | all 21 | 390,891 | 8,012,424 | none | none |
+
+`rotation` was written to show [a fault that reading had found](bugs.md#a-slow-leader-that-never-handed-over). The checker wrote the trial fix, so for that the check is not independent.
+In the two full runs, the slowest decision on healthy shards took 3.0 and 3.2 s.
+
+### What `slowclaims` judges
+
+**The schedule was wrong in one judgement.** `oldest_claim_s` is the greater of a claim's age and the time for which anybody has waited for a coin, whoever held it. Promise 3 limits the first wherever there is a majority.
+The second is limited only on healthy shards, and the guarantees said so, with the 150 ms, before this schedule existed (c3d9e3c, 690f075). While its faults last, no shard is healthy.
+
+So in this schedule alone, every age in `old_claims` must now be at most 10 s at all times, and some must be listed. `oldest_claim_s` must be at most 10 s too, but that time starts again when the disks are quick again.
+The old figure is still printed. The faults, the load and the checks of the record are unchanged, and `overload` keeps the old judgement.
+
+| code | seed | `oldest_claim_s` | longest claim of one payment | new verdict |
+| --- | --- | --- | --- | --- |
+| before the fixes for slow elections | 90211 | 19.1 s | 15.4 s | **fails** |
+| with the candidate's timer alone, from its kept record | 90211 | 14.6 s | 13.7 s | **fails** |
+| a9d61ca | 90211 | 14.3 s | 9.3 s | passes |
+| c55f958, from the records of the full run | 70423 | 15.2 and 15.3 s | 6.9 and 9.97 s | passes |
+| c55f958 with the trial fix | 70423 | 14.0 s | 10.4 s | **fails** |
+| df5fe46 with that fix | 81357 | 12.4 and 13.9 s | 8.7 and 8.3 s | passes |
+
+**With every disk at 400 ms and a node dead, promise 3 is not reliably kept.** Ages are sampled about twice a second, so the claim of 9.97 s almost certainly passed 10 s too, and the later passes do not undo the 10.4 s.
+Both claims began just as one of their shards lost its leader for 2.8 s. Both were being resolved from the age of about 3 s, and that took 7 s more. In the first case the shard applied new claims only every 0.8 to 2.3 s.
+The logs do not show which write was late. Neither shard handed over for slowness meanwhile, so we do not blame the trial fix.
+
+The new judgement has one blind spot. `old_claims` omits a claim while its live holder is given extra time, and no figure shows such a claim apart from the waits. In the runs of c55f958, no claim was first listed later than at 7.4 s.
