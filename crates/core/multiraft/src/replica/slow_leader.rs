@@ -94,9 +94,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let expected =
             |id: ReplicaId| if id == self.id { Some(own) } else { self.slowness.expected(id.node) };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
-        let is_unfit = |id, it| id != self.id && Duration::from(it) > TOO_SLOW_TO_TAKE_OVER;
+        // How slow it once was as the leader does not count here, since rule 2 may remember that for ever.
+        let is_unfit = |id: ReplicaId| {
+            let stated = self.slowness.current.get(&id.node).filter(|_| id != self.id);
+            stated.is_some_and(|&(it, _)| Duration::from(it) > TOO_SLOW_TO_TAKE_OVER)
+        };
         let is_slow =
-            |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest) || is_unfit(id, it));
+            |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);
         membership.voters().filter(is_slow).map(|id| id.node).collect()
     }
 

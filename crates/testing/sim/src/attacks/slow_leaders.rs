@@ -73,6 +73,20 @@ pub fn hot_shard(script: &mut AttackScript) {
     members.into_iter().for_each(|node| script.world.delay_syncs(script.server(node), Duration::ZERO));
 }
 
+/// Two leaders in turn have a slow disk for a moment. Both are quick again when the third gets a far slower one.
+pub fn slow_in_turn(script: &mut AttackScript) {
+    // The planner would move the leadership too.
+    script.silence_directory();
+    for delay_ms in [300, 300, 1200] {
+        let slow = leader(script);
+        script.world.delay_syncs(script.server(slow), Duration::from_millis(delay_ms));
+        script.wait(Duration::from_secs(3));
+        assert!(!script.leads(slow), "a node with syncs of {delay_ms} ms still leads after 3 s");
+        script.world.delay_syncs(script.server(slow), Duration::ZERO);
+        script.wait(Duration::from_secs(6));
+    }
+}
+
 pub fn all_slow(script: &mut AttackScript) {
     let term = script.term_on(leader(script));
     let servers = 0..script.world.servers.len();
