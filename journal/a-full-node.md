@@ -58,3 +58,9 @@ a part of it has been used again meanwhile, which we suspect is the cause. We di
 Fifteen minutes of `workloads/steady.toml`, at 10,000 a second with one-minute expiries and a million coins, gave no wrong answer. Disk and CPU a payment showed no trend. A node's mean memory was 357 MiB in the fifth minute, 404 in the
 tenth and 435 in the fifteenth, so **it had not stopped growing**. Without huge pages, and with gaps returned promptly, a node took 166 MiB in the fifth minute and 186 in the eighth. So about half is the
 allocator's. We have not traced what still grew. The archive's caches, which fill slowly up to 32 MiB, may be part of it.
+
+## The run itself
+
+It had 99 machines and 12 load machines, at ba86528. [The performance page](../docs/performance.md#4-billion-coins-on-99-small-machines) has the figures, and they were close to the rehearsal's: 198 s to load,
+35 bytes a coin, 46 s to restart and 137 s to repair. The restart spent 40 s of that in loading, against 15 s for the same node a few minutes earlier, when the cluster was idle. We did not find out how much of the difference is the longer log,
+and how much the machine's other work. The planner also split seven shards along the way, which must have been for their load, since none came near `split_coins`.

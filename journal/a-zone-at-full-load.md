@@ -2,7 +2,7 @@
 
 - **Decision:** A validator keeps its limit on a congested shard for as long as the limit is used up. Payments that the limit would refuse are turned away before their signatures are checked.
 - **Status:** In use since f6d8d64 and 3ab31aa.
-- **Key figure:** With a zone gone and two very slow survivors among 27 nodes, the median payment took 7 s before, and takes 0.1 to 0.7 s now.
+- **Key figure:** With a zone gone and two very slow survivors among 27 nodes, the median payment took 7 s before, and takes 0.1 to 0.7 s now. On 63 machines the slowest took 54 s, and now 6.2.
 - **What lost:** Lifting the limit as soon as the shard is quick again.
 
 ## The run
@@ -67,6 +67,28 @@ every half second used it up each time, and 84% of them were refused. Payments t
 
 In a period with no slow write and no silence, the limit now keeps its value, and rises to what was admitted and is no longer owed. Two unit tests of the shard client failed before and pass now.
 A period with even one slow write is treated as before. The figures above were taken before this change.
+
+## Two more faults in the cure
+
+A review found that the new limit could stay on a healthy shard for ever. It followed the shard's replies down when little was sent, and the next burst then used it up. So in a period with no slow write it now only grows (6391d46).
+
+One later run fell to 37% again. In it the slow shards had lost their leaders, so every node answered `no_majority`, and each such answer made a client set another endpoint aside. We think that the clients did little but connect: the public
+port's threads were the only ones that were busier. A client now replaces at most two endpoints a second for that reason (ba86528). The next run accepted 85 to 108%, but no shard lost its leader in it, so it does not prove that fix.
+
+The scenario `slow-survivor` keeps this case in the tests. At the rates that a test can afford it does not collapse, but it tells the two rules apart by the refusals at the deadline: 5 to 13% of payments before, and 0 to 4% after.
+
+## On 63 machines again
+
+At a8982bb and the full 500,000 a second, the zone was again killed for 12 s. The hosts were quieter this time, and no machine was losing a whole core, so not all of the gain is the fix's.
+
+| seconds after the kill | 0 | 1 | 2 | 4 | 6 | 8 | 11 | 16, as the zone returns | 21 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| accepted, % of the load | 55 | 126 | 104 | 100 | 101 | 100 | 102 | 96 | 100 |
+| p99, ms | 1,490 | 1,155 | 1,204 | 856 | 489 | 239 | 174 | 296 | 115 |
+| the slowest payment, s | 5.3 | 6.1 | 6.2 | 3.4 | 2.1 | 0.8 | 0.6 | 1.1 | 0.4 |
+
+Every payment was answered. The slowest still misses the aim of 3 s: two zones have little to spare, so the backlog of the first second takes eight to clear, and what was refused first goes last. On 98 machines,
+1.2 million a second offered gave 973,000 accepted, against 994,000 when a million was offered.
 
 ## Wrong guesses
 
