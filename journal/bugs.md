@@ -739,7 +739,7 @@ We gave two nodes syncs of 300 ms in turn, made both quick again, and then gave 
 | c55f958 | 20 of 20, and still after 120 s | It kept 3 groups for all 40 s. **One payment held a coin for 19.2 s,** and 243 waited for over 10 s, the slowest for 40.8 s. |
 | a trial that looks at what the follower states now | 0 of 100 | It led nothing after 4 s, and the slowest decision took 2.1 s. |
 
-No answer was wrong, but this breaks the 10 s of promise 3, and the promise that a slow node stops leading within 3 s. **It is not fixed in c55f958.**
+No answer was wrong, but this breaks the 10 s of promise 3, and the promise that a slow node stops leading within 3 s. **It is fixed in 711928c,** which is the trial fix as it stood, after a second engineer had read it. That engineer also read the outside checker's two changed rules (what `slowclaims` judges, and the shorter excuse after a pause), and found both as strict as the promises.
 We also expected three equally slow leaders in turn to be taken for a hot shard. Two runs on real processes, at 300 ms and at 1.2 s, did not show that.
 
 ## A late answer still makes a replica current

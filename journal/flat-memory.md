@@ -35,6 +35,18 @@ Since 17b1d20 an idle thread ends after 20 ms. We did not limit their number, be
 
 The last run went on for 22 minutes. It averaged 219 MiB in minutes 11 to 15, and 220 in minutes 18 to 22. By `/proc/PID/pagemap`, filling all the gaps that are left would add 2 to 6%.
 
+## The full soak
+
+At 84d5d23 we ran the 30 minutes: `tollgate bench --workload workloads/steady.toml --nodes 3 --shards 3 --set cores=2 --coins 1000000 --rate 10000 --expire-after 60 --seconds 1800`. No answer was wrong.
+
+| all three nodes | minutes 10 to 15 | the last five | |
+| --- | --- | --- | --- |
+| memory | 599 MiB | 609 MiB | +1.7% |
+| disk | 697 MiB | 709 MiB | +1.8% |
+| CPU a payment | 175 µs | 202 µs | +16% |
+
+The CPU figure proves nothing either way. The machine was full of other work, which changed during the run, and single minutes ranged from 150 to 219 µs with no trend: the first five averaged 184. It needs a quiet machine.
+
 ## 100 million coins
 
 Live objects take about 32 bytes a coin, of which the table is 29.6.
