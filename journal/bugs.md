@@ -749,3 +749,12 @@ delivered them after the twin had stored a payment. The replica then said that i
 [replication.md](../docs/replication.md) states: the line holds as of those answers. It misleads only an operator who vouches although a twin has run. But a random seed may one day fail that check in this way.
 
 We found no fault in `Withdraw`, the rule for stale claims, the candidate's timer or `Admission::next_batch`, by reading them.
+
+## A transfer that overtook a commit
+
+Seed 24071770 failed on 711928c, as the only one of about 250,000 on that commit and c55f958: `a healthy cluster answered no_majority`. No answer was wrong.
+
+A leader removed a voter and then handed over. Its order to campaign overtook the heartbeat that said that the removal was committed. The successor got a majority of the votes, but meanwhile learned of the commit from the voters.
+`raft` makes a candidate step down when that happens, so the shard had no leader for 800 ms. A follower now ignores the order while it holds an uncommitted change of membership, and the leader repeats it at each tick.
+
+We could have made the leader wait for the successor's commit index instead. That would have changed the course of the seed before the race, and its passing would then have shown nothing.

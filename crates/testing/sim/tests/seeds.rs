@@ -122,3 +122,9 @@ fn a_seed_replays_exactly() {
 fn history_that_an_abandoned_snapshot_held_back_is_freed() {
     assert_eq!(run_all(6_153_829..6_153_830, 1, run).failures, []);
 }
+
+/// Like the test above, this holds only near the commit that fixed it.
+#[test]
+fn a_transfer_of_leadership_may_overtake_the_commit_of_a_removal() {
+    assert_eq!(run_all(24_071_770..24_071_771, 1, run).failures, []);
+}
