@@ -191,6 +191,7 @@ The load average was 40 to 150. The checker caught 23 of 23 corrupted records in
 | c55f958 | 70423 | `rotation` | 13,486 | 208,963 | none | **a claim of 19.2 s, and decisions of up to 40.8 s** |
 | c55f958 with a trial fix | 70423 | `rotation`, `slowclaims` | 33,559 | 626,625 | none | `slowclaims`, with **a claim of 10.4 s** |
 | df5fe46 with that fix | 81357 | all 21 | 390,891 | 8,012,424 | none | none |
+| dadeefe | 55121 | six, on leaders, moves, crashes and twins | 118,763 | 2,572,602 | none | none |
 
 `rotation` was written to show [a fault that reading had found](bugs.md#a-slow-leader-that-never-handed-over). The checker wrote the trial fix, so for that the check is not independent.
 In the two full runs, the slowest decision on healthy shards took 3.0 and 3.2 s.
