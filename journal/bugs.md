@@ -758,3 +758,10 @@ A leader removed a voter and then handed over. Its order to campaign overtook th
 `raft` makes a candidate step down when that happens, so the shard had no leader for 800 ms. A follower now ignores the order while it holds an uncommitted change of membership, and the leader repeats it at each tick.
 
 We could have made the leader wait for the successor's commit index instead. That would have changed the course of the seed before the race, and its passing would then have shown nothing.
+
+## A violation whose text we lost
+
+On 7764e65, `tollgate-chaos --scenario overload --seed 1 --capacity 98000 --seconds 10` logged one violation. It ran beside other scenarios on a starved host, and our script only counted such lines and then ended the run. The line came from the
+harness, and not from the checker of the record. So it was an error of the scenario's own, a node that stopped by itself, a failed recovery, or a failed check of the audit, the archive or the feed. **We do not know which.**
+
+The same command on 711928c had no violation, once on 32 cores and once confined to four, where it took as long as the failed run. That does not explain it, and it stays among the known bugs.
