@@ -765,3 +765,7 @@ On 7764e65, `tollgate-chaos --scenario overload --seed 1 --capacity 98000 --seco
 harness, and not from the checker of the record. So it was an error of the scenario's own, a node that stopped by itself, a failed recovery, or a failed check of the audit, the archive or the feed. **We do not know which.**
 
 The same command on 711928c had no violation, once on 32 cores and once confined to four, where it took as long as the failed run. That does not explain it, and it stays among the known bugs.
+
+## The last long run
+
+On dadeefe, the 300,000 fresh seeds from 25000000 had no violation. [results/simulator.jsonl](../results/simulator.jsonl) has the counts.
