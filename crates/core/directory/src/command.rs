@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, NodeId, Scope};
 
 use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View};
 
@@ -33,6 +33,34 @@ pub enum DirectoryCommand {
     Configure(Settings),
     /// Answered by [`CommandReply::Status`].
     Status,
+    /// Carries out the command only if the token with this hash is still an admin's. The node that took the request may
+    /// not have heard of its revocation.
+    ByAdmin {
+        token_sha256: [u8; 32],
+        command: Box<DirectoryCommand>,
+    },
+}
+
+impl DirectoryCommand {
+    /// Not for a join, which a certificate authorizes, nor for a vouch, which does not go through the directory.
+    pub fn by_admin(self, token: &str) -> Self {
+        Self::ByAdmin { token_sha256: Credential::hash(token), command: Box::new(self) }
+    }
+
+    /// The command itself, unless it was given with a token that is no admin's in this view.
+    pub(crate) fn authorize(&self, view: &View) -> Result<&Self, CommandError> {
+        let Self::ByAdmin { token_sha256, command } = self else { return Ok(self) };
+        let is_giver =
+            |it: &Credential| it.token_sha256 == *token_sha256 && it.scopes.contains(&Scope::Admin);
+        if view.credentials.iter().any(is_giver) { Ok(command) } else { Err(CommandError::Revoked) }
+    }
+
+    pub(crate) fn is_status(&self) -> bool {
+        match self {
+            Self::ByAdmin { command, .. } => command.is_status(),
+            command => *command == Self::Status,
+        }
+    }
 }
 
 pub type CommandOutcome = Result<CommandReply, CommandError>;
@@ -75,8 +103,12 @@ pub enum CommandError {
     NameRevoked(String),
     #[error("{0} must be more than zero")]
     Zero(String),
-    #[error("that is the last admin credential; issue another first")]
+    #[error("that is the last admin credential that never expires; issue another such first")]
     LastAdmin,
+    #[error("the credential has been revoked")]
+    Revoked,
+    #[error("the cluster's credentials would take more than 32 MiB; revoke some first")]
+    TooManyCredentials,
     #[error("too few nodes would remain to hold {0} replicas of each shard; add one first")]
     TooFewNodes(u8),
     #[error("too few zones would remain to keep a shard's replicas apart; add a node to zone {0} first")]

@@ -12,6 +12,9 @@ use crate::{
     view::Fact,
 };
 
+/// For all credentials together. Every lane of every node keeps a copy, and a node may fetch them all in one call.
+const MAX_CREDENTIAL_BYTES: usize = 32 << 20;
+
 /// The entry that carries out `command`, or the reason not to.
 pub(crate) fn command(
     command: &DirectoryCommand,
@@ -46,17 +49,24 @@ pub(crate) fn command(
             vec![with_lifecycle(node, NodeLifecycle::Removed)]
         }
         DirectoryCommand::Vouch { .. } | DirectoryCommand::Status => Vec::new(),
+        DirectoryCommand::ByAdmin { .. } => return self::command(command.authorize(view)?, state, cluster),
         DirectoryCommand::Issue(credential) => {
             if view.credential(&credential.name).is_some() {
                 return Err(CommandError::NameTaken(credential.name.clone()));
+            }
+            // An admin's credential is small, and it must always be possible to replace one that has leaked.
+            let bytes = borsh::object_length(&(&view.credentials, credential)).expect("counting cannot fail");
+            if bytes > MAX_CREDENTIAL_BYTES && !credential.scopes.contains(&Scope::Admin) {
+                return Err(CommandError::TooManyCredentials);
             }
             vec![Fact::Credential(credential.name.clone(), Some(credential.clone()))]
         }
         DirectoryCommand::Revoke(name) => {
             let credential =
                 view.credential(name).ok_or_else(|| CommandError::UnknownCredential(name.clone()))?;
+            // With only admins that expire, the cluster would have none, now or later, and nobody could issue one.
             let admins = view.credentials.iter().filter(|other| other.scopes.contains(&Scope::Admin));
-            if admins.eq([credential]) {
+            if admins.filter(|admin| admin.expires_unix_s.is_none()).eq([credential]) {
                 return Err(CommandError::LastAdmin);
             }
             vec![Fact::Credential(name.clone(), None)]

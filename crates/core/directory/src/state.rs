@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::NodeId;
 
 use crate::{
-    CommandError, View,
+    CommandError, Genesis, View,
     message::RequestId,
     view::{Fact, FactKey},
 };
@@ -16,6 +16,8 @@ use crate::{
 /// How many receipts are kept. Far fewer requests can be decided in the seconds for which a duplicate is accepted.
 const RECEIPTS_KEPT: usize = 4096;
 const MAX_FACTS_PER_UPDATE: usize = 1024;
+/// An update ends with the fact that brings it to this size. A link drops a message of over 8 MiB, at every try.
+const FULL_UPDATE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryEntry {
@@ -70,12 +72,30 @@ impl DirectoryState {
 
     /// The first facts that a view at version `since` lacks, and the version to which they bring it.
     pub fn facts_since(&self, since: u64) -> (Vec<Fact>, u64) {
-        let (mut facts, mut version) = (Vec::new(), since);
+        let (mut facts, mut version, mut bytes) = (Vec::new(), since, 0);
         for (&changed_at, subject) in self.changes.range(since.saturating_add(1)..).take(MAX_FACTS_PER_UPDATE)
         {
-            facts.extend(self.view.fact(subject));
+            let fact = self.view.fact(subject);
+            bytes += encoded_bytes(&fact);
+            facts.extend(fact);
             version = changed_at;
+            if bytes >= FULL_UPDATE_BYTES {
+                break;
+            }
         }
         (facts, version)
     }
+
+    /// The view with which a node that has joined starts. It must fit in one message, so if the credentials are large, it
+    /// has only the founding ones, and the version zero. The node then gets every change since, in updates.
+    pub fn first_view(&self, genesis: &Genesis) -> View {
+        if encoded_bytes(&self.view.credentials) <= FULL_UPDATE_BYTES {
+            return self.view.clone();
+        }
+        View { version: 0, credentials: genesis.view().credentials, ..self.view.clone() }
+    }
+}
+
+fn encoded_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("counting cannot fail")
 }

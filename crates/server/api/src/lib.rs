@@ -21,7 +21,7 @@ mod server;
 mod service;
 mod stream;
 
-pub use auth::{Caller, Denied, require};
+pub use auth::{Caller, Denied, bearer_token, require};
 pub use error::ApiError;
 pub use server::{ApiServer, Limits};
 pub use service::{Replier, Service, SingleCalls};

@@ -24,7 +24,7 @@ use tollgate_pki::{ANY_NODE, Certificate, Identity};
 use tollgate_topology::NodeId;
 
 /// Covers the messages inside frames too: raise it whenever any of them changes.
-pub const WIRE_VERSION: u16 = 18;
+pub const WIRE_VERSION: u16 = 19;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
 const MAX_REPLY_BYTES: u32 = 64 << 20;
 /// Long enough for a resolver to give up on one server and ask the next.

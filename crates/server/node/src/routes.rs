@@ -4,11 +4,11 @@ use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch, VouchHere};
-use tollgate_api::{ApiError, Scope, require};
+use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
 };
@@ -69,7 +69,7 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
 }
 
 async fn may_restart(node: ThisNode) -> Result<&'static str> {
-    let Json(status) = status(node.clone()).await?;
+    let status = ask_status(&node, DirectoryCommand::Status).await?;
     restartable::check(&node, &status).await.map_err(|why_not| {
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_restartable", why_not).retry_after(RETRY_AFTER)
     })?;
@@ -85,11 +85,16 @@ async fn metrics(State(node): ThisNode) -> impl IntoResponse {
     ([(CONTENT_TYPE, format)], Snapshot::of(node).await.into_metrics())
 }
 
-async fn status(node: ThisNode) -> Result<Json<ClusterStatus>> {
-    match node.lanes.command(DirectoryCommand::Status).await {
-        Ok(CommandReply::Status(status)) => Ok(Json(*status)),
+async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus>> {
+    ask_status(&node, by_admin(&node, &headers, DirectoryCommand::Status)).await.map(Json)
+}
+
+async fn ask_status(node: &Node, command: DirectoryCommand) -> Result<ClusterStatus> {
+    match node.lanes.command(command).await {
+        Ok(CommandReply::Status(status)) => Ok(*status),
+        Err(CommandError::Revoked) => Err(Denied::Revoked.into()),
         Ok(other) => unreachable!("{other:?} answers another command"),
-        Err(_) => Err(directory_unavailable(explain_silence(&node).await)),
+        Err(_) => Err(directory_unavailable(explain_silence(node).await)),
     }
 }
 
@@ -126,20 +131,20 @@ async fn audit(node: ThisNode) -> Json<Audit> {
     Json(audit::audit(&node.lanes, &view, node.replication).await)
 }
 
-async fn configure(node: ThisNode, settings: JsonParam<Settings>) -> Result {
-    order(&node, DirectoryCommand::Configure(read(settings)?)).await
+async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Settings>) -> Result {
+    order(&node, &headers, DirectoryCommand::Configure(read(settings)?)).await
 }
 
-async fn drain(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, DirectoryCommand::Drain(find(&node, &param(name)?)?)).await
+async fn drain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Drain(find(&node, &param(name)?)?)).await
 }
 
-async fn undrain(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, DirectoryCommand::Undrain(find(&node, &param(name)?)?)).await
+async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Undrain(find(&node, &param(name)?)?)).await
 }
 
-async fn remove(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, DirectoryCommand::Remove(find(&node, &param(name)?)?)).await
+async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Remove(find(&node, &param(name)?)?)).await
 }
 
 async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
@@ -187,7 +192,11 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
     Json(node.view.borrow().credentials.iter().cloned().map(describe).collect())
 }
 
-async fn issue(node: ThisNode, wanted: JsonParam<CredentialInfo>) -> Result<Json<Issued>> {
+async fn issue(
+    node: ThisNode,
+    headers: HeaderMap,
+    wanted: JsonParam<CredentialInfo>,
+) -> Result<Json<Issued>> {
     let CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners } = read(wanted)?;
     access::check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
     if scopes.is_empty() {
@@ -205,23 +214,28 @@ async fn issue(node: ThisNode, wanted: JsonParam<CredentialInfo>) -> Result<Json
     let token = access::new_token();
     let credential =
         Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
-    order(&node, DirectoryCommand::Issue(credential)).await?;
+    order(&node, &headers, DirectoryCommand::Issue(credential)).await?;
     Ok(Json(Issued { name, token }))
 }
 
-async fn revoke(node: ThisNode, name: Param<String>) -> Result {
-    order(&node, DirectoryCommand::Revoke(param(name)?)).await
+async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Revoke(param(name)?)).await
 }
 
-async fn order(node: &Node, command: DirectoryCommand) -> Result {
+async fn order(node: &Node, headers: &HeaderMap, command: DirectoryCommand) -> Result {
     match &command {
         DirectoryCommand::Issue(credential) => {
             tracing::info!(name = credential.name, "an admin requests for a credential")
         }
         command => tracing::info!(?command, "an admin gives a command"),
     }
-    node.lanes.command(command).await.map_err(refused)?;
+    node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Has the directory judge the request's token too, since this node may not have heard of its revocation.
+fn by_admin(node: &Node, headers: &HeaderMap, command: DirectoryCommand) -> DirectoryCommand {
+    if node.config.secure { command.by_admin(bearer_token(headers).unwrap_or_default()) } else { command }
 }
 
 fn read<T>(body: JsonParam<T>) -> Result<T> {
@@ -240,6 +254,7 @@ fn find(node: &Node, name: &str) -> Result<NodeId> {
 fn refused(refusal: CommandError) -> ApiError {
     match refusal {
         CommandError::Unavailable => directory_unavailable(refusal),
+        CommandError::Revoked => Denied::Revoked.into(),
         CommandError::UnknownNode(_) | CommandError::UnknownCredential(_) => {
             ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
         }

@@ -1,6 +1,7 @@
 //! The directory, its agents and its planner, on a model cluster.
 
 mod commands;
+mod credentials;
 mod founding;
 mod growing;
 mod healing;

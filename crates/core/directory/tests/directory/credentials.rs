@@ -1,0 +1,99 @@
+//! Who may give commands, and credentials that are too large for one message.
+
+use tollgate_directory::{CommandError, CommandReply, Credential, DirectoryCommand};
+use tollgate_payment::PublicKey;
+use tollgate_topology::{NodeId, Scope};
+
+use crate::model::{SimulatedCluster, profile};
+
+/// What a link between nodes carries at most. It drops a longer message.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+
+fn issue(model: &mut SimulatedCluster, credential: Credential) -> Result<CommandReply, CommandError> {
+    model.command(DirectoryCommand::Issue(credential))
+}
+
+/// About 32 KiB.
+fn tenant(number: usize) -> Credential {
+    let owner = |index: u16| PublicKey(std::array::from_fn(|at| index.to_le_bytes()[at % 2]));
+    let name = format!("tenant-{number}");
+    Credential { owners: (0..1024).map(owner).collect(), ..Credential::new(&name, [Scope::Feed], &name) }
+}
+
+fn assert_all_messages_fit(model: &mut SimulatedCluster) {
+    for (_, (_, _, message)) in model.recording.take().unwrap() {
+        let bytes = borsh::object_length(&message).unwrap();
+        assert!(bytes <= MAX_MESSAGE_BYTES, "a message has {bytes} bytes");
+    }
+}
+
+#[test]
+fn the_directory_itself_refuses_the_commands_of_a_revoked_admin() {
+    let mut model = SimulatedCluster::new(3);
+    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
+    issue(&mut model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
+    assert!(model.command(DirectoryCommand::Status.by_admin("leaked")).is_ok());
+    model.command(DirectoryCommand::Revoke("leaked".into()).by_admin("secret")).unwrap();
+
+    let backdoor = DirectoryCommand::Issue(Credential::new("backdoor", [Scope::Admin], "backdoor"));
+    for command in [backdoor, DirectoryCommand::Revoke("shop".into()), DirectoryCommand::Status] {
+        for token in ["leaked", "shop"] {
+            assert_eq!(model.command(command.clone().by_admin(token)), Err(CommandError::Revoked));
+        }
+    }
+    assert!(model.view().credentials.iter().map(|it| &it.name).eq(["admin", "shop"]));
+}
+
+#[test]
+fn an_admin_that_expires_does_not_make_up_for_the_last_lasting_one() {
+    let mut model = SimulatedCluster::new(3);
+    let revoke = |name: &str| DirectoryCommand::Revoke(name.into());
+    for (name, expiry) in [("expired", 1), ("contractor", u64::MAX)] {
+        let admin =
+            Credential { expires_unix_s: Some(expiry), ..Credential::new(name, [Scope::Admin], name) };
+        issue(&mut model, admin).unwrap();
+        assert_eq!(model.command(revoke("admin")), Err(CommandError::LastAdmin));
+    }
+    model.command(revoke("contractor")).unwrap();
+    issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
+    model.command(revoke("admin")).unwrap();
+}
+
+#[test]
+fn a_node_that_missed_megabytes_of_credentials_gets_them_in_messages_that_fit() {
+    let mut model = SimulatedCluster::new(6);
+    model.stop(6);
+    (0..270).for_each(|number| _ = issue(&mut model, tenant(number)).unwrap());
+    model.recording = Some(Vec::new());
+    model.start(6);
+    model.run(5);
+    assert_all_messages_fit(&mut model);
+    assert_eq!(model.agents[&NodeId(6)][0].view().credentials, model.view().credentials);
+}
+
+#[test]
+fn a_node_joins_a_cluster_with_megabytes_of_credentials_in_messages_that_fit() {
+    let mut model = SimulatedCluster::new(3);
+    (0..270).for_each(|number| _ = issue(&mut model, tenant(number)).unwrap());
+    issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
+    model.command(DirectoryCommand::Revoke("admin".into())).unwrap();
+    model.recording = Some(Vec::new());
+    let node = model.join(profile(4, 0)).unwrap();
+    model.run(5);
+    assert_all_messages_fit(&mut model);
+    let view = model.agents[&node][0].view();
+    assert_eq!((&view.credentials, &view.nodes), (&model.view().credentials, &model.view().nodes));
+}
+
+#[test]
+fn all_credentials_together_have_a_bound() {
+    let mut model = SimulatedCluster::new(3);
+    let mut large = |number| {
+        let owner = |index: u32| PublicKey(std::array::from_fn(|at| index.to_le_bytes()[at % 4]));
+        issue(&mut model, Credential { owners: (0..1 << 15).map(owner).collect(), ..tenant(number) })
+    };
+    let refusal = (0..40).find_map(|number| large(number).err());
+    assert_eq!(refusal, Some(CommandError::TooManyCredentials));
+    // An admin's token must always be replaceable.
+    issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
+}

@@ -1,0 +1,21 @@
+# A node that had missed 8 MiB of credentials never heard from the directory again
+
+- **Outcome:** Fixed.
+- **Test:** `a_node_that_missed_megabytes_of_credentials_gets_them_in_messages_that_fit`,
+  `a_node_joins_a_cluster_with_megabytes_of_credentials_in_messages_that_fit` and `all_credentials_together_have_a_bound`, in the directory's tests.
+- **Cost:** All credentials together may take 32 MiB. If they take more than 1 MiB, a node that joins gets them just after it has started.
+
+## How it showed
+
+While one node was down, 270 tokens were issued for 1,024 owners each, and another token was revoked. The node came back, called itself
+ready, and took the revoked token for good.
+
+## The cause
+
+An update held up to 1,024 facts, whatever their size. A link drops a message of over 8 MiB, so the same update was lost at every try.
+The answer to a join holds the whole view, and crosses a link whenever the seed does not lead the directory.
+
+## The fix
+
+An update ends once it holds 1 MiB, and the agent asks for the rest at once. If the credentials are larger than that, the answer to a join
+has only the founding ones and the version zero, so that the new node fetches every change in updates.
